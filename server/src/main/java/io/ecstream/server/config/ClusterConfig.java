@@ -1,0 +1,36 @@
+package io.ecstream.server.config;
+
+import io.ecstream.core.model.Job;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of {@code cluster.yaml}, which every node and command reads.
+ *
+ * @param clusterId a name unique to this cluster; nodes with different ones do not connect
+ * @param dataPieceCount k of the erasure code
+ * @param parityPieceCount r of the erasure code
+ * @param subscriptions the subscriptions that exist from offset 0
+ * @param tlsDirectory the certificates for mutual TLS, or null for plaintext
+ */
+public record ClusterConfig(
+    String clusterId,
+    Job job,
+    int dataPieceCount,
+    int parityPieceCount,
+    List<String> subscriptions,
+    Settings settings,
+    @Nullable Path tlsDirectory,
+    List<NodeConfig> nodes) {
+
+  /** Returns the nodes of {@code role} in file order. */
+  public List<NodeConfig> getNodes(NodeRole role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  /** Returns the ids of the nodes of {@code role} in file order. */
+  public List<String> getNodeIds(NodeRole role) {
+    return getNodes(role).stream().map(NodeConfig::id).toList();
+  }
+}

@@ -1,0 +1,37 @@
+package io.ecstream.server.runtime;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The clock, threads and network of a {@link Role}. A process provides real ones and the simulation
+ * seeded ones, so role code uses no other source of time, randomness or concurrency.
+ */
+public interface Environment {
+  String getNodeId();
+
+  /** Returns monotonic time. Thread-safe. */
+  long getNanoTime();
+
+  /** Returns a generator for use on the role thread. */
+  RandomGenerator getRandom();
+
+  Network getNetwork();
+
+  MeterRegistry getMeterRegistry();
+
+  /** Queues {@code task} for the role thread. Thread-safe. */
+  void execute(Runnable task);
+
+  /**
+   * Runs CPU-bound {@code task} on a worker thread, then {@code completion} on the role thread.
+   * Tasks run concurrently and complete in any order. The caller bounds their number. An exception
+   * stops the process.
+   */
+  <T> void compute(Supplier<T> task, Consumer<T> completion);
+
+  /** Like {@link #compute}, for a task that blocks on the disk. */
+  <T> void runBlocking(Supplier<T> task, Consumer<T> completion);
+}

@@ -1,0 +1,22 @@
+package io.ecstream.server.runtime;
+
+import io.ecstream.server.wire.NodeMessage;
+
+/**
+ * Unreliable messaging between nodes. Methods are thread-safe and never block. A message may be
+ * lost, and may overtake an earlier one; it is never corrupted.
+ */
+public interface Network {
+  /** The largest serialized message. */
+  int MAX_MESSAGE_BYTES = 256 << 20;
+
+  /**
+   * Queues a message for {@code nodeId}, which may be this node.
+   *
+   * @return false if it was dropped because there is no connection or the send queue is full
+   */
+  boolean send(String nodeId, NodeMessage message);
+
+  /** Returns whether a connection to {@code nodeId} is open. A paused node stays connected. */
+  boolean isConnected(String nodeId);
+}

@@ -1,0 +1,23 @@
+package io.ecstream.server.runtime;
+
+import io.ecstream.server.wire.NodeMessage;
+
+/**
+ * The state machine of one node. All calls come from one thread, the role thread, and none may
+ * block. An exception from any of them stops the process, because the state is then unknown.
+ */
+public interface Role {
+  /** Handles a message from node {@code senderId}. */
+  void handleMessage(String senderId, NodeMessage message);
+
+  /**
+   * Does timed and batched work. Called at start, after each group of messages and tasks, and when
+   * the delay that it last returned has passed.
+   *
+   * @return the longest acceptable delay before the next call, in nanoseconds
+   */
+  long poll();
+
+  /** Returns whether the node can do its work now. */
+  boolean isHealthy();
+}
