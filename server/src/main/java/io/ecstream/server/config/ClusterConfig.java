@@ -24,6 +24,19 @@ public record ClusterConfig(
     @Nullable Path tlsDirectory,
     List<NodeConfig> nodes) {
 
+  /**
+   * Returns the node with {@code nodeId}.
+   *
+   * @throws ConfigException if there is none
+   */
+  public NodeConfig getNode(String nodeId) {
+    return nodes.stream()
+        .filter(node -> node.id().equals(nodeId))
+        .findFirst()
+        .orElseThrow(
+            () -> new ConfigException("the configuration has no node with id '" + nodeId + "'"));
+  }
+
   /** Returns the nodes of {@code role} in file order. */
   public List<NodeConfig> getNodes(NodeRole role) {
     return nodes.stream().filter(node -> node.role() == role).toList();

@@ -1,6 +1,9 @@
 package io.ecstream.server.config;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,4 +23,17 @@ public record NodeConfig(
     @Nullable String raftAddress,
     @Nullable String httpAddress,
     Path dataDirectory,
-    @Nullable Integer group) {}
+    @Nullable Integer group) {
+
+  /** Returns every address on which the node listens. */
+  public List<String> getListenAddresses() {
+    return Stream.of(address, apiAddress, raftAddress, httpAddress)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns the host of {@link #address}. */
+  public String getHost() {
+    return HostPort.parse(address).host();
+  }
+}

@@ -1,0 +1,62 @@
+package io.ecstream.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The {@code ecstream} command. A subcommand reports a failure by throwing an exception whose
+ * message is meant for the user; see {@link FailureReporter}. Subcommands inherit {@code --help}.
+ */
+@Command(
+    name = "ecstream",
+    description = "Erasure-coded stream processor for online machine learning.",
+    versionProvider = Main.VersionProvider.class,
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      // One per line, in the order of the help text.
+      HelpCommand.class,
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Print this help and exit.")
+  boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Print the version and exit.")
+  boolean isVersionRequested;
+
+  @Option(
+      names = "--stack-trace",
+      scope = ScopeType.INHERIT,
+      description = "Print the stack trace of a failure.")
+  boolean printsStackTrace;
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the parser with every subcommand and the error handling. */
+  public static CommandLine createCommandLine() {
+    Main root = new Main();
+    FailureReporter reporter = new FailureReporter(() -> root.printsStackTrace);
+    return new CommandLine(root)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setParameterExceptionHandler(reporter)
+        .setExecutionExceptionHandler(reporter);
+  }
+
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"ecstream " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}
