@@ -1,0 +1,33 @@
+package io.ecstream.protocol;
+
+/** Events that the job cannot accept. The message names the event and the field. */
+public final class InvalidEventException extends IllegalArgumentException {
+  private static final long serialVersionUID = 1L;
+
+  private final int eventIndex;
+  private final String reason;
+
+  /** Reports a fault of the columns as a whole, such as inconsistent lengths. */
+  public InvalidEventException(String reason) {
+    super(reason);
+    this.eventIndex = -1;
+    this.reason = reason;
+  }
+
+  /** Reports a fault of one event. */
+  public InvalidEventException(int eventIndex, String stream, long eventId, String reason) {
+    super("event %d (stream '%s', event_id %d): %s".formatted(eventIndex, stream, eventId, reason));
+    this.eventIndex = eventIndex;
+    this.reason = reason;
+  }
+
+  /** Returns the index of the event in its columns, or -1 if no single event is at fault. */
+  public int getEventIndex() {
+    return eventIndex;
+  }
+
+  /** Returns the field and its fault, without the identification of the event. */
+  public String getReason() {
+    return reason;
+  }
+}
