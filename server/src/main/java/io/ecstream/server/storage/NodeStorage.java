@@ -1,5 +1,9 @@
 package io.ecstream.server.storage;
 
+import io.ecstream.server.runtime.Environment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
 /**
  * The recovered logs of a source or sink.
  *
@@ -9,6 +13,23 @@ package io.ecstream.server.storage;
  * @param historyLog a few small records that identify the metadata history that the node has seen
  */
 public record NodeStorage(RecordLog payloadLog, RecordLog resultLog, RecordLog historyLog) {
+  /**
+   * Recovers the logs on {@code disk}. Blocks, so call it before the role thread starts.
+   *
+   * @throws UncheckedIOException if a segment is unreadable or has an unknown format version
+   */
+  public static NodeStorage open(Environment environment, Disk disk) {
+    try {
+      long diskBytes = disk.getTotalBytes();
+      return new NodeStorage(
+          new SegmentedLog(environment, disk, LogLayout.forPayload(diskBytes)),
+          new SegmentedLog(environment, disk, LogLayout.forResults(diskBytes)),
+          new SegmentedLog(environment, disk, LogLayout.forHistory(diskBytes)));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot recover the logs in " + disk + ": " + e, e);
+    }
+  }
+
   /** Polls every log. */
   public void poll() {
     payloadLog.poll();

@@ -1,0 +1,254 @@
+package io.ecstream.server.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Disk} on a locked directory. It bypasses the page cache (journal/record-log.md). */
+public final class FileDisk implements Disk, Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
+  private static final String LOCK_FILE_NAME = "storage.lock";
+  private static final int BUFFER_BYTES = 2 << 20;
+  private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
+
+  private final Path directory;
+  private final FileStore fileStore;
+  private final FileChannel lockChannel;
+  private final Set<OpenOption> openOptions;
+  private final Map<String, FileChannel> channels = new ConcurrentHashMap<>();
+
+  /** Aligned direct buffers; there are as many as the peak number of concurrent transfers. */
+  private final Deque<ByteBuffer> idleBuffers = new ConcurrentLinkedDeque<>();
+
+  /**
+   * Creates {@code dataDirectory} if needed, and locks it until {@link #close} or process exit.
+   *
+   * @throws UncheckedIOException if the directory is inaccessible or in use
+   */
+  public FileDisk(Path dataDirectory) {
+    directory = dataDirectory.toAbsolutePath();
+    try {
+      createDirectoryDurably(directory);
+      fileStore = Files.getFileStore(directory);
+      // Before locking, because closing any descriptor of the lock file releases the lock.
+      openOptions = chooseOpenOptions(directory, fileStore);
+      lockChannel = lockDirectory(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot use data_directory " + directory + ": " + e, e);
+    }
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.map(path -> path.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public void createFile(String fileName) throws IOException {
+    Files.createFile(directory.resolve(fileName));
+  }
+
+  @Override
+  public void deleteFile(String fileName) throws IOException {
+    FileChannel channel = channels.remove(fileName);
+    if (channel != null) {
+      channel.close();
+    }
+    Files.deleteIfExists(directory.resolve(fileName));
+  }
+
+  @Override
+  public long getFileBytes(String fileName) throws IOException {
+    return getChannel(fileName).size();
+  }
+
+  @Override
+  public void write(String fileName, long position, List<ByteString> parts) throws IOException {
+    FileChannel channel = getChannel(fileName);
+    ByteBuffer buffer = acquireBuffer();
+    try {
+      long nextPosition = position;
+      for (ByteString part : parts) {
+        for (int start = 0; start < part.size(); ) {
+          int end = Math.min(part.size(), start + buffer.remaining());
+          part.substring(start, end).copyTo(buffer);
+          start = end;
+          if (!buffer.hasRemaining()) {
+            nextPosition += writeBuffer(channel, nextPosition, buffer);
+          }
+        }
+      }
+      buffer.put(ZERO_BLOCK, 0, Disk.roundUpToBlock(buffer.position()) - buffer.position());
+      writeBuffer(channel, nextPosition, buffer);
+    } finally {
+      idleBuffers.push(buffer);
+    }
+  }
+
+  @Override
+  public ByteString read(String fileName, long position, int byteCount) throws IOException {
+    FileChannel channel = getChannel(fileName);
+    byte[] bytes = new byte[byteCount];
+    ByteBuffer buffer = acquireBuffer();
+    try {
+      for (int copiedBytes = 0; copiedBytes < byteCount; ) {
+        int skippedBytes = (int) ((position + copiedBytes) % BLOCK_BYTES);
+        int missingBytes = byteCount - copiedBytes;
+        buffer
+            .clear()
+            .limit(Math.min(BUFFER_BYTES, Disk.roundUpToBlock(skippedBytes + missingBytes)));
+        int readBytes = channel.read(buffer, position + copiedBytes - skippedBytes) - skippedBytes;
+        if (readBytes <= 0) {
+          throw new EOFException(fileName + " ends before position " + (position + byteCount));
+        }
+        int usedBytes = Math.min(readBytes, missingBytes);
+        buffer.get(skippedBytes, bytes, copiedBytes, usedBytes);
+        copiedBytes += usedBytes;
+      }
+    } finally {
+      idleBuffers.push(buffer);
+    }
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  @Override
+  public void syncFile(String fileName) throws IOException {
+    getChannel(fileName).force(/* metaData= */ false);
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    syncDirectory(directory);
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(/* metaData= */ true);
+    }
+  }
+
+  @Override
+  public long getUsableBytes() throws IOException {
+    return fileStore.getUsableSpace();
+  }
+
+  @Override
+  public long getTotalBytes() throws IOException {
+    return fileStore.getTotalSpace();
+  }
+
+  /** Closes every file and unlocks the directory. */
+  @Override
+  public void close() throws IOException {
+    try (lockChannel) {
+      for (FileChannel channel : channels.values()) {
+        channel.close();
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return directory.toString();
+  }
+
+  private FileChannel getChannel(String fileName) throws IOException {
+    FileChannel channel = channels.get(fileName);
+    if (channel == null) {
+      // The first access to a file is its creation or recovery, which no other access overlaps.
+      channel = FileChannel.open(directory.resolve(fileName), openOptions);
+      channels.put(fileName, channel);
+    }
+    return channel;
+  }
+
+  private ByteBuffer acquireBuffer() {
+    ByteBuffer buffer = idleBuffers.poll();
+    return buffer != null
+        ? buffer.clear()
+        : ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES)
+            .alignedSlice(BLOCK_BYTES)
+            .slice(0, BUFFER_BYTES);
+  }
+
+  /** Writes and clears {@code buffer}, and returns the number of bytes written. */
+  private static int writeBuffer(FileChannel channel, long position, ByteBuffer buffer)
+      throws IOException {
+    int byteCount = buffer.flip().remaining();
+    while (buffer.hasRemaining()) {
+      channel.write(buffer, position + buffer.position());
+    }
+    buffer.clear();
+    return byteCount;
+  }
+
+  /** Syncs the ancestors too, because whoever created them may not have. */
+  private static void createDirectoryDurably(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    FileStore fileStore = Files.getFileStore(directory);
+    for (Path parent = directory.toRealPath().getParent();
+        parent != null && Files.isWritable(parent) && Files.getFileStore(parent).equals(fileStore);
+        parent = parent.getParent()) {
+      syncDirectory(parent);
+    }
+  }
+
+  /** Adds O_DIRECT where it works; tmpfs before Linux 6.6, for one, refuses it. */
+  private static Set<OpenOption> chooseOpenOptions(Path directory, FileStore fileStore)
+      throws IOException {
+    Path probeFile = directory.resolve(LOCK_FILE_NAME);
+    FileChannel.open(probeFile, CREATE, WRITE).close();
+    Set<OpenOption> directOptions = Set.of(READ, WRITE, ExtendedOpenOption.DIRECT);
+    try {
+      FileChannel.open(probeFile, directOptions).close();
+      // FileChannel requires direct transfers to be aligned to the file store's block size.
+      if (BLOCK_BYTES % fileStore.getBlockSize() == 0) {
+        return directOptions;
+      }
+    } catch (IOException | UnsupportedOperationException e) {
+      LOGGER.debug("Opening {} with O_DIRECT failed", probeFile, e);
+    }
+    LOGGER.info("{} does not support O_DIRECT in 4 KiB blocks; using the page cache", directory);
+    return Set.of(READ, WRITE);
+  }
+
+  private static FileChannel lockDirectory(Path directory) throws IOException {
+    FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+      return channel;
+    } catch (OverlappingFileLockException e) {
+      channel.close();
+      throw new IOException(
+          "another node holds " + LOCK_FILE_NAME + "; stop it or configure another directory", e);
+    }
+  }
+}

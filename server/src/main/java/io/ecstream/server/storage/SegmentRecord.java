@@ -1,0 +1,61 @@
+package io.ecstream.server.storage;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.storage.RecordLog.StoredRecord;
+import io.ecstream.server.storage.SegmentFormat.Frame;
+import java.io.IOException;
+
+/** The location of a synced record. */
+final class SegmentRecord implements StoredRecord {
+  private final Segment segment;
+  private final long generation;
+  private final int position;
+  private final ByteString key;
+  private final int valueBytes;
+  private boolean isReleased;
+
+  SegmentRecord(Segment segment, Frame frame) {
+    this.segment = segment;
+    generation = frame.generation();
+    position = frame.position();
+    // A copy, because a recovered key shares its array with the whole segment.
+    key = ByteString.copyFrom(frame.key().asReadOnlyByteBuffer());
+    valueBytes = frame.value().size();
+  }
+
+  @Override
+  public ByteString getKey() {
+    return key;
+  }
+
+  @Override
+  public int getValueBytes() {
+    return valueBytes;
+  }
+
+  /** Returns the segment, which holds this record only until it is released. */
+  Segment getSegment() {
+    if (isReleased) {
+      throw new IllegalStateException("The " + this + " is used after its release");
+    }
+    return segment;
+  }
+
+  void markReleased() {
+    isReleased = true;
+  }
+
+  /** Reads and verifies the value. Blocks. */
+  ByteString readValue(Disk disk) throws IOException {
+    int recordBytes = SegmentFormat.computeRecordBytes(key.size(), valueBytes);
+    ByteString bytes = disk.read(segment.fileName, position, recordBytes);
+    return SegmentFormat.decodeRecord(bytes, generation, position)
+        .orElseThrow(() -> new IOException("Checksum mismatch in the " + this))
+        .value();
+  }
+
+  @Override
+  public String toString() {
+    return "record at position " + position + " of " + segment.fileName;
+  }
+}
