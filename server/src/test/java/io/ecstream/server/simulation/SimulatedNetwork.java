@@ -1,0 +1,127 @@
+package io.ecstream.server.simulation;
+
+import io.ecstream.server.runtime.Network;
+import io.ecstream.server.wire.NodeMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
+
+/** Carries messages between nodes, with loss, delay, reordering, duplication and partitions. */
+public final class SimulatedNetwork {
+  /**
+   * The probabilities of what happens to a message.
+   *
+   * @param maxExtraDelayNanos the longest delay of a message that is delayed
+   */
+  record Conditions(
+      double lossProbability,
+      double duplicationProbability,
+      double delayProbability,
+      long maxExtraDelayNanos) {
+    static final Conditions HEALTHY = new Conditions(0, 0, 0, 1);
+  }
+
+  private static final long MIN_LATENCY_NANOS = 30_000;
+  private static final long MAX_LATENCY_NANOS = 400_000;
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Map<String, BiConsumer<String, NodeMessage>> receivers = new HashMap<>();
+
+  /** Each blocks the traffic from a sender to a receiver, in that direction only. */
+  private final List<BiPredicate<String, String>> partitions = new ArrayList<>();
+
+  private Conditions conditions = Conditions.HEALTHY;
+
+  public SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  /** Returns the network as node {@code senderId} sees it. */
+  public Network getEndpoint(String senderId) {
+    return new Network() {
+      @Override
+      public boolean send(String receiverId, NodeMessage message) {
+        if (!isConnected(receiverId)) {
+          return false;
+        }
+        transmit(senderId, receiverId, message);
+        if (drawEvent(conditions.duplicationProbability())) {
+          transmit(senderId, receiverId, message);
+        }
+        return true;
+      }
+
+      /** A partition drops packets silently, so it leaves connections open. */
+      @Override
+      public boolean isConnected(String receiverId) {
+        return receivers.containsKey(receiverId);
+      }
+    };
+  }
+
+  void attachNode(String nodeId, BiConsumer<String, NodeMessage> receiver) {
+    receivers.put(nodeId, receiver);
+  }
+
+  void detachNode(String nodeId) {
+    receivers.remove(nodeId);
+  }
+
+  void setConditions(Conditions conditions) {
+    this.conditions = conditions;
+  }
+
+  /** Blocks the directed links that {@code partition} accepts, and returns the undo action. */
+  Runnable addPartition(BiPredicate<String, String> partition) {
+    partitions.add(partition);
+    return () -> partitions.remove(partition);
+  }
+
+  boolean isReachable(String senderId, String receiverId) {
+    if (!senderId.equals(receiverId)) {
+      for (BiPredicate<String, String> partition : partitions) {
+        if (partition.test(senderId, receiverId)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  boolean drawLoss() {
+    return drawEvent(conditions.lossProbability());
+  }
+
+  long drawLatencyNanos() {
+    long extraNanos =
+        drawEvent(conditions.delayProbability())
+            ? random.nextLong(conditions.maxExtraDelayNanos())
+            : 0;
+    return random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS) + extraNanos;
+  }
+
+  /** A delayed message may reach a later process of the receiver than the one it was sent to. */
+  private void transmit(String senderId, String receiverId, NodeMessage message) {
+    if (!isReachable(senderId, receiverId) || drawLoss()) {
+      return;
+    }
+    scheduler.schedule(
+        drawLatencyNanos(),
+        () -> {
+          BiConsumer<String, NodeMessage> receiver = receivers.get(receiverId);
+          if (receiver != null) {
+            receiver.accept(senderId, message);
+          }
+        });
+  }
+
+  private boolean drawEvent(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+}

@@ -1,0 +1,64 @@
+package io.ecstream.server.storage;
+
+import static io.ecstream.server.storage.StorageHarness.createValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.storage.RecordLog.StoredRecord;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class FileDiskTest {
+  @TempDir Path directory;
+
+  @Test
+  void recoversRecordsOfEverySize() throws IOException {
+    List<Integer> sizes = List.of(0, 1, 4075, 4096, 172_000, 2 << 20, RecordLog.MAX_VALUE_BYTES);
+    Path dataDirectory = directory.resolve("new/data");
+    try (FileDisk disk = new FileDisk(dataDirectory)) {
+      StorageHarness harness = new StorageHarness(disk, 1);
+      sizes.forEach(size -> harness.append("k", createValue(size, size)));
+    }
+    try (FileDisk disk = new FileDisk(dataDirectory)) {
+      StorageHarness harness = new StorageHarness(disk, 2);
+      List<StoredRecord> records = harness.log.takeRecoveredRecords();
+      assertThat(records)
+          .map(StoredRecord::getValueBytes)
+          .containsExactlyInAnyOrderElementsOf(sizes);
+      for (StoredRecord record : records) {
+        int size = record.getValueBytes();
+        assertThat(harness.read(record)).contains(createValue(size, size));
+      }
+    }
+  }
+
+  @Test
+  void readsUnalignedRangesAndReportsTheEndOfFile() throws IOException {
+    ByteString content = createValue(1, 5_000_000);
+    try (FileDisk disk = new FileDisk(directory)) {
+      disk.createFile("file");
+      disk.write("file", 0, List.of(content.substring(0, 7), content.substring(7)));
+      assertThat(disk.read("file", 4099, 4_500_001)).isEqualTo(content.substring(4099, 4_504_100));
+      long fileBytes = disk.getFileBytes("file");
+      assertThat(fileBytes).isEqualTo(Disk.roundUpToBlock(content.size()));
+      assertThatThrownBy(() -> disk.read("file", fileBytes - 1, 2))
+          .isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void refusesADirectoryThatIsInUse() throws IOException {
+    try (FileDisk unused = new FileDisk(directory)) {
+      assertThatThrownBy(() -> new FileDisk(directory))
+          .isInstanceOf(UncheckedIOException.class)
+          .hasMessageContaining(directory.toString())
+          .hasMessageContaining("another node holds storage.lock");
+    }
+  }
+}
