@@ -1,8 +1,10 @@
 package io.ecstream.cli;
 
+import io.ecstream.cli.cluster.ClusterCommand;
+import io.ecstream.cli.cluster.NodeCommand;
+import io.ecstream.launcher.CodeParameters;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -18,7 +20,8 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       // One per line, in the order of the help text.
-      HelpCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
     })
 public final class Main {
   @Option(
@@ -46,11 +49,20 @@ public final class Main {
     Main root = new Main();
     FailureReporter reporter = new FailureReporter(() -> root.printsStackTrace);
     return new CommandLine(root)
+        .registerConverter(CodeParameters.class, Main::parseCode)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler(reporter)
         .setExecutionExceptionHandler(reporter);
+  }
+
+  private static CodeParameters parseCode(String text) {
+    try {
+      return CodeParameters.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 
   static final class VersionProvider implements IVersionProvider {

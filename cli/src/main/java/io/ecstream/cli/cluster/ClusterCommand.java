@@ -1,0 +1,11 @@
+package io.ecstream.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands that manage a cluster's processes. */
+@Command(
+    name = "cluster",
+    description = "Start, inspect and stop a cluster, or write its configuration.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {StartCommand.class, StatusCommand.class, StopCommand.class, InitCommand.class})
+public final class ClusterCommand {}

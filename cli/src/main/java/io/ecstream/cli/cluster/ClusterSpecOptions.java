@@ -1,0 +1,80 @@
+package io.ecstream.cli.cluster;
+
+import io.ecstream.launcher.ClusterSpec;
+import io.ecstream.launcher.CodeParameters;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ClusterConfigValidator;
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.JobFile;
+import io.ecstream.server.config.NodeRole;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that describe a new cluster. */
+final class ClusterSpecOptions {
+  @Option(names = "--job", paramLabel = "FILE", description = "The job; a new cluster needs one.")
+  private @Nullable Path jobFile;
+
+  @Option(
+      names = "--processors",
+      paramLabel = "N",
+      description = "The number of processors, a multiple of K+R. Default: one group.")
+  private @Nullable Integer processorCount;
+
+  @Option(
+      names = "--code",
+      paramLabel = "K+R",
+      description = "Data and parity pieces per micro-batch. Default: 8+2.")
+  private @Nullable CodeParameters code;
+
+  @Option(names = "--sources", paramLabel = "N", description = "The number of sources. Default: 2.")
+  private @Nullable Integer sourceCount;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description =
+          "A setting, such as backlog.max_bytes=2GiB, plan=coded or hedge.max_delay_ms=20."
+              + " Repeatable.")
+  List<String> settings = new ArrayList<>();
+
+  ClusterSpec createSpec(boolean usesTls) {
+    if (jobFile == null) {
+      throw new ConfigException(
+          "a new cluster needs --job FILE; 'ecstream job init EVENTS.csv > job.yaml' writes one");
+    }
+    CodeParameters effectiveCode = Objects.requireNonNullElse(code, CodeParameters.DEFAULT);
+    return new ClusterSpec(
+        JobFile.read(jobFile),
+        Objects.requireNonNullElse(processorCount, effectiveCode.getGroupSize()),
+        effectiveCode,
+        Objects.requireNonNullElse(sourceCount, ClusterConfigValidator.MIN_SOURCE_COUNT),
+        settings,
+        usesTls);
+  }
+
+  /** Throws {@link ConfigException} if an option other than {@code --set} contradicts config. */
+  void requireAgreement(ClusterConfig config) {
+    if (jobFile != null && !JobFile.read(jobFile).equals(config.job())) {
+      throw new ConfigException(
+          "--job %s differs from the job that this cluster was created with; omit --job to continue that job, or use a new directory"
+              .formatted(jobFile));
+    }
+    requireEqual("--processors", processorCount, config.getNodes(NodeRole.PROCESSOR).size());
+    requireEqual("--sources", sourceCount, config.getNodes(NodeRole.SOURCE).size());
+    requireEqual(
+        "--code", code, new CodeParameters(config.dataPieceCount(), config.parityPieceCount()));
+  }
+
+  private static <T> void requireEqual(String option, @Nullable T given, T configured) {
+    if (given != null && !given.equals(configured)) {
+      throw new ConfigException(
+          "%s is %s, but this cluster has %s; omit the option, or use a new directory"
+              .formatted(option, given, configured));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.ecstream.cli.cluster;
+
+import io.ecstream.launcher.ClusterDirectory;
+import io.ecstream.launcher.LocalCluster;
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "start",
+    description = {
+      "Start one process per node, and return when the cluster serves.",
+      "A new DIR gets a cluster.yaml with free loopback ports. On an existing DIR, the nodes that"
+          + " are down are started. With --host, the command does not wait for other hosts."
+    })
+final class StartCommand implements Callable<Integer> {
+  static final Duration SERVING_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterSelection selection;
+  @Mixin private ClusterSpecOptions specOptions;
+
+  @Option(names = "--tls", description = "Give a new cluster certificates, and require mutual TLS.")
+  private boolean usesTls;
+
+  private long lastProgressNanos = System.nanoTime();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    boolean isNew =
+        selection.host == null && !new ClusterDirectory(selection.directory).hasConfigFile();
+    LocalCluster cluster =
+        isNew
+            ? LocalCluster.create(selection.directory, specOptions.createSpec(usesTls))
+            : openExistingCluster();
+    PrintWriter errors = spec.commandLine().getErr();
+    try {
+      cluster.startStoppedNodes(this::printProgress);
+      if (selection.host != null) {
+        errors.println("The nodes of host " + selection.host + " are started.");
+        return 0;
+      }
+      cluster.waitUntilServing(SERVING_TIMEOUT);
+    } catch (IOException e) {
+      if (isNew) {
+        cluster.stop();
+      }
+      throw e;
+    }
+    errors.printf(
+        "The cluster serves with %d nodes. Configuration: %s%n",
+        cluster.getConfig().nodes().size(), cluster.getConfigFile());
+    return 0;
+  }
+
+  private LocalCluster openExistingCluster() throws IOException {
+    LocalCluster cluster = selection.openCluster();
+    specOptions.requireAgreement(cluster.getConfig());
+    if (usesTls && cluster.getConfig().tlsDirectory() == null) {
+      throw new ConfigException("--tls is given, but this cluster was created without TLS");
+    }
+    for (NodeConfig node : cluster.getConfig().nodes()) {
+      if (selection.host == null && !HostPort.parse(node.address()).isLoopback()) {
+        throw new ConfigException(
+            "node %s belongs to host %s; run this command on each host with --host NAME"
+                .formatted(node.id(), node.getHost()));
+      }
+    }
+    cluster.changeSettings(specOptions.settings);
+    return selection.openCluster();
+  }
+
+  private void printProgress(String line) {
+    if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
+      lastProgressNanos = System.nanoTime();
+      spec.commandLine().getErr().println(line);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.ecstream.cli.cluster;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(name = "stop", description = "Stop the processes of 'cluster start', and keep the data.")
+final class StopCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterSelection selection;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    int stoppedCount = selection.openCluster().stop();
+    spec.commandLine().getErr().println("Stopped " + stoppedCount + " nodes.");
+    return 0;
+  }
+}

@@ -1,0 +1,41 @@
+package io.ecstream.launcher;
+
+import io.ecstream.core.model.Job;
+import io.ecstream.server.config.ClusterConfigValidator;
+import io.ecstream.server.config.ConfigException;
+import java.util.List;
+
+/**
+ * The choices from which a cluster's configuration is generated.
+ *
+ * @param processorCount a multiple of the code's group size
+ * @param settings overrides of the default settings, each {@code KEY=VALUE}
+ * @param usesTls whether to generate certificates and require mutual TLS
+ */
+public record ClusterSpec(
+    Job job,
+    int processorCount,
+    CodeParameters code,
+    int sourceCount,
+    List<String> settings,
+    boolean usesTls) {
+
+  public ClusterSpec {
+    settings = List.copyOf(settings);
+    if (processorCount < 1 || processorCount % code.getGroupSize() != 0) {
+      throw new ConfigException(
+          "the processor count must be a positive multiple of %d, the group size of code %s; found %d"
+              .formatted(code.getGroupSize(), code, processorCount));
+    }
+    if (sourceCount < ClusterConfigValidator.MIN_SOURCE_COUNT) {
+      throw new ConfigException(
+          "the source count must be at least %d; found %d"
+              .formatted(ClusterConfigValidator.MIN_SOURCE_COUNT, sourceCount));
+    }
+  }
+
+  /** Creates a specification with two sources, default settings and no TLS. */
+  public ClusterSpec(Job job, int processorCount, CodeParameters code) {
+    this(job, processorCount, code, ClusterConfigValidator.MIN_SOURCE_COUNT, List.of(), false);
+  }
+}

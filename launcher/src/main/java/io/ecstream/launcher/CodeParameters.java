@@ -1,0 +1,35 @@
+package io.ecstream.launcher;
+
+import io.ecstream.server.config.ClusterConfigValidator;
+import io.ecstream.server.config.ConfigException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The k and r of an erasure code, written {@code k+r}. */
+public record CodeParameters(int dataPieceCount, int parityPieceCount) {
+  private static final Pattern SYNTAX = Pattern.compile("([0-9]{1,4})\\+([0-9]{1,4})");
+
+  public static final CodeParameters DEFAULT = new CodeParameters(8, 2);
+
+  public CodeParameters {
+    ClusterConfigValidator.validateCode(dataPieceCount, parityPieceCount);
+  }
+
+  public static CodeParameters parse(String text) {
+    Matcher matcher = SYNTAX.matcher(text);
+    if (!matcher.matches()) {
+      throw new ConfigException("expected a code as K+R, such as 8+2, found '" + text + "'");
+    }
+    return new CodeParameters(
+        Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
+  }
+
+  public int getGroupSize() {
+    return dataPieceCount + parityPieceCount;
+  }
+
+  @Override
+  public String toString() {
+    return dataPieceCount + "+" + parityPieceCount;
+  }
+}

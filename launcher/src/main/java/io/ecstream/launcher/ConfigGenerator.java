@@ -1,0 +1,96 @@
+package io.ecstream.launcher;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ClusterConfigFile;
+import io.ecstream.server.config.ClusterConfigValidator;
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.EnumNames;
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.config.Settings;
+import io.ecstream.server.config.SettingsFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/** Generates the {@code cluster.yaml} and the certificates of a new cluster. */
+public final class ConfigGenerator {
+  private ConfigGenerator() {}
+
+  /** Writes a configuration whose nodes all listen on free loopback ports. */
+  static void writeLoopbackConfig(ClusterDirectory directory, ClusterSpec spec) throws IOException {
+    try (LoopbackPlacement placement = new LoopbackPlacement(directory.getConfigFile())) {
+      writeConfig(directory, spec, placement, directory.getDataRoot());
+    }
+  }
+
+  /** Writes a configuration whose nodes run on {@code hosts}, with data below {@code dataRoot}. */
+  public static ClusterConfig writeHostConfig(
+      ClusterDirectory directory, ClusterSpec spec, HostPlacement hosts, Path dataRoot)
+      throws IOException {
+    return writeConfig(directory, spec, hosts, dataRoot);
+  }
+
+  private static ClusterConfig writeConfig(
+      ClusterDirectory directory, ClusterSpec spec, NodePlacement placement, Path dataRoot)
+      throws IOException {
+    if (directory.hasConfigFile()) {
+      throw new ConfigException(
+          directory.getConfigFile()
+              + " already exists; choose another directory for a new cluster");
+    }
+    ClusterConfig config =
+        new ClusterConfig(
+            UUID.randomUUID().toString(),
+            spec.job(),
+            spec.code().dataPieceCount(),
+            spec.code().parityPieceCount(),
+            ClusterConfigFile.DEFAULT_SUBSCRIPTIONS,
+            SettingsFormat.applyAssignments(Settings.DEFAULTS, spec.settings()),
+            spec.usesTls() ? directory.getTlsDirectory() : null,
+            createNodes(spec, placement, dataRoot));
+    ClusterConfigValidator.validate(config);
+    Files.createDirectories(directory.path());
+    ClusterConfigFile.write(config, directory.getConfigFile());
+    return config;
+  }
+
+  private static List<NodeConfig> createNodes(
+      ClusterSpec spec, NodePlacement placement, Path dataRoot) {
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (NodeRole role :
+        List.of(NodeRole.CONTROLLER, NodeRole.SOURCE, NodeRole.SINK, NodeRole.PROCESSOR)) {
+      for (int index = 0; index < getNodeCount(spec, role); index++) {
+        String id = EnumNames.format(role) + "-" + index;
+        String host = placement.assignHost(role, index);
+        Supplier<String> addresses =
+            () -> new HostPort(host, placement.allocatePort(host)).toString();
+        nodes.add(
+            new NodeConfig(
+                id,
+                role,
+                addresses.get(),
+                role == NodeRole.SOURCE || role == NodeRole.SINK ? addresses.get() : null,
+                role == NodeRole.CONTROLLER ? addresses.get() : null,
+                addresses.get(),
+                dataRoot.resolve(id),
+                role == NodeRole.PROCESSOR ? index / spec.code().getGroupSize() : null));
+      }
+    }
+    return nodes;
+  }
+
+  private static int getNodeCount(ClusterSpec spec, NodeRole role) {
+    return switch (role) {
+      case CONTROLLER -> ClusterConfigValidator.CONTROLLER_COUNT;
+      case SOURCE -> spec.sourceCount();
+      case SINK -> ClusterConfigValidator.SINK_COUNT;
+      case PROCESSOR -> spec.processorCount();
+    };
+  }
+}

@@ -1,0 +1,87 @@
+package io.ecstream.launcher;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.EnumNames;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Places nodes on named hosts in round-robin order, with consecutive ports on each host. A group's
+ * members are consecutive, so they get different hosts as far as there are enough.
+ */
+public final class HostPlacement implements NodePlacement {
+  /** Below the ports of local clusters and the ephemeral range. */
+  public static final int DEFAULT_FIRST_PORT = 7400;
+
+  private final List<String> sharedHosts;
+  private final Map<NodeRole, List<String>> roleHosts;
+  private final int firstPort;
+  private final Map<String, Integer> nextPorts = new HashMap<>();
+  private int sharedNodeCount;
+
+  /**
+   * Creates a placement for one configuration.
+   *
+   * @param sharedHosts the hosts of every role that has no entry in {@code roleHosts}; the rotation
+   *     continues from role to role, so sources and sinks get different hosts
+   */
+  public HostPlacement(
+      List<String> sharedHosts, Map<NodeRole, List<String>> roleHosts, int firstPort) {
+    this.sharedHosts = List.copyOf(sharedHosts);
+    this.roleHosts = Map.copyOf(roleHosts);
+    this.firstPort = firstPort;
+  }
+
+  @Override
+  public String assignHost(NodeRole role, int index) {
+    List<String> hosts = roleHosts.getOrDefault(role, List.of());
+    if (!hosts.isEmpty()) {
+      return hosts.get(index % hosts.size());
+    }
+    if (sharedHosts.isEmpty()) {
+      String name = EnumNames.format(role);
+      throw new ConfigException(
+          "no host for role " + name + "; pass --hosts or --" + name + "-hosts");
+    }
+    return sharedHosts.get(sharedNodeCount++ % sharedHosts.size());
+  }
+
+  @Override
+  public int allocatePort(String host) {
+    return nextPorts.merge(host, firstPort, (previousPort, _) -> previousPort + 1);
+  }
+
+  /** Describes each way in which the loss of one host of {@code config} exceeds a guarantee. */
+  public static List<String> findRisks(ClusterConfig config) {
+    Map<String, List<NodeConfig>> hostNodes = new HashMap<>();
+    config
+        .nodes()
+        .forEach(n -> hostNodes.computeIfAbsent(n.getHost(), _ -> new ArrayList<>()).add(n));
+    Set<String> risks = new LinkedHashSet<>();
+    for (NodeConfig node : config.nodes()) {
+      long peerCount =
+          hostNodes.getOrDefault(node.getHost(), List.of()).stream()
+              .filter(peer -> peer.role() == node.role())
+              .filter(peer -> Objects.equals(peer.group(), node.group()))
+              .count();
+      if (node.role() != NodeRole.PROCESSOR && peerCount > 1) {
+        risks.add(
+            "host %s has %d %ss, so its loss can stop the cluster or lose acknowledged events"
+                .formatted(node.getHost(), peerCount, EnumNames.format(node.role())));
+      } else if (node.role() == NodeRole.PROCESSOR && peerCount > config.parityPieceCount()) {
+        risks.add(
+            "a host has more than r=%d processors of one group, so its loss delays output"
+                .formatted(config.parityPieceCount()));
+      }
+    }
+    return List.copyOf(risks);
+  }
+}

@@ -1,0 +1,79 @@
+package io.ecstream.launcher;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** The JVM options of each role. journal/jvm-options.md has the measurements behind them. */
+final class JvmOptions {
+  private static final List<String> COMMON_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+ExitOnOutOfMemoryError",
+          // The performance counters are a mapped file, and a write to it stalls on a busy disk.
+          "-XX:-UsePerfData");
+
+  private static final long MIN_HEAP_MIB = 768;
+  private static final long MAX_HEAP_MIB = 6144;
+
+  /** The heaps of a host's sources and sinks together get at most 1/3 of its memory. */
+  private static final int MEMORY_PER_HEAP_RATIO = 3;
+
+  private JvmOptions() {}
+
+  /** Returns the options for {@code node}, then those of {@code ECSTREAM_<ROLE>_JAVA_OPTIONS}. */
+  static List<String> createOptions(ClusterConfig config, NodeConfig node) {
+    List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    options.addAll(
+        switch (node.role()) {
+          case CONTROLLER -> List.of("-XX:+UseZGC", "-Xms128m", "-Xmx768m");
+          case SOURCE, SINK -> createDataNodeOptions(config, node);
+          case PROCESSOR -> createProcessorOptions(config, node);
+        });
+    String overrides = System.getenv("ECSTREAM_" + node.role() + "_JAVA_OPTIONS");
+    if (overrides != null && !overrides.isBlank()) {
+      options.addAll(List.of(overrides.strip().split("\\s+")));
+    }
+    return options;
+  }
+
+  private static List<String> createDataNodeOptions(ClusterConfig config, NodeConfig node) {
+    long memoryMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long nodeCount = countNodesOnHost(config, node, Set.of(NodeRole.SOURCE, NodeRole.SINK));
+    long heapMib =
+        Math.clamp(memoryMib / (MEMORY_PER_HEAP_RATIO * nodeCount), MIN_HEAP_MIB, MAX_HEAP_MIB);
+    return List.of(
+        "--add-modules=jdk.incubator.vector",
+        "-XX:+UseZGC",
+        "-XX:-ZUncommit",
+        "-Xmx" + heapMib + "m");
+  }
+
+  private static List<String> createProcessorOptions(ClusterConfig config, NodeConfig node) {
+    long processorCount = countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR));
+    long coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / processorCount);
+    return List.of(
+        "-XX:+UseSerialGC",
+        // The heap grows beyond its initial size only while pieces wait for their model version.
+        "-Xms24m",
+        "-Xmn8m",
+        "-Xmx256m",
+        "-XX:ActiveProcessorCount=" + coreCount,
+        "-XX:CICompilerCount=2",
+        "-XX:ReservedCodeCacheSize=48m");
+  }
+
+  private static long countNodesOnHost(ClusterConfig config, NodeConfig node, Set<NodeRole> roles) {
+    String host = node.getHost();
+    return config.nodes().stream()
+        .filter(other -> roles.contains(other.role()) && other.getHost().equals(host))
+        .count();
+  }
+}

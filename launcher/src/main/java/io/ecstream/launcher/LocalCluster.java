@@ -1,0 +1,279 @@
+package io.ecstream.launcher;
+
+import io.ecstream.launcher.process.DetachedProcess;
+import io.ecstream.launcher.process.Signal;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ClusterConfigFile;
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.EnumNames;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.config.Settings;
+import io.ecstream.server.config.SettingsFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/**
+ * Runs the nodes of a {@link ClusterDirectory} as processes of this machine. The processes outlive
+ * this object and this JVM until {@link #stop}. All state is in the directory, so several threads
+ * and processes may manage one cluster.
+ */
+public final class LocalCluster {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Beside running nodes, starting JVMs may occupy one in this many cores. */
+  private static final int CORES_PER_RESTART = 8;
+
+  private final ClusterDirectory directory;
+  private final ClusterConfig config;
+  private final List<LocalNode> nodes;
+
+  private LocalCluster(ClusterDirectory directory, ClusterConfig config, List<LocalNode> nodes) {
+    this.directory = directory;
+    this.config = config;
+    this.nodes = nodes;
+  }
+
+  /** Writes the configuration of a new cluster on free loopback ports. Starts no node. */
+  public static LocalCluster create(Path directory, ClusterSpec spec) throws IOException {
+    ConfigGenerator.writeLoopbackConfig(new ClusterDirectory(directory), spec);
+    return open(directory);
+  }
+
+  /** Opens the cluster that {@code path/cluster.yaml} describes. Starts no node. */
+  public static LocalCluster open(Path path) {
+    ClusterDirectory directory = new ClusterDirectory(path);
+    if (!directory.hasConfigFile()) {
+      throw new ConfigException(path + " is not a cluster directory: it has no cluster.yaml");
+    }
+    ClusterConfig config = ClusterConfigFile.read(directory.getConfigFile());
+    return new LocalCluster(
+        directory, config, config.nodes().stream().map(n -> new LocalNode(directory, n)).toList());
+  }
+
+  /** Returns a view that manages only the nodes whose address names {@code host}. */
+  public LocalCluster selectHost(String host) {
+    List<LocalNode> hostNodes =
+        nodes.stream().filter(node -> node.config().getHost().equals(host)).toList();
+    if (hostNodes.isEmpty()) {
+      throw new ConfigException(getConfigFile() + " has no node on host '" + host + "'");
+    }
+    return new LocalCluster(directory, config, hostNodes);
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public Path getConfigFile() {
+    return directory.getConfigFile();
+  }
+
+  public Path getLogFile(String nodeId) {
+    return directory.getLogFile(nodeId);
+  }
+
+  /**
+   * Applies {@code KEY=VALUE} assignments to the configuration file. Open the cluster again to read
+   * them.
+   *
+   * @throws ConfigException if a value changes while a node runs, which would keep the old one
+   */
+  public void changeSettings(List<String> assignments) {
+    Settings settings = SettingsFormat.applyAssignments(config.settings(), assignments);
+    if (settings.equals(config.settings())) {
+      return;
+    }
+    if (!findProcesses(nodes).isEmpty()) {
+      throw new ConfigException(
+          "settings cannot change while nodes run; first run 'ecstream cluster stop "
+              + directory.path()
+              + "'");
+    }
+    ClusterConfigFile.write(
+        new ClusterConfig(
+            config.clusterId(),
+            config.job(),
+            config.dataPieceCount(),
+            config.parityPieceCount(),
+            config.subscriptions(),
+            settings,
+            config.tlsDirectory(),
+            config.nodes()),
+        getConfigFile());
+  }
+
+  /** Starts every node that has no process; see {@link #startNodes}. */
+  public void startStoppedNodes() throws IOException, InterruptedException {
+    startStoppedNodes(_ -> {});
+  }
+
+  /** Like {@link #startStoppedNodes()}; {@code progress} repeatedly receives a status line. */
+  public void startStoppedNodes(Consumer<String> progress)
+      throws IOException, InterruptedException {
+    launchNodes(nodes.stream().filter(node -> node.findProcess().isEmpty()).toList(), progress);
+  }
+
+  /** Like {@link #startNodes}, for one node. */
+  public void startNode(String nodeId) throws IOException, InterruptedException {
+    startNodes(List.of(nodeId));
+  }
+
+  /**
+   * Starts those of {@code nodeIds} that have no process, and returns when each answers on its
+   * health endpoint, healthy or not. Processors start a few at a time.
+   *
+   * @throws IOException with the node's error output if a node exits meanwhile
+   */
+  public void startNodes(Collection<String> nodeIds) throws IOException, InterruptedException {
+    launchNodes(getNodes(nodeIds), _ -> {});
+  }
+
+  /**
+   * Returns when every node has reported itself healthy.
+   *
+   * @throws IOException with the node's error output if one has no process or {@code timeout} ends
+   */
+  public void waitUntilServing(Duration timeout) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    List<LocalNode> pendingNodes = nodes;
+    while (true) {
+      List<NodeStatus> statuses = queryStatuses(pendingNodes);
+      pendingNodes = new ArrayList<>();
+      for (NodeStatus status : statuses) {
+        LocalNode node = new LocalNode(directory, status.node());
+        if (status.state() == NodeState.STOPPED) {
+          throw node.createFailure("is not running");
+        } else if (status.state() != NodeState.RUNNING) {
+          if (System.nanoTime() - startNanos > timeout.toNanos()) {
+            throw node.createFailure(
+                "is " + EnumNames.format(status.state()) + " after " + timeout.toSeconds() + " s");
+          }
+          pendingNodes.add(node);
+        }
+      }
+      if (pendingNodes.isEmpty()) {
+        return;
+      }
+      Thread.sleep(POLL_INTERVAL.multipliedBy(5));
+    }
+  }
+
+  /** Returns the status of every node in file order. */
+  public List<NodeStatus> getStatus() {
+    return queryStatuses(nodes);
+  }
+
+  public void killNode(String nodeId) throws IOException, InterruptedException {
+    killNodes(List.of(nodeId));
+  }
+
+  /** Sends SIGKILL to all of {@code nodeIds}, then waits until they have exited. */
+  public void killNodes(Collection<String> nodeIds) throws IOException, InterruptedException {
+    killProcesses(findProcesses(getNodes(nodeIds)));
+  }
+
+  public void pauseNode(String nodeId) throws IOException {
+    pauseNodes(List.of(nodeId));
+  }
+
+  /** Sends SIGSTOP to those of {@code nodeIds} that have a process. */
+  public void pauseNodes(Collection<String> nodeIds) throws IOException {
+    sendSignal(findProcesses(getNodes(nodeIds)), Signal.STOP);
+  }
+
+  public void resumeNode(String nodeId) throws IOException {
+    resumeNodes(List.of(nodeId));
+  }
+
+  /** Sends SIGCONT to those of {@code nodeIds} that have a process. */
+  public void resumeNodes(Collection<String> nodeIds) throws IOException {
+    sendSignal(findProcesses(getNodes(nodeIds)), Signal.CONT);
+  }
+
+  /**
+   * Terminates every node, paused ones too, and waits until all have exited. Keeps the data.
+   *
+   * @return the number of processes that were running
+   */
+  public int stop() throws IOException, InterruptedException {
+    List<DetachedProcess> processes = findProcesses(nodes);
+    sendSignal(processes, Signal.TERM);
+    sendSignal(processes, Signal.CONT);
+    killProcesses(waitForExit(processes, TERMINATION_TIMEOUT));
+    return processes.size();
+  }
+
+  private void launchNodes(List<LocalNode> selectedNodes, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    boolean mayBeUnderLoad =
+        nodes.stream()
+            .anyMatch(
+                node -> node.config().role() == NodeRole.SOURCE && node.findProcess().isPresent());
+    int concurrency = mayBeUnderLoad ? Math.max(1, coreCount / CORES_PER_RESTART) : coreCount;
+    new NodeStarter(directory, config)
+        .startNodes(
+            selectedNodes,
+            concurrency,
+            count ->
+                progress.accept("started " + count + " of " + selectedNodes.size() + " nodes"));
+  }
+
+  private List<LocalNode> getNodes(Collection<String> nodeIds) {
+    return nodeIds.stream().map(id -> new LocalNode(directory, config.getNode(id))).toList();
+  }
+
+  private static List<NodeStatus> queryStatuses(List<LocalNode> nodes) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<CompletableFuture<NodeStatus>> queries =
+          nodes.stream().map(n -> CompletableFuture.supplyAsync(n::queryStatus, executor)).toList();
+      return queries.stream().map(CompletableFuture::join).toList();
+    }
+  }
+
+  private static List<DetachedProcess> findProcesses(List<LocalNode> nodes) {
+    return nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+  }
+
+  private static void sendSignal(List<DetachedProcess> processes, Signal signal)
+      throws IOException {
+    for (DetachedProcess process : processes) {
+      process.sendSignal(signal);
+    }
+  }
+
+  private static void killProcesses(List<DetachedProcess> processes)
+      throws IOException, InterruptedException {
+    sendSignal(processes, Signal.KILL);
+    List<DetachedProcess> survivors = waitForExit(processes, KILL_TIMEOUT);
+    if (!survivors.isEmpty()) {
+      throw new IOException(
+          "process %d still runs %d s after SIGKILL; it may be blocked on a disk"
+              .formatted(survivors.getFirst().pid(), KILL_TIMEOUT.toSeconds()));
+    }
+  }
+
+  /** Returns the processes that are still alive after {@code timeout}. */
+  private static List<DetachedProcess> waitForExit(
+      List<DetachedProcess> processes, Duration timeout) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    List<DetachedProcess> survivors = new ArrayList<>(processes);
+    while (true) {
+      survivors.removeIf(process -> !process.isAlive());
+      if (survivors.isEmpty() || System.nanoTime() - startNanos > timeout.toNanos()) {
+        return survivors;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+}

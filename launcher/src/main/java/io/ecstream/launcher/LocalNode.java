@@ -1,0 +1,78 @@
+package io.ecstream.launcher;
+
+import io.ecstream.launcher.process.DetachedProcess;
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** One node with its pid file and log. It keeps no state, so any process can manage the node. */
+record LocalNode(ClusterDirectory directory, NodeConfig config) {
+  private static final String START_MARKER = "--- started at ";
+  private static final int LOG_EXCERPT_BYTES = 3000;
+
+  String getId() {
+    return config.id();
+  }
+
+  boolean isOnLoopback() {
+    return HostPort.parse(config.address()).isLoopback();
+  }
+
+  Optional<DetachedProcess> findProcess() {
+    return DetachedProcess.find(directory.getPidFile(getId()));
+  }
+
+  void startProcess(List<String> command) throws IOException {
+    if (config.httpAddress() == null) {
+      throw new ConfigException(
+          "node " + getId() + " needs an http_address, through which its start is observed");
+    }
+    Path logFile = directory.getLogFile(getId());
+    Files.createDirectories(logFile.getParent());
+    Files.writeString(
+        logFile,
+        START_MARKER + Instant.now() + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+    DetachedProcess.start(command, logFile, directory.getPidFile(getId()));
+  }
+
+  NodeStatus queryStatus() {
+    Optional<DetachedProcess> process = findProcess();
+    if (process.isEmpty()) {
+      NodeState state = isOnLoopback() ? NodeState.STOPPED : HealthProbe.queryState(config);
+      return new NodeStatus(config, null, state);
+    }
+    NodeState state = process.get().isPaused() ? NodeState.PAUSED : HealthProbe.queryState(config);
+    return new NodeStatus(config, process.get().pid(), state);
+  }
+
+  /** Returns an exception with {@code problem} and the end of the output since the last start. */
+  IOException createFailure(String problem) throws IOException {
+    Path logFile = directory.getLogFile(getId());
+    String message = "node " + getId() + " " + problem;
+    if (!Files.exists(logFile)) {
+      return new IOException(message);
+    }
+    try (RandomAccessFile log = new RandomAccessFile(logFile.toFile(), "r")) {
+      long length = log.length();
+      byte[] tail = new byte[(int) Math.min(length, LOG_EXCERPT_BYTES)];
+      log.seek(length - tail.length);
+      log.readFully(tail);
+      String text = new String(tail, StandardCharsets.UTF_8);
+      // Drops the marker's line, or else the first line, which may be incomplete.
+      int excerptIndex = text.indexOf('\n', text.lastIndexOf(START_MARKER)) + 1;
+      return new IOException(
+          message + "; the end of " + logFile + ":\n" + text.substring(excerptIndex).strip());
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.ecstream.launcher;
+
+import io.ecstream.launcher.process.ExclusiveFileLock;
+import io.ecstream.server.config.NodeRole;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * Places every node on free loopback ports that stay free while the node is down.
+ *
+ * <p>The ports lie below Linux's default ephemeral range, so no outgoing connection takes one.
+ * Other local clusters are excluded by a registry in the temporary directory: a cluster claims a
+ * block of ports with a symbolic link to its configuration file, and the claim ends when that file
+ * is deleted. Only when every block is claimed are the oldest claims replaced. The registry is
+ * locked until {@link #close}, so write the configuration file before that.
+ */
+final class LoopbackPlacement implements NodePlacement, AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+  private static final int FIRST_PORT = 16_384;
+  private static final int END_PORT = 32_768;
+  private static final int BLOCK_PORT_COUNT = 64;
+
+  private final Path registry =
+      Path.of(
+          System.getProperty("java.io.tmpdir"),
+          "ecstream-ports-" + System.getProperty("user.name"));
+  private final Path configFile;
+  private final ExclusiveFileLock lock;
+  private final Queue<Integer> candidateBlocks = new ArrayDeque<>();
+  private final Queue<Integer> claimedPorts = new ArrayDeque<>();
+
+  LoopbackPlacement(Path configFile) throws IOException {
+    this.configFile = configFile;
+    lock = ExclusiveFileLock.acquire(registry.resolve("lock"));
+    try {
+      candidateBlocks.addAll(listBlocksByClaimTime());
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public String assignHost(NodeRole role, int index) {
+    return HOST;
+  }
+
+  @Override
+  public int allocatePort(String host) {
+    try {
+      while (claimedPorts.isEmpty()) {
+        claimNextBlock();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return claimedPorts.remove();
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  /** Returns the first port of every block: unclaimed blocks, then the oldest claims. */
+  private List<Integer> listBlocksByClaimTime() throws IOException {
+    Map<Integer, Long> claimTimesMs = new HashMap<>();
+    List<Integer> blocks = new ArrayList<>();
+    for (int firstPort = FIRST_PORT; firstPort < END_PORT; firstPort += BLOCK_PORT_COUNT) {
+      blocks.add(firstPort);
+      Path claim = getClaim(firstPort);
+      if (Files.exists(claim)) {
+        claimTimesMs.put(
+            firstPort, Files.getLastModifiedTime(claim, LinkOption.NOFOLLOW_LINKS).toMillis());
+      }
+    }
+    blocks.sort(Comparator.comparingLong(block -> claimTimesMs.getOrDefault(block, 0L)));
+    return blocks;
+  }
+
+  /** Claims the next candidate block, unless a process listens on one of its ports. */
+  private void claimNextBlock() throws IOException {
+    Integer firstPort = candidateBlocks.poll();
+    if (firstPort == null) {
+      throw new IOException(
+          "too few free loopback ports from %d to %d; stop other local clusters"
+              .formatted(FIRST_PORT, END_PORT - 1));
+    }
+    List<Integer> ports = new ArrayList<>();
+    for (int port = firstPort; port < firstPort + BLOCK_PORT_COUNT; port++) {
+      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
+        ports.add(socket.getLocalPort());
+      } catch (BindException inUse) {
+        return;
+      }
+    }
+    Files.deleteIfExists(getClaim(firstPort));
+    Files.createSymbolicLink(getClaim(firstPort), configFile);
+    claimedPorts.addAll(ports);
+  }
+
+  private Path getClaim(int firstPort) {
+    return registry.resolve(Integer.toString(firstPort));
+  }
+}

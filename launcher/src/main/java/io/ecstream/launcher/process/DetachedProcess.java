@@ -1,0 +1,106 @@
+package io.ecstream.launcher.process;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A process that outlives its parent and terminal. Its pid file holds {@code PID START_TICKS
+ * BOOT_ID}, so a process that reuses the pid, even after a reboot, is never taken for it.
+ */
+public record DetachedProcess(long pid, long startTicks) {
+  private static final Pattern PID_FILE_SYNTAX =
+      Pattern.compile("([0-9]{1,9}) ([0-9]{1,18}) (\\S+)\n");
+  private static final String BOOT_ID = readBootId();
+
+  /**
+   * Starts a background job in its own process group, which terminal signals do not reach. It is
+   * not a new session: Linux's autogroup scheduling divides CPU time equally between sessions, so
+   * all threads of a source together would have the weight of one processor.
+   */
+  private static final String START_SCRIPT =
+      "set -m; log=$1; shift; \"$@\" </dev/null >>\"$log\" 2>&1 & echo $!";
+
+  /** Starts {@code command} with its output appended to {@code logFile}. */
+  public static DetachedProcess start(List<String> command, Path logFile, Path pidFile)
+      throws IOException {
+    Files.createDirectories(logFile.getParent());
+    Files.createDirectories(pidFile.getParent());
+    List<String> shellCommand =
+        new ArrayList<>(List.of("bash", "-c", START_SCRIPT, "bash", logFile.toString()));
+    shellCommand.addAll(command);
+    Process shell =
+        new ProcessBuilder(shellCommand).redirectError(Redirect.appendTo(logFile.toFile())).start();
+    shell.getOutputStream().close();
+    long pid;
+    try (BufferedReader output = shell.inputReader()) {
+      pid = Long.parseLong(output.readLine());
+    } catch (NumberFormatException e) {
+      throw new IOException("bash did not start " + command.getFirst() + "; see " + logFile, e);
+    }
+    DetachedProcess process =
+        new DetachedProcess(pid, ProcessStat.read(pid).map(ProcessStat::startTicks).orElse(0L));
+    try {
+      Files.writeString(pidFile, pid + " " + process.startTicks() + " " + BOOT_ID + "\n");
+    } catch (IOException e) {
+      process.sendSignal(Signal.KILL);
+      throw e;
+    }
+    return process;
+  }
+
+  /** Returns the process of {@code pidFile} if it is alive. */
+  public static Optional<DetachedProcess> find(Path pidFile) {
+    Matcher matcher;
+    try {
+      matcher = PID_FILE_SYNTAX.matcher(Files.readString(pidFile));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (!matcher.matches() || !matcher.group(3).equals(BOOT_ID)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+            new DetachedProcess(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))))
+        .filter(DetachedProcess::isAlive);
+  }
+
+  public boolean isAlive() {
+    return readStat().isPresent();
+  }
+
+  public boolean isPaused() {
+    return readStat().filter(ProcessStat::isPaused).isPresent();
+  }
+
+  /** Sends {@code signal} unless the process has exited. */
+  public void sendSignal(Signal signal) throws IOException {
+    if (isAlive()) {
+      SystemCalls.sendSignal(pid, signal);
+    }
+  }
+
+  private Optional<ProcessStat> readStat() {
+    return ProcessStat.read(pid)
+        .filter(stat -> stat.startTicks() == startTicks && !stat.hasExited());
+  }
+
+  private static String readBootId() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException("a local cluster requires Linux with /proc mounted", e);
+    }
+  }
+}
