@@ -1,0 +1,118 @@
+package io.ecstream.server.metadata;
+
+import io.ecstream.protocol.v1.ImportModelRequest;
+import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.ImportReceipt;
+import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.RecordReference;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The total order of micro-batches and model imports, from the cluster's checkpoint on. */
+public final class BatchOrder {
+  private static final int IMPORT_RECEIPT_COUNT = 16;
+
+  private final List<OrderedBatch> batches = new ArrayList<>();
+  private final Map<RecordId, RecordReference> retainedRecords = new HashMap<>();
+  private final List<ImportReceipt> importReceipts;
+  private Checkpoint checkpoint;
+  private long chargedBytes;
+
+  BatchOrder(MetadataSnapshot snapshot) {
+    checkpoint = snapshot.getCheckpoint();
+    importReceipts = new ArrayList<>(snapshot.getImportReceiptsList());
+    snapshot.getBatchesList().forEach(this::retainBatch);
+  }
+
+  void writeSnapshot(MetadataSnapshot.Builder snapshot) {
+    snapshot.setCheckpoint(checkpoint).addAllBatches(batches).addAllImportReceipts(importReceipts);
+  }
+
+  /** Returns the point from which every result can be recomputed. Earlier payload is released. */
+  public Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  public long getNextBatch() {
+    return checkpoint.getNextBatch() + batches.size();
+  }
+
+  public long getNextOffset() {
+    return batches.isEmpty()
+        ? checkpoint.getNextOffset()
+        : batches.getLast().getFirstOffset() + batches.getLast().getEventCount();
+  }
+
+  /** Returns a position from the checkpoint up to, but excluding, {@link #getNextBatch}. */
+  public OrderedBatch getBatch(long batchNumber) {
+    return batches.get(Math.toIntExact(batchNumber - checkpoint.getNextBatch()));
+  }
+
+  /** Returns the record if it is committed and not yet released. */
+  public @Nullable RecordReference findRetainedRecord(RecordId id) {
+    return retainedRecords.get(id);
+  }
+
+  long getChargedBytes() {
+    return chargedBytes;
+  }
+
+  OrderedBatch appendBatch(OrderedBatch.Builder builder) {
+    OrderedBatch batch = builder.setBatch(getNextBatch()).setFirstOffset(getNextOffset()).build();
+    retainBatch(batch);
+    return batch;
+  }
+
+  ImportModelResponse importModel(ImportModelRequest request) {
+    for (ImportReceipt receipt : importReceipts) {
+      if (receipt.getImportToken() == request.getImportToken()) {
+        return receipt.getResponse();
+      }
+    }
+    OrderedBatch batch =
+        appendBatch(OrderedBatch.newBuilder().setImportedModel(request.getCoefficients()));
+    ImportModelResponse response =
+        ImportModelResponse.newBuilder()
+            .setBatch(batch.getBatch())
+            .setFirstOffset(batch.getFirstOffset())
+            .build();
+    importReceipts.add(
+        ImportReceipt.newBuilder()
+            .setImportToken(request.getImportToken())
+            .setResponse(response)
+            .build());
+    if (importReceipts.size() > IMPORT_RECEIPT_COUNT) {
+      importReceipts.removeFirst();
+    }
+    return response;
+  }
+
+  /** Releases every position before {@code candidate}, if that is newer than the checkpoint. */
+  void advanceCheckpoint(Checkpoint candidate) {
+    long releasedCount = candidate.getNextBatch() - checkpoint.getNextBatch();
+    if (releasedCount <= 0) {
+      return;
+    }
+    List<OrderedBatch> released = batches.subList(0, Math.toIntExact(releasedCount));
+    for (OrderedBatch batch : released) {
+      retainedRecords.remove(batch.getRecord().getId());
+      chargedBytes -= BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
+    }
+    released.clear();
+    checkpoint = candidate;
+  }
+
+  private void retainBatch(OrderedBatch batch) {
+    batches.add(batch);
+    chargedBytes += BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
+    if (batch.hasRecord()) {
+      retainedRecords.put(batch.getRecord().getId(), batch.getRecord());
+    }
+  }
+}

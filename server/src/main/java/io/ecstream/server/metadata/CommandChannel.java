@@ -1,0 +1,160 @@
+package io.ecstream.server.metadata;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.wire.ClusterDefinition;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.CommandList;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.OpenSession;
+import io.ecstream.server.wire.Proposal;
+import io.ecstream.server.wire.Propose;
+import io.ecstream.server.wire.SessionState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Gets this node's commands applied exactly once and in order. One proposal is in flight and is
+ * repeated until it is applied; commands that arrive meanwhile form the next one.
+ */
+final class CommandChannel {
+  private static final int MAX_PROPOSAL_BYTES = 256 << 10;
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
+  private static final int COMMAND_OVERHEAD_BYTES = 512;
+
+  private record PendingCommand(Command command, Consumer<Outcome> completion) {
+    int getChargedBytes() {
+      return command.getSerializedSize() + COMMAND_OVERHEAD_BYTES;
+    }
+  }
+
+  private final Environment environment;
+  private final List<String> controllerIds;
+  private final ClusterDefinition definition;
+  private final long token;
+  private final Deque<PendingCommand> queue = new ArrayDeque<>();
+  private final Interval retryInterval = new Interval(50);
+  private List<PendingCommand> inFlightCommands = List.of();
+  private ByteString inFlightProposal = ByteString.EMPTY;
+  private long inFlightSequence;
+  private long queuedBytes;
+  private long incarnation;
+
+  CommandChannel(Environment environment, ClusterConfig config) {
+    this.environment = environment;
+    controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
+    token = environment.getRandom().nextLong() | 1;
+    definition =
+        ClusterDefinition.newBuilder()
+            .setFormatVersion(MetadataState.FORMAT_VERSION)
+            .setHistoryId(environment.getRandom().nextLong())
+            .setJobFingerprint(config.job().computeFingerprint())
+            .addAllSubscriptions(config.subscriptions())
+            .build();
+  }
+
+  /** Returns this process's incarnation, or 0 until its session is open. */
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  void submitCommand(Command command, Consumer<Outcome> completion) {
+    if (queuedBytes > MAX_QUEUED_BYTES) {
+      environment.execute(() -> completion.accept(Outcome.UNKNOWN));
+      return;
+    }
+    PendingCommand pending = new PendingCommand(command, completion);
+    queue.addLast(pending);
+    queuedBytes += pending.getChargedBytes();
+  }
+
+  void handleAppliedProposal(MetadataState.AppliedProposal applied) {
+    if (applied.incarnation() == incarnation
+        && !applied.outcomes().isEmpty()
+        && applied.nodeId().equals(environment.getNodeId())) {
+      List<PendingCommand> completed = takeInFlightCommands();
+      for (int index = 0; index < completed.size(); index++) {
+        completed.get(index).completion().accept(applied.outcomes().get(index));
+      }
+    }
+  }
+
+  void poll(MetadataState state, long nowNanos) {
+    SessionState session = state.getSession(environment.getNodeId());
+    if (session.getToken() != token) {
+      openSession(session, nowNanos);
+      return;
+    }
+    incarnation = session.getIncarnation();
+    if (session.getNextSequence() > inFlightSequence) {
+      // A snapshot has skipped over the proposal, if one is still in flight.
+      takeInFlightCommands().forEach(pending -> pending.completion().accept(Outcome.UNKNOWN));
+    }
+    if (!inFlightCommands.isEmpty()) {
+      if (retryInterval.tryRestart(nowNanos)) {
+        sendProposal(inFlightProposal, true);
+      }
+    } else if (!queue.isEmpty()) {
+      proposeQueuedCommands(session.getNextSequence());
+      retryInterval.restart(nowNanos);
+    }
+  }
+
+  private void openSession(SessionState session, long nowNanos) {
+    if (incarnation != 0) {
+      throw new FatalNodeException(
+          "another process has started as node %s (incarnation %d replaces %d); run one process per node id"
+              .formatted(environment.getNodeId(), session.getIncarnation(), incarnation));
+    }
+    if (retryInterval.tryRestart(nowNanos)) {
+      OpenSession.Builder request =
+          OpenSession.newBuilder()
+              .setExpectedIncarnation(session.getIncarnation())
+              .setToken(token)
+              .setDefinition(definition);
+      sendProposal(createProposal().setOpenSession(request).build().toByteString(), true);
+    }
+  }
+
+  private void proposeQueuedCommands(long sequence) {
+    CommandList.Builder list =
+        CommandList.newBuilder().setIncarnation(incarnation).setSequence(sequence);
+    inFlightCommands = new ArrayList<>();
+    long proposalBytes = 0;
+    while (!queue.isEmpty() && proposalBytes < MAX_PROPOSAL_BYTES) {
+      PendingCommand pending = queue.removeFirst();
+      inFlightCommands.add(pending);
+      list.addCommands(pending.command());
+      proposalBytes += pending.getChargedBytes();
+    }
+    queuedBytes -= proposalBytes;
+    inFlightSequence = sequence;
+    inFlightProposal = createProposal().setCommandList(list).build().toByteString();
+    sendProposal(inFlightProposal, false);
+  }
+
+  private List<PendingCommand> takeInFlightCommands() {
+    List<PendingCommand> commands = inFlightCommands;
+    inFlightCommands = List.of();
+    return commands;
+  }
+
+  private Proposal.Builder createProposal() {
+    return Proposal.newBuilder().setNodeId(environment.getNodeId());
+  }
+
+  private void sendProposal(ByteString proposal, boolean isRetry) {
+    NodeMessage message =
+        NodeMessage.newBuilder()
+            .setPropose(Propose.newBuilder().setProposal(proposal).setIsRetry(isRetry))
+            .build();
+    controllerIds.forEach(controllerId -> environment.getNetwork().send(controllerId, message));
+  }
+}

@@ -1,0 +1,133 @@
+package io.ecstream.server.metadata;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.storage.RecordLog;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.FollowMetadata;
+import io.ecstream.server.wire.MetadataEntries;
+import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.NodeMessage;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A source's or sink's copy of the metadata. It follows every controller at once and takes each
+ * entry from whichever sends it first, so it needs no failover of its own.
+ */
+public final class MetadataReplica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataReplica.class);
+  private static final long CONTACT_TIMEOUT_NANOS = 150_000_000;
+  private static final long SILENCE_WARNING_NANOS = 10_000_000_000L;
+
+  private final Environment environment;
+  private final List<String> controllerIds;
+  private final String jobFingerprint;
+  private final HistoryGuard historyGuard;
+  private final CommandChannel commandChannel;
+  private final Interval followInterval = new Interval(20);
+  private final Interval warningInterval = new Interval(30_000);
+  private MetadataState state = new MetadataState();
+  private boolean hasSnapshot;
+  private long lastContactNanos;
+
+  public MetadataReplica(Environment environment, ClusterConfig config, RecordLog historyLog) {
+    this.environment = environment;
+    controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
+    jobFingerprint = config.job().computeFingerprint();
+    historyGuard = new HistoryGuard(historyLog);
+    commandChannel = new CommandChannel(environment, config);
+    lastContactNanos = environment.getNanoTime();
+    Gauge.builder("ecstream.backlog.bytes", () -> state.getBacklogBytes())
+        .description("Retained input and results")
+        .register(environment.getMeterRegistry());
+  }
+
+  /** Returns a prefix of the committed history, possibly empty. A snapshot replaces the object. */
+  public MetadataState getState() {
+    return state;
+  }
+
+  /** Returns this process's incarnation, or 0 until its session is open. */
+  public long getIncarnation() {
+    return commandChannel.getIncarnation();
+  }
+
+  /** Returns whether the state includes everything committed before this process started. */
+  public boolean isSessionOpen() {
+    return getIncarnation() != 0;
+  }
+
+  /** Returns whether the session is open and a controller of a working quorum answers. */
+  public boolean isConnected() {
+    return isSessionOpen() && environment.getNanoTime() - lastContactNanos < CONTACT_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Queues a command. Commands are applied at most once and in order; {@code completion} runs when
+   * this replica has applied the command, or with {@link Outcome#UNKNOWN}.
+   */
+  public void submitCommand(Command.Builder command, Consumer<Outcome> completion) {
+    commandChannel.submitCommand(command.build(), completion);
+  }
+
+  public void handleEntries(MetadataEntries entries) {
+    long skippedCount = state.getAppliedCount() - entries.getAppliedCount();
+    if (!hasSnapshot || skippedCount < 0) {
+      return;
+    }
+    if (skippedCount == 0 && entries.getHistoryHash() != state.getHistoryHash()) {
+      throw HistoryGuard.createContradiction(state.getAppliedCount());
+    }
+    lastContactNanos = environment.getNanoTime();
+    for (long index = skippedCount; index < entries.getProposalsCount(); index++) {
+      commandChannel.handleAppliedProposal(state.applyProposal(entries.getProposals((int) index)));
+    }
+    state.verifyDefinition(jobFingerprint);
+  }
+
+  public void handleSnapshot(MetadataSnapshot snapshot) {
+    long minimumCount = hasSnapshot ? state.getAppliedCount() + 1 : historyGuard.getRecordedCount();
+    if (snapshot.getAppliedCount() >= minimumCount) {
+      state = MetadataState.fromSnapshot(snapshot);
+      state.verifyDefinition(jobFingerprint);
+      historyGuard.verifyHistory(state);
+      hasSnapshot = true;
+      lastContactNanos = environment.getNanoTime();
+    }
+  }
+
+  public void poll(long nowNanos) {
+    if (followInterval.tryRestart(nowNanos)) {
+      followControllers(nowNanos);
+    }
+    if (hasSnapshot) {
+      commandChannel.poll(state, nowNanos);
+      historyGuard.recordProgress(state, nowNanos);
+    }
+  }
+
+  private void followControllers(long nowNanos) {
+    long appliedCount = hasSnapshot ? state.getAppliedCount() : historyGuard.getRecordedCount();
+    NodeMessage message =
+        NodeMessage.newBuilder()
+            .setFollowMetadata(
+                FollowMetadata.newBuilder()
+                    .setAppliedCount(appliedCount)
+                    .setNeedsSnapshot(!hasSnapshot))
+            .build();
+    controllerIds.forEach(controllerId -> environment.getNetwork().send(controllerId, message));
+    if (nowNanos - lastContactNanos > SILENCE_WARNING_NANOS
+        && warningInterval.tryRestart(nowNanos)) {
+      LOGGER.warn(
+          "No controller with a quorum and at least {} committed entries answers; check {}",
+          appliedCount,
+          controllerIds);
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package io.ecstream.server.metadata;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.wire.ClusterDefinition;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.CommandList;
+import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.OpenSession;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.ProducerRange;
+import io.ecstream.server.wire.Proposal;
+import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.ReportSinkProgress;
+import io.ecstream.server.wire.RowRange;
+import io.ecstream.server.wire.SessionState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * The cluster's metadata, a deterministic function of the committed proposals. Controllers, sources
+ * and sinks each run a copy.
+ */
+public final class MetadataState {
+  /** The version of the stored proposals and snapshots. */
+  public static final int FORMAT_VERSION = 1;
+
+  private static final int RESULT_COPY_COUNT = 2;
+
+  /** The outcome of each command of a proposal; none if it opened a session or was a duplicate. */
+  public record AppliedProposal(String nodeId, long incarnation, List<Outcome> outcomes) {}
+
+  private final Map<String, SessionState> sessions;
+  private final ProducerTable producers;
+  private final SubscriptionTable subscriptions;
+  private final BatchOrder order;
+  private ClusterDefinition definition;
+  private long appliedCount;
+  private long historyHash;
+
+  /** Creates the state before the first proposal. */
+  public MetadataState() {
+    this(MetadataSnapshot.getDefaultInstance());
+  }
+
+  private MetadataState(MetadataSnapshot snapshot) {
+    sessions = new HashMap<>(snapshot.getSessionsMap());
+    producers = new ProducerTable(snapshot);
+    subscriptions = new SubscriptionTable(snapshot);
+    order = new BatchOrder(snapshot);
+    definition = snapshot.getDefinition();
+    appliedCount = snapshot.getAppliedCount();
+    historyHash = snapshot.getHistoryHash();
+  }
+
+  public static MetadataState fromSnapshot(MetadataSnapshot snapshot) {
+    return new MetadataState(snapshot);
+  }
+
+  public MetadataSnapshot toSnapshot() {
+    MetadataSnapshot.Builder snapshot =
+        MetadataSnapshot.newBuilder()
+            .setAppliedCount(appliedCount)
+            .setHistoryHash(historyHash)
+            .setDefinition(definition)
+            .putAllSessions(sessions);
+    producers.writeSnapshot(snapshot);
+    subscriptions.writeSnapshot(snapshot);
+    order.writeSnapshot(snapshot);
+    return snapshot.build();
+  }
+
+  public long getAppliedCount() {
+    return appliedCount;
+  }
+
+  public long getHistoryHash() {
+    return historyHash;
+  }
+
+  /** Returns the definition, which is empty until the first session has opened. */
+  public ClusterDefinition getDefinition() {
+    return definition;
+  }
+
+  /** Stops the node if the cluster was started with another job or a newer stored format. */
+  public void verifyDefinition(String jobFingerprint) {
+    if (definition.getFormatVersion() > FORMAT_VERSION) {
+      throw new FatalNodeException(
+          "the cluster's metadata has format version %d, but this release reads up to %d; upgrade it"
+              .formatted(definition.getFormatVersion(), FORMAT_VERSION));
+    }
+    if (isDefined() && !definition.getJobFingerprint().equals(jobFingerprint)) {
+      throw new FatalNodeException(
+          "the configured job (fingerprint %s) is not the job that this cluster recorded at its first start (%s); restore that job or start a new cluster"
+              .formatted(jobFingerprint, definition.getJobFingerprint()));
+    }
+  }
+
+  public ProducerTable getProducers() {
+    return producers;
+  }
+
+  public SubscriptionTable getSubscriptions() {
+    return subscriptions;
+  }
+
+  public BatchOrder getOrder() {
+    return order;
+  }
+
+  public SessionState getSession(String nodeId) {
+    return sessions.getOrDefault(nodeId, SessionState.getDefaultInstance());
+  }
+
+  /** Returns the charge of the retained payload and results. */
+  public long getBacklogBytes() {
+    return order.getChargedBytes() + subscriptions.getChargedBytes();
+  }
+
+  /**
+   * Returns whether the record is released or can never be committed. That is permanent, so a
+   * replica that lags errs only toward keeping the record.
+   */
+  public boolean isRecordObsolete(RecordId id) {
+    SessionState session = getSession(id.getSourceId());
+    boolean isJudged =
+        id.getIncarnation() < session.getIncarnation()
+            || (id.getIncarnation() == session.getIncarnation()
+                && id.getIndex() < session.getNextRecordIndex());
+    return isJudged && order.findRetainedRecord(id) == null;
+  }
+
+  /** Returns whether every result below {@code offset} is consumed or synced on both sinks. */
+  public boolean areResultsSafe(long offset) {
+    return offset <= subscriptions.getRetainedOffset()
+        || sessions.values().stream().filter(session -> session.getSyncedOffset() >= offset).count()
+            >= RESULT_COPY_COUNT;
+  }
+
+  /** Applies the next committed proposal. */
+  public AppliedProposal applyProposal(ByteString bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.asReadOnlyByteBuffer());
+    historyHash = historyHash * 0x9E3779B97F4A7C15L + checksum.getValue() + 1;
+    appliedCount++;
+
+    Proposal proposal = Protobufs.parseMessage(Proposal.parser(), bytes);
+    String nodeId = proposal.getNodeId();
+    if (proposal.hasOpenSession()) {
+      openSession(nodeId, proposal.getOpenSession());
+    }
+    CommandList list = proposal.getCommandList();
+    List<Outcome> outcomes = proposal.hasCommandList() ? applyCommands(nodeId, list) : List.of();
+    return new AppliedProposal(nodeId, list.getIncarnation(), outcomes);
+  }
+
+  private boolean isDefined() {
+    return definition.getFormatVersion() != 0;
+  }
+
+  private void openSession(String nodeId, OpenSession request) {
+    if (!isDefined()) {
+      definition = request.getDefinition();
+      for (String name : definition.getSubscriptionsList()) {
+        subscriptions.createSubscription(
+            CreateSubscriptionRequest.newBuilder().setName(name).build());
+      }
+    }
+    if (request.getExpectedIncarnation() == getSession(nodeId).getIncarnation()
+        && request.getDefinition().getJobFingerprint().equals(definition.getJobFingerprint())) {
+      // This also withdraws synced_offset: the node may have lost its disk.
+      sessions.put(
+          nodeId,
+          SessionState.newBuilder()
+              .setIncarnation(request.getExpectedIncarnation() + 1)
+              .setToken(request.getToken())
+              .build());
+    }
+  }
+
+  private List<Outcome> applyCommands(String nodeId, CommandList list) {
+    SessionState session = getSession(nodeId);
+    if (list.getIncarnation() != session.getIncarnation()
+        || list.getSequence() != session.getNextSequence()) {
+      return List.of();
+    }
+    sessions.put(nodeId, session.toBuilder().setNextSequence(list.getSequence() + 1).build());
+    List<Outcome> outcomes = new ArrayList<>(list.getCommandsCount());
+    for (Command command : list.getCommandsList()) {
+      outcomes.add(applyCommand(nodeId, command));
+    }
+    return outcomes;
+  }
+
+  private Outcome applyCommand(String nodeId, Command command) {
+    return switch (command.getKindCase()) {
+      case COMMIT_RECORD -> commitRecord(nodeId, command.getCommitRecord());
+      case OPEN_PRODUCER -> new Outcome.Answered(producers.openProducer(command.getOpenProducer()));
+      case COMMIT_POSITION -> subscriptions.commitPosition(command.getCommitPosition());
+      case CREATE_SUBSCRIPTION -> subscriptions.createSubscription(command.getCreateSubscription());
+      case DELETE_SUBSCRIPTION ->
+          subscriptions.deleteSubscription(command.getDeleteSubscription().getName());
+      case IMPORT_MODEL -> new Outcome.Answered(order.importModel(command.getImportModel()));
+      case REPORT_SINK_PROGRESS -> recordSinkProgress(nodeId, command.getReportSinkProgress());
+      case READ_BARRIER -> Outcome.APPLIED;
+      case KIND_NOT_SET ->
+          throw new FatalNodeException(
+              "node " + nodeId + " committed a command that this release lacks; upgrade it");
+    };
+  }
+
+  /** Judges each range by itself, and orders the accepted rows as one micro-batch. */
+  private Outcome commitRecord(String sourceId, CommitRecord command) {
+    long nextRecordIndex = command.getRecord().getId().getIndex() + 1;
+    sessions.put(
+        sourceId, getSession(sourceId).toBuilder().setNextRecordIndex(nextRecordIndex).build());
+
+    OrderedBatch.Builder batch = OrderedBatch.newBuilder().setRecord(command.getRecord());
+    List<ProduceResponse> responses = new ArrayList<>(command.getRangesCount());
+    long resultBytes = 0;
+    int firstRow = 0;
+    for (ProducerRange range : command.getRangesList()) {
+      Optional<ProduceResponse> rejection = producers.findRejection(range);
+      long charge =
+          BacklogCharge.computeBatchCharge(
+              command.getRecord().getPayloadBytes(), resultBytes + range.getResultBytes());
+      if (rejection.isPresent()) {
+        responses.add(rejection.get());
+      } else if (getBacklogBytes() + charge > command.getMaxBacklogBytes()) {
+        responses.add(ProducerTable.createRefusal(range, "backlog.max_bytes is reached"));
+      } else {
+        responses.add(producers.acceptRange(range));
+        resultBytes += range.getResultBytes();
+        batch
+            .setEventCount(batch.getEventCount() + range.getEventCount())
+            .setLabelledCount(batch.getLabelledCount() + range.getLabelledCount())
+            .addAcceptedRows(
+                RowRange.newBuilder().setFirstRow(firstRow).setRowCount(range.getEventCount()));
+      }
+      firstRow += range.getEventCount();
+    }
+    if (batch.getEventCount() > 0) {
+      order.appendBatch(batch.getEventCount() == firstRow ? batch.clearAcceptedRows() : batch);
+      subscriptions.addResults(batch.getEventCount(), resultBytes);
+    }
+    return new Outcome.Judged(responses);
+  }
+
+  private Outcome recordSinkProgress(String sinkId, ReportSinkProgress report) {
+    sessions.put(
+        sinkId, getSession(sinkId).toBuilder().setSyncedOffset(report.getSyncedOffset()).build());
+    if (areResultsSafe(report.getCheckpoint().getNextOffset())) {
+      order.advanceCheckpoint(report.getCheckpoint());
+    }
+    return Outcome.APPLIED;
+  }
+}

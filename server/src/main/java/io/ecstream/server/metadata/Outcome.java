@@ -1,0 +1,38 @@
+package io.ecstream.server.metadata;
+
+import com.google.protobuf.Message;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.runtime.Responder;
+import io.grpc.Status;
+import java.util.List;
+
+/** What a command did. */
+public sealed interface Outcome {
+  /** The command was applied and has no response. */
+  Outcome APPLIED = new Applied();
+
+  /** The proposer cannot tell whether the command was applied. */
+  Outcome UNKNOWN =
+      new Failed(Status.UNAVAILABLE.withDescription("the outcome is unknown; repeat the call"));
+
+  /** See {@link #APPLIED}. */
+  record Applied() implements Outcome {}
+
+  /** The verdict on each range of a committed record. */
+  record Judged(List<ProduceResponse> responses) implements Outcome {}
+
+  /** The response to the public request that the command holds. */
+  record Answered(Message response) implements Outcome {}
+
+  /** The command failed, or its outcome is {@link #UNKNOWN}. */
+  record Failed(Status status) implements Outcome {}
+
+  /** Ends the client's call with this {@link Answered} or {@link Failed} outcome. */
+  default <T> void completeCall(Class<T> responseType, Responder<T> responder) {
+    if (this instanceof Failed failed) {
+      responder.fail(failed.status());
+    } else {
+      responder.respond(responseType.cast(((Answered) this).response()));
+    }
+  }
+}
