@@ -2,7 +2,9 @@ package io.ecstream.core.model;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /** Everything that determines the results of an ordered sequence of micro-batches. */
@@ -15,6 +17,31 @@ public record Job(
     int maxBatchEvents) {
   public static final int DEFAULT_MAX_BATCH_EVENTS = 500;
   public static final int MAX_BATCH_FEATURE_BYTES = 4 << 20;
+  public static final int MAX_FEATURES = 16_384;
+  public static final int MAX_BATCH_EVENTS = 100_000;
+
+  /** Throws {@link IllegalArgumentException} with a message that names the job file's key. */
+  public Job {
+    features = List.copyOf(features);
+    initialWeights = List.copyOf(initialWeights);
+    validateFeatures(features);
+    if (initialWeights.size() != features.size()) {
+      throw new IllegalArgumentException(
+          "initial_model.weights has %d values for %d features; give one weight for each feature"
+              .formatted(initialWeights.size(), features.size()));
+    }
+    for (int index = 0; index < initialWeights.size(); index++) {
+      optimizer.validateCoefficient(
+          "initial_model.weights[" + index + "]", initialWeights.get(index));
+    }
+    optimizer.validateCoefficient("initial_model.intercept", initialIntercept);
+    if (maxBatchEvents < 1 || maxBatchEvents > MAX_BATCH_EVENTS) {
+      throw new IllegalArgumentException(
+          "batch.max_events is %d; use a number from 1 to %d"
+              .formatted(maxBatchEvents, MAX_BATCH_EVENTS));
+    }
+    optimizer.validateWeightDecay(maxBatchEvents);
+  }
 
   /** Returns the job with {@code features} and every default. */
   public static Job withDefaults(List<Feature> features) {
@@ -41,5 +68,20 @@ public record Job(
   /** Returns a digest that differs between any two different jobs. */
   public String computeFingerprint() {
     return UUID.nameUUIDFromBytes(toString().getBytes(StandardCharsets.UTF_8)).toString();
+  }
+
+  private static void validateFeatures(List<Feature> features) {
+    if (features.isEmpty() || features.size() > MAX_FEATURES) {
+      throw new IllegalArgumentException(
+          "features has %d entries; list from 1 to %d".formatted(features.size(), MAX_FEATURES));
+    }
+    Set<String> names = new HashSet<>();
+    for (Feature feature : features) {
+      if (!names.add(Feature.normalizeName(feature.name()))) {
+        throw new IllegalArgumentException(
+            "features: the name '%s' is a duplicate (case is ignored); rename or remove one"
+                .formatted(feature.name()));
+      }
+    }
   }
 }

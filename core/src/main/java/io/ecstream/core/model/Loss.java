@@ -1,7 +1,25 @@
 package io.ecstream.core.model;
 
-/** The loss that the model minimizes. */
+import io.ecstream.core.numeric.Kernels;
+
+/** The loss that the model minimizes. Its derivative by the margin is prediction - label. */
 public enum Loss {
+  /** Labels are 0 or 1, and the prediction is the sigmoid of the margin. */
   LOGISTIC,
-  SQUARED
+  /** Labels are any finite number, and the prediction is the margin. */
+  SQUARED;
+
+  private static final double SQUARED_RESIDUAL_CLIP_FACTOR = 100;
+
+  /** Returns the magnitude to which prediction - label is clamped. */
+  double getMaxResidual(double gradientClip) {
+    return this == LOGISTIC ? 1 : SQUARED_RESIDUAL_CLIP_FACTOR * gradientClip;
+  }
+
+  /** Converts margins in place; {@code length} is aligned for {@link Kernels}. */
+  void convertToPredictions(double[] margins, int length) {
+    if (this == LOGISTIC) {
+      Kernels.getPreferred().computeSigmoids(margins, length);
+    }
+  }
 }

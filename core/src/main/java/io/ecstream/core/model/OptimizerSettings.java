@@ -1,9 +1,51 @@
 package io.ecstream.core.model;
 
-/** The {@code optimizer} section of a job. */
+/**
+ * The {@code optimizer} section of a job. Within the accepted ranges, no sequence of updates
+ * overflows a coefficient or the optimizer state; docs/model.md has the bounds.
+ */
 public record OptimizerSettings(
     Type type, double learningRate, double l1, double l2, double gradientClip) {
+  private static final double MAX_FACTOR = 1e20;
+  private static final double MIN_FTRL_LEARNING_RATE = 1e-20;
+  private static final double MIN_GRADIENT_CLIP = 1e-6;
+  private static final double MAX_GRADIENT_CLIP = 1e50;
+  private static final double MAX_SGD_COEFFICIENT = 1e300;
+  private static final double MAX_ADAPTIVE_COEFFICIENT = 1e100;
+
   public static final OptimizerSettings DEFAULTS = new OptimizerSettings(Type.SGD, 2e-4, 0, 0, 100);
+
+  public OptimizerSettings {
+    double minLearningRate = type == Type.FTRL ? MIN_FTRL_LEARNING_RATE : 0;
+    Ranges.requireRange("optimizer.learning_rate", learningRate, minLearningRate, MAX_FACTOR);
+    Ranges.requireRange("optimizer.l1", l1, 0, MAX_FACTOR);
+    Ranges.requireRange("optimizer.l2", l2, 0, MAX_FACTOR);
+    Ranges.requireRange(
+        "optimizer.gradient_clip", gradientClip, MIN_GRADIENT_CLIP, MAX_GRADIENT_CLIP);
+    if (l1 != 0 && type != Type.FTRL) {
+      throw new IllegalArgumentException(
+          "optimizer.l1 is "
+              + l1
+              + ", but only ftrl applies it; set optimizer.type to ftrl or remove optimizer.l1");
+    }
+  }
+
+  /** Refuses a coefficient from which an update could overflow. */
+  void validateCoefficient(String key, double value) {
+    double limit = type == Type.SGD ? MAX_SGD_COEFFICIENT : MAX_ADAPTIVE_COEFFICIENT;
+    Ranges.requireRange(key, value, -limit, limit);
+  }
+
+  /** Refuses an SGD weight decay that amplifies the weights in a full micro-batch. */
+  void validateWeightDecay(int maxBatchEvents) {
+    double decay = learningRate * l2 * maxBatchEvents;
+    if (type == Type.SGD && decay >= 2) {
+      throw new IllegalArgumentException(
+          "optimizer.learning_rate * optimizer.l2 * batch.max_events is "
+              + decay
+              + ", so the weights can overflow; reduce one of them until the product is below 2");
+    }
+  }
 
   /** The update rule. */
   public enum Type {

@@ -1,0 +1,105 @@
+package io.ecstream.core;
+
+import io.ecstream.core.coding.ErasureCode;
+import io.ecstream.core.coding.PieceProducts;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.numeric.LittleEndian;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+
+/** A synthetic micro-batch in read-only heap buffers, with a model to score it. */
+final class WarmUpBatch {
+  /** Bounds the work on one micro-batch of a wide job. */
+  private static final int MAX_VALUES = 8192;
+
+  final int rowCount;
+  final double[] coefficients;
+  final ByteBuffer rows;
+  final ByteBuffer labels;
+  final ByteBuffer sampleWeights;
+
+  private enum Content {
+    NORMAL,
+    ZERO_MODEL,
+    ZERO_ROWS,
+    ONE_HOT,
+    OUTLIERS,
+    EXTREMES
+  }
+
+  private WarmUpBatch(
+      int featureCount, int rowCount, Content content, double labelShare, SplittableRandom random) {
+    this.rowCount = rowCount;
+    coefficients = new double[featureCount + 1];
+    for (int index = 0; content != Content.ZERO_MODEL && index <= featureCount; index++) {
+      coefficients[index] = random.nextDouble(-1, 1);
+    }
+    double[] values = new double[rowCount * featureCount];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = drawValue(content, random);
+    }
+    double[] labelValues = new double[rowCount];
+    double[] weightValues = new double[content == Content.OUTLIERS ? rowCount : 0];
+    for (int row = 0; row < rowCount; row++) {
+      labelValues[row] = random.nextDouble() < labelShare ? random.nextInt(2) : Double.NaN;
+    }
+    for (int row = 0; row < weightValues.length; row++) {
+      weightValues[row] = Math.scalb(1.0, random.nextInt(20));
+    }
+    rows = LittleEndian.encodeDoubles(values).asReadOnlyBuffer();
+    labels = LittleEndian.encodeDoubles(labelValues).asReadOnlyBuffer();
+    sampleWeights = LittleEndian.encodeDoubles(weightValues).asReadOnlyBuffer();
+  }
+
+  /** Returns mostly ordinary rows, and enough of every other kind to reach each branch. */
+  static List<WarmUpBatch> createBatches(Job job, ErasureCode code) {
+    SplittableRandom random = new SplittableRandom(1);
+    int featureCount = job.getFeatureCount();
+    int smallRowCount = code.getDataPieceCount() + 1;
+    int largeRowCount = Math.max(smallRowCount, Math.min(500, MAX_VALUES / featureCount));
+    List<WarmUpBatch> batches = new ArrayList<>();
+    batches.add(new WarmUpBatch(featureCount, largeRowCount, Content.NORMAL, 1, random));
+    batches.add(new WarmUpBatch(featureCount, largeRowCount - 1, Content.NORMAL, 0.05, random));
+    batches.add(new WarmUpBatch(featureCount, 1, Content.NORMAL, 1, random));
+    batches.add(new WarmUpBatch(featureCount, 2, Content.NORMAL, 0, random));
+    for (Content content : Content.values()) {
+      int rowCount = content == Content.EXTREMES ? 2 : smallRowCount;
+      batches.add(new WarmUpBatch(featureCount, rowCount, content, 0.9, random));
+    }
+    return batches;
+  }
+
+  List<ByteBuffer> encodePieces(ErasureCode code) {
+    int featureCount = coefficients.length - 1;
+    int rowBytes = featureCount * Double.BYTES;
+    List<ByteBuffer> pieces = new ArrayList<>();
+    for (int piece = 0; piece < code.getDataPieceCount(); piece++) {
+      int start = code.getFirstRow(piece, rowCount) * rowBytes;
+      pieces.add(rows.slice(start, code.getFirstRow(piece + 1, rowCount) * rowBytes - start));
+    }
+    for (Optional<ByteBuffer> piece : code.encodeParity(rows, featureCount, Integer.MAX_VALUE)) {
+      pieces.add(piece.orElseThrow().asReadOnlyBuffer());
+    }
+    return pieces;
+  }
+
+  ByteBuffer computeReply(ErasureCode code, List<ByteBuffer> pieces, int pieceIndex) {
+    return pieceIndex < code.getDataPieceCount()
+        ? PieceProducts.computeDataProducts(pieces.get(pieceIndex), coefficients)
+        : PieceProducts.computeParityProducts(pieces.get(pieceIndex), coefficients);
+  }
+
+  private static double drawValue(Content content, SplittableRandom random) {
+    double value = random.nextInt(16) == 0 ? 0 : random.nextDouble(-1, 1) * random.nextDouble(3);
+    return switch (content) {
+      case NORMAL, ZERO_MODEL -> value;
+      case ZERO_ROWS -> 0;
+      case ONE_HOT -> random.nextInt(8) == 0 ? 1 : 0;
+      case OUTLIERS -> random.nextInt(64) == 0 ? value * 1e15 : value;
+      case EXTREMES -> value * (random.nextBoolean() ? 5e307 : 1e-310);
+    };
+  }
+}

@@ -1,0 +1,22 @@
+package io.ecstream.core.model;
+
+/** AdaGrad (Duchi, Hazan and Singer, 2011). The state is each sum of squared gradients. */
+record AdagradOptimizer(double learningRate, double l2) implements Optimizer {
+  private static final double EPSILON = 1e-10;
+
+  @Override
+  public double[] createState(double[] coefficients) {
+    return new double[coefficients.length];
+  }
+
+  @Override
+  public void applyUpdate(
+      double[] coefficients, double[] state, double[] gradient, int labelledCount) {
+    for (int index = 0; index < coefficients.length; index++) {
+      double penalty = index == coefficients.length - 1 ? 0 : labelledCount * l2;
+      double slope = gradient[index] + penalty * coefficients[index];
+      state[index] += slope * slope;
+      coefficients[index] -= learningRate * slope / (Math.sqrt(state[index]) + EPSILON);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.ecstream.core.model;
+
+/**
+ * FTRL-Proximal (McMahan et al., 2013) with alpha = the learning rate and beta = 1. The state is
+ * the linear term z of each coefficient, followed by each sum of squared gradients n.
+ */
+record FtrlOptimizer(double learningRate, double l1, double l2) implements Optimizer {
+  private static final double BETA = 1;
+
+  /** Chooses n = 0 and the z whose closed-form minimizer is the given coefficient. */
+  @Override
+  public double[] createState(double[] coefficients) {
+    double[] state = new double[2 * coefficients.length];
+    for (int index = 0; index < coefficients.length; index++) {
+      double penaltyFactor = index == coefficients.length - 1 ? 0 : 1;
+      state[index] =
+          -coefficients[index] * (BETA / learningRate + penaltyFactor * l2)
+              - Math.signum(coefficients[index]) * penaltyFactor * l1;
+    }
+    return state;
+  }
+
+  @Override
+  public void applyUpdate(
+      double[] coefficients, double[] state, double[] gradient, int labelledCount) {
+    int count = coefficients.length;
+    for (int index = 0; index < count; index++) {
+      double penaltyFactor = index == count - 1 ? 0 : 1;
+      double previousNorm = Math.sqrt(state[count + index]);
+      state[count + index] += gradient[index] * gradient[index];
+      double norm = Math.sqrt(state[count + index]);
+      state[index] += gradient[index] - (norm - previousNorm) / learningRate * coefficients[index];
+      double excess = Math.abs(state[index]) - penaltyFactor * l1;
+      coefficients[index] =
+          excess <= 0
+              ? 0
+              : -Math.copySign(excess, state[index])
+                  / ((BETA + norm) / learningRate + penaltyFactor * l2);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.ecstream.core.model;
+
+/** Stochastic gradient descent with a constant learning rate. It has no state. */
+record SgdOptimizer(double learningRate, double l2) implements Optimizer {
+  @Override
+  public double[] createState(double[] coefficients) {
+    return new double[0];
+  }
+
+  @Override
+  public void applyUpdate(
+      double[] coefficients, double[] state, double[] gradient, int labelledCount) {
+    int interceptIndex = coefficients.length - 1;
+    double decay = learningRate * l2 * labelledCount;
+    for (int index = 0; index < interceptIndex; index++) {
+      coefficients[index] -= learningRate * gradient[index] + decay * coefficients[index];
+    }
+    coefficients[interceptIndex] -= learningRate * gradient[interceptIndex];
+  }
+}

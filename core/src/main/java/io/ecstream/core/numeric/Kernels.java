@@ -1,0 +1,78 @@
+package io.ecstream.core.numeric;
+
+/**
+ * The inner loops, over arrays of float64 values. Implementations are stateless and give the same
+ * bits, except where a method states an error bound.
+ *
+ * <p>Every {@code length} is a positive multiple of {@link #ALIGNMENT}, so no loop has a tail. A
+ * row is read past its end up to that length: arrays have {@code ALIGNMENT} spare finite elements.
+ */
+public interface Kernels {
+  /** The lane count of the widest vector used. */
+  int ALIGNMENT = 8;
+
+  /** The grids of {@link #accumulateGradient} are 2^-86 and 2^(-86 + 48). */
+  int GRADIENT_GRID_EXPONENT = -86;
+
+  int GRADIENT_DIGIT_BITS = 48;
+
+  /** {@link #accumulateGradient} takes terms below 2^12. */
+  int GRADIENT_TERM_EXPONENT = 12;
+
+  /** Returns the fastest implementation for this JVM and processor. */
+  static Kernels getPreferred() {
+    return KernelSelection.PREFERRED;
+  }
+
+  /** Returns {@code count} rounded up to a multiple of {@link #ALIGNMENT}. */
+  static int alignLength(int count) {
+    return (count + ALIGNMENT - 1) & -ALIGNMENT;
+  }
+
+  /** Replaces each value with {@code (value - offset) / scale}, or with 0 if that is NaN. */
+  void standardizeValues(double[] values, double[] offsets, double[] scales, int length);
+
+  /** Returns the largest magnitude, or NaN if a value is NaN. */
+  double findMaxMagnitude(double[] values, int length);
+
+  /**
+   * Sets each limb to the integer nearest to {@code residual * 2^-exponent}, which is below 2^51,
+   * subtracts {@code limb * 2^exponent} from the residual, and returns the largest magnitude left.
+   */
+  double extractLimbs(double[] residuals, double[] limbs, int length, int exponent);
+
+  /** Sets {@code sums} to the combination of the rows of integer limbs, which is below 2^51. */
+  void combineLimbs(double[] limbs, int stride, double[] factors, long[] sums, int length);
+
+  /**
+   * Splits each row's dot product into an exact multiple of ulp({@code shifter}) and a remainder,
+   * which has an error of at most length^2 * 2^-54 * ulp({@code shifter}), barring underflow.
+   * {@code shifter} is 1.5 * 2^n, and the magnitudes of a row's products sum to less than 2^(n -
+   * 2).
+   */
+  void estimateDotProducts(
+      double[] rows,
+      int rowCount,
+      int stride,
+      double[] weights,
+      double shifter,
+      double[] highs,
+      double[] lows);
+
+  /** Replaces each margin with {@code 1 / (1 + exp(-margin))}. */
+  void computeSigmoids(double[] margins, int length);
+
+  /**
+   * Rounds each term {@code residuals[row] * value} to the two gradient grids and adds the integers
+   * to the {@code length} digits of each array that start at {@code digitOffset}.
+   */
+  void accumulateGradient(
+      double[] rows,
+      int rowCount,
+      int stride,
+      double[] residuals,
+      long[] highDigits,
+      long[] lowDigits,
+      int digitOffset,
+      int length);
+}

@@ -1,0 +1,124 @@
+package io.ecstream.core.numeric;
+
+import static io.ecstream.core.numeric.Float64.INTEGER_SHIFTER;
+import static io.ecstream.core.numeric.KernelConstants.EXP_COEFFICIENTS;
+import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_BIAS;
+import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_CORRECTION;
+import static io.ecstream.core.numeric.KernelConstants.HIGH_GRID_SHIFTER;
+import static io.ecstream.core.numeric.KernelConstants.HIGH_GRID_SHIFTER_BITS;
+import static io.ecstream.core.numeric.KernelConstants.INTEGER_SHIFTER_BITS;
+import static io.ecstream.core.numeric.KernelConstants.LN2_HIGH;
+import static io.ecstream.core.numeric.KernelConstants.LN2_LOW;
+import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
+import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER;
+import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER_BITS;
+import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
+
+/** The kernels in plain Java. They define the bits that {@link VectorKernels} reproduces. */
+final class ScalarKernels implements Kernels {
+  @Override
+  public void standardizeValues(double[] values, double[] offsets, double[] scales, int length) {
+    for (int index = 0; index < length; index++) {
+      double value = (values[index] - offsets[index]) / scales[index];
+      values[index] = Double.isNaN(value) ? 0 : value;
+    }
+  }
+
+  @Override
+  public double findMaxMagnitude(double[] values, int length) {
+    return Float64.findMaxMagnitude(values, 0, length);
+  }
+
+  @Override
+  public double extractLimbs(double[] residuals, double[] limbs, int length, int exponent) {
+    // 2^-exponent can exceed the float64 range, so it is applied as two factors.
+    double firstScale = Float64.computePowerOfTwo(-(exponent >> 1));
+    double secondScale = Float64.computePowerOfTwo((exponent >> 1) - exponent);
+    double negatedUnit = -Float64.computePowerOfTwo(exponent);
+    for (int index = 0; index < length; index++) {
+      double residual = residuals[index];
+      double limb = Math.fma(residual * firstScale, secondScale, INTEGER_SHIFTER) - INTEGER_SHIFTER;
+      limbs[index] = limb;
+      residuals[index] = Math.fma(limb, negatedUnit, residual);
+    }
+    return findMaxMagnitude(residuals, length);
+  }
+
+  @Override
+  public void combineLimbs(double[] limbs, int stride, double[] factors, long[] sums, int length) {
+    for (int column = 0; column < length; column++) {
+      double sum = INTEGER_SHIFTER;
+      for (int row = 0; row < factors.length; row++) {
+        sum += limbs[row * stride + column] * factors[row];
+      }
+      sums[column] = Double.doubleToRawLongBits(sum) - INTEGER_SHIFTER_BITS;
+    }
+  }
+
+  @Override
+  public void estimateDotProducts(
+      double[] rows,
+      int rowCount,
+      int stride,
+      double[] weights,
+      double shifter,
+      double[] highs,
+      double[] lows) {
+    for (int row = 0; row < rowCount; row++) {
+      double high = 0;
+      double low = 0;
+      for (int column = 0; column < stride; column++) {
+        double value = rows[row * stride + column];
+        double negatedPart = shifter - Math.fma(value, weights[column], shifter);
+        high -= negatedPart;
+        low += Math.fma(value, weights[column], negatedPart);
+      }
+      highs[row] = high;
+      lows[row] = low;
+    }
+  }
+
+  @Override
+  public void computeSigmoids(double[] margins, int length) {
+    for (int index = 0; index < length; index++) {
+      double margin = margins[index];
+      double argument = Math.max(-Math.abs(margin), MIN_EXP_ARGUMENT);
+      double shiftedPower = Math.fma(argument, LOG2_E, INTEGER_SHIFTER);
+      double power = shiftedPower - INTEGER_SHIFTER;
+      double reduced = Math.fma(power, -LN2_LOW, Math.fma(power, -LN2_HIGH, argument));
+      double series = 0;
+      for (double coefficient : EXP_COEFFICIENTS) {
+        series = Math.fma(series, reduced, coefficient);
+      }
+      long scaleBits =
+          (Double.doubleToRawLongBits(shiftedPower) + EXP_SCALE_BIAS) << Float64.FRACTION_BITS;
+      double decay = series * Double.longBitsToDouble(scaleBits) * EXP_SCALE_CORRECTION;
+      margins[index] = (margin >= 0 ? 1 : decay) / (decay + 1);
+    }
+  }
+
+  @Override
+  public void accumulateGradient(
+      double[] rows,
+      int rowCount,
+      int stride,
+      double[] residuals,
+      long[] highDigits,
+      long[] lowDigits,
+      int digitOffset,
+      int length) {
+    for (int column = 0; column < length; column++) {
+      long highSum = -rowCount * HIGH_GRID_SHIFTER_BITS;
+      long lowSum = -rowCount * LOW_GRID_SHIFTER_BITS;
+      for (int row = 0; row < rowCount; row++) {
+        double value = rows[row * stride + column];
+        double high = Math.fma(value, residuals[row], HIGH_GRID_SHIFTER);
+        double low = Math.fma(value, residuals[row], HIGH_GRID_SHIFTER - high) + LOW_GRID_SHIFTER;
+        highSum += Double.doubleToRawLongBits(high);
+        lowSum += Double.doubleToRawLongBits(low);
+      }
+      highDigits[digitOffset + column] += highSum;
+      lowDigits[digitOffset + column] += lowSum;
+    }
+  }
+}

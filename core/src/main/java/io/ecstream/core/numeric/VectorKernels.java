@@ -1,0 +1,169 @@
+package io.ecstream.core.numeric;
+
+import static io.ecstream.core.numeric.Float64.INTEGER_SHIFTER;
+import static io.ecstream.core.numeric.KernelConstants.EXP_COEFFICIENTS;
+import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_BIAS;
+import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_CORRECTION;
+import static io.ecstream.core.numeric.KernelConstants.HIGH_GRID_SHIFTER;
+import static io.ecstream.core.numeric.KernelConstants.HIGH_GRID_SHIFTER_BITS;
+import static io.ecstream.core.numeric.KernelConstants.INTEGER_SHIFTER_BITS;
+import static io.ecstream.core.numeric.KernelConstants.LN2_HIGH;
+import static io.ecstream.core.numeric.KernelConstants.LN2_LOW;
+import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
+import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER;
+import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER_BITS;
+import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
+
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The kernels on the Vector API. No method branches on a value, so no input can deoptimize one into
+ * the interpreter, where this code is far slower than {@link ScalarKernels}.
+ */
+final class VectorKernels implements Kernels {
+  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Long> LONGS = DOUBLES.withLanes(long.class);
+  private static final int LANE_COUNT = DOUBLES.length();
+  private static final int MIN_LANE_COUNT = 4;
+
+  /** Returns whether vectors have 256 or 512 bits. */
+  static boolean isHardwareSupported() {
+    return LANE_COUNT >= MIN_LANE_COUNT && ALIGNMENT % LANE_COUNT == 0;
+  }
+
+  @Override
+  public void standardizeValues(double[] values, double[] offsets, double[] scales, int length) {
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      DoubleVector value =
+          DoubleVector.fromArray(DOUBLES, values, index)
+              .sub(DoubleVector.fromArray(DOUBLES, offsets, index))
+              .div(DoubleVector.fromArray(DOUBLES, scales, index));
+      DoubleVector.zero(DOUBLES).blend(value, value.eq(value)).intoArray(values, index);
+    }
+  }
+
+  @Override
+  public double findMaxMagnitude(double[] values, int length) {
+    LongVector maxBits = LongVector.zero(LONGS);
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      DoubleVector value = DoubleVector.fromArray(DOUBLES, values, index);
+      maxBits = maxBits.max(value.reinterpretAsLongs().and(Long.MAX_VALUE));
+    }
+    return Double.longBitsToDouble(maxBits.reduceLanes(VectorOperators.MAX));
+  }
+
+  @Override
+  public double extractLimbs(double[] residuals, double[] limbs, int length, int exponent) {
+    double firstScale = Float64.computePowerOfTwo(-(exponent >> 1));
+    double secondScale = Float64.computePowerOfTwo((exponent >> 1) - exponent);
+    DoubleVector negatedUnit =
+        DoubleVector.broadcast(DOUBLES, -Float64.computePowerOfTwo(exponent));
+    LongVector maxBits = LongVector.zero(LONGS);
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      DoubleVector residual = DoubleVector.fromArray(DOUBLES, residuals, index);
+      DoubleVector limb =
+          residual.mul(firstScale).fma(secondScale, INTEGER_SHIFTER).sub(INTEGER_SHIFTER);
+      limb.intoArray(limbs, index);
+      residual = limb.fma(negatedUnit, residual);
+      residual.intoArray(residuals, index);
+      maxBits = maxBits.max(residual.reinterpretAsLongs().and(Long.MAX_VALUE));
+    }
+    return Double.longBitsToDouble(maxBits.reduceLanes(VectorOperators.MAX));
+  }
+
+  @Override
+  public void combineLimbs(double[] limbs, int stride, double[] factors, long[] sums, int length) {
+    for (int column = 0; column < length; column += LANE_COUNT) {
+      DoubleVector sum = DoubleVector.broadcast(DOUBLES, INTEGER_SHIFTER);
+      for (int row = 0; row < factors.length; row++) {
+        sum =
+            sum.add(
+                DoubleVector.fromArray(DOUBLES, limbs, row * stride + column).mul(factors[row]));
+      }
+      sum.reinterpretAsLongs().sub(INTEGER_SHIFTER_BITS).intoArray(sums, column);
+    }
+  }
+
+  @Override
+  public void estimateDotProducts(
+      double[] rows,
+      int rowCount,
+      int stride,
+      double[] weights,
+      double shifter,
+      double[] highs,
+      double[] lows) {
+    DoubleVector shifters = DoubleVector.broadcast(DOUBLES, shifter);
+    for (int row = 0; row < rowCount; row++) {
+      DoubleVector high = DoubleVector.zero(DOUBLES);
+      DoubleVector low = DoubleVector.zero(DOUBLES);
+      for (int column = 0; column < stride; column += LANE_COUNT) {
+        DoubleVector value = DoubleVector.fromArray(DOUBLES, rows, row * stride + column);
+        DoubleVector weight = DoubleVector.fromArray(DOUBLES, weights, column);
+        DoubleVector negatedPart = shifters.sub(value.fma(weight, shifters));
+        high = high.sub(negatedPart);
+        low = low.add(value.fma(weight, negatedPart));
+      }
+      // The order of a reduction is unspecified: the first is exact, the second within the bound.
+      highs[row] = high.reduceLanes(VectorOperators.ADD);
+      lows[row] = low.reduceLanes(VectorOperators.ADD);
+    }
+  }
+
+  @Override
+  public void computeSigmoids(double[] margins, int length) {
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      DoubleVector margin = DoubleVector.fromArray(DOUBLES, margins, index);
+      DoubleVector argument = margin.abs().neg().max(MIN_EXP_ARGUMENT);
+      DoubleVector shiftedPower = argument.fma(LOG2_E, INTEGER_SHIFTER);
+      DoubleVector power = shiftedPower.sub(INTEGER_SHIFTER);
+      DoubleVector reduced = power.fma(DoubleVector.broadcast(DOUBLES, -LN2_HIGH), argument);
+      reduced = power.fma(DoubleVector.broadcast(DOUBLES, -LN2_LOW), reduced);
+      DoubleVector series = DoubleVector.zero(DOUBLES);
+      for (double coefficient : EXP_COEFFICIENTS) {
+        series = series.fma(reduced, DoubleVector.broadcast(DOUBLES, coefficient));
+      }
+      DoubleVector scale =
+          shiftedPower
+              .reinterpretAsLongs()
+              .add(EXP_SCALE_BIAS)
+              .lanewise(VectorOperators.LSHL, Float64.FRACTION_BITS)
+              .reinterpretAsDoubles();
+      DoubleVector decay = series.mul(scale).mul(EXP_SCALE_CORRECTION);
+      decay
+          .blend(1.0, margin.compare(VectorOperators.GE, 0.0))
+          .div(decay.add(1.0))
+          .intoArray(margins, index);
+    }
+  }
+
+  @Override
+  public void accumulateGradient(
+      double[] rows,
+      int rowCount,
+      int stride,
+      double[] residuals,
+      long[] highDigits,
+      long[] lowDigits,
+      int digitOffset,
+      int length) {
+    DoubleVector highShifters = DoubleVector.broadcast(DOUBLES, HIGH_GRID_SHIFTER);
+    for (int column = 0; column < length; column += LANE_COUNT) {
+      LongVector highSum = LongVector.fromArray(LONGS, highDigits, digitOffset + column);
+      LongVector lowSum = LongVector.fromArray(LONGS, lowDigits, digitOffset + column);
+      for (int row = 0; row < rowCount; row++) {
+        DoubleVector value = DoubleVector.fromArray(DOUBLES, rows, row * stride + column);
+        DoubleVector residual = DoubleVector.broadcast(DOUBLES, residuals[row]);
+        DoubleVector high = value.fma(residual, highShifters);
+        DoubleVector low = value.fma(residual, highShifters.sub(high)).add(LOW_GRID_SHIFTER);
+        highSum = highSum.add(high.reinterpretAsLongs());
+        lowSum = lowSum.add(low.reinterpretAsLongs());
+      }
+      highSum.sub(rowCount * HIGH_GRID_SHIFTER_BITS).intoArray(highDigits, digitOffset + column);
+      lowSum.sub(rowCount * LOW_GRID_SHIFTER_BITS).intoArray(lowDigits, digitOffset + column);
+    }
+  }
+}
