@@ -17,6 +17,6 @@ public interface Network {
    */
   boolean send(String nodeId, NodeMessage message);
 
-  /** Returns whether a connection to {@code nodeId} is open. A paused node stays connected. */
+  /** Returns whether a connection to {@code nodeId} is open. A paused node may stay connected. */
   boolean isConnected(String nodeId);
 }

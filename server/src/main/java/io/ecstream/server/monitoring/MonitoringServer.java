@@ -1,0 +1,49 @@
+package io.ecstream.server.monitoring;
+
+import io.ecstream.server.transport.EventLoops;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The read-only HTTP server of a node. */
+public final class MonitoringServer {
+  private static final int IDLE_TIMEOUT_SECONDS = 120;
+
+  private MonitoringServer() {}
+
+  /**
+   * Serves {@code endpoints}, keyed by path, until {@code group} shuts down.
+   *
+   * @param tls the server context, or null for plaintext
+   */
+  public static void start(
+      EventLoopGroup group,
+      String address,
+      @Nullable SslContext tls,
+      Map<String, Endpoint> endpoints) {
+    EventLoops.bindListener(
+        group,
+        address,
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            if (tls != null) {
+              channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+            }
+            channel
+                .pipeline()
+                .addLast(
+                    new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
+                    new HttpServerCodec(),
+                    new HttpServerKeepAliveHandler(),
+                    new RequestHandler(endpoints));
+          }
+        });
+  }
+}

@@ -1,0 +1,73 @@
+package io.ecstream.server.monitoring;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+
+/**
+ * CPU and memory of this process. Micrometer's JVM binders are not used because they load JMX, in
+ * each of hundreds of processors, and do not report resident memory.
+ */
+public final class ProcessMetrics {
+  private static final Path STATUS_FILE = Path.of("/proc/self/status");
+  private static final String RESIDENT_MEMORY_KEY = "VmRSS:";
+
+  private ProcessMetrics() {}
+
+  public static void registerMeters(MeterRegistry registry) {
+    Runtime runtime = Runtime.getRuntime();
+    FunctionCounter.builder("process.cpu", runtime, unused -> readCpuSeconds())
+        .description("User and system CPU time")
+        .baseUnit("seconds")
+        .register(registry);
+    registerByteGauge(
+        registry, "process.resident.memory", "Resident memory", ProcessMetrics::readResidentBytes);
+    registerByteGauge(
+        registry,
+        "jvm.heap.used",
+        "Heap in use, garbage included",
+        () -> runtime.totalMemory() - runtime.freeMemory());
+    registerByteGauge(registry, "jvm.heap.max", "Heap limit", runtime::maxMemory);
+    if (ByteBufAllocator.DEFAULT instanceof ByteBufAllocatorMetricProvider allocator) {
+      registerByteGauge(
+          registry,
+          "netty.direct.memory",
+          "Direct memory of the network buffer pool",
+          () -> allocator.metric().usedDirectMemory());
+    }
+  }
+
+  private static void registerByteGauge(
+      MeterRegistry registry, String name, String description, Supplier<Number> value) {
+    Gauge.builder(name, value).description(description).baseUnit("bytes").register(registry);
+  }
+
+  private static double readCpuSeconds() {
+    return ProcessHandle.current()
+        .info()
+        .totalCpuDuration()
+        .map(duration -> duration.toNanos() / 1e9)
+        .orElse(0.0);
+  }
+
+  /** Returns NaN on a system without {@code /proc}. */
+  private static double readResidentBytes() {
+    try {
+      for (String line : Files.readAllLines(STATUS_FILE, StandardCharsets.ISO_8859_1)) {
+        if (line.startsWith(RESIDENT_MEMORY_KEY)) {
+          return 1024.0 * Long.parseLong(line.replaceAll("\\D", ""));
+        }
+      }
+      return Double.NaN;
+    } catch (IOException e) {
+      return Double.NaN;
+    }
+  }
+}

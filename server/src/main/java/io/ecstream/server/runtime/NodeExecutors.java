@@ -1,0 +1,45 @@
+package io.ecstream.server.runtime;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.EventExecutor;
+import java.lang.Thread.UncaughtExceptionHandler;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+
+/**
+ * The threads behind a {@link ProcessEnvironment}. They last as long as the process.
+ *
+ * @param compute runs CPU-bound tasks
+ * @param blocking runs tasks that block on the disk
+ */
+public record NodeExecutors(RoleExecutor role, Executor compute, Executor blocking) {
+  /**
+   * Returns a role thread, one worker per core, and a thread for each blocking task in progress.
+   */
+  public static NodeExecutors createPooled(
+      UncaughtExceptionHandler failureHandler, MeterRegistry registry) {
+    return new NodeExecutors(
+        new RoleThread(createThreadFactory("role", failureHandler), registry),
+        Executors.newFixedThreadPool(
+            Runtime.getRuntime().availableProcessors(),
+            createThreadFactory("worker", failureHandler)),
+        Executors.newCachedThreadPool(createThreadFactory("disk", failureHandler)));
+  }
+
+  /** Returns executors that all use {@code eventLoop}, for a role that never blocks. */
+  public static NodeExecutors createSingleThreaded(
+      UncaughtExceptionHandler failureHandler, EventExecutor eventLoop) {
+    RoleExecutor executor = new EventLoopRoleExecutor(eventLoop, failureHandler);
+    return new NodeExecutors(executor, executor, executor);
+  }
+
+  private static ThreadFactory createThreadFactory(
+      String name, UncaughtExceptionHandler failureHandler) {
+    return Thread.ofPlatform()
+        .name(name + "-", 0)
+        .daemon()
+        .uncaughtExceptionHandler(failureHandler)
+        .factory();
+  }
+}

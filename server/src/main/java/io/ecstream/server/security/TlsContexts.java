@@ -1,0 +1,66 @@
+package io.ecstream.server.security;
+
+import io.ecstream.server.config.ConfigException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/** Creates BoringSSL contexts for TLS 1.3 in which both sides present a certificate. */
+public final class TlsContexts {
+  private TlsContexts() {}
+
+  public static SslContext createServerContext(TlsFiles files) {
+    return buildContext(prepareServerContext(files));
+  }
+
+  /** Returns a server configuration to which a protocol can add its own settings. */
+  public static SslContextBuilder prepareServerContext(TlsFiles files) {
+    checkReadable(files);
+    return applyCommonSettings(
+        SslContextBuilder.forServer(files.certificateFile().toFile(), files.keyFile().toFile())
+            .clientAuth(ClientAuth.REQUIRE),
+        files);
+  }
+
+  /** Returns a context that also verifies the host name of the server. */
+  public static SslContext createClientContext(TlsFiles files) {
+    checkReadable(files);
+    return buildContext(
+        applyCommonSettings(
+            SslContextBuilder.forClient()
+                .keyManager(files.certificateFile().toFile(), files.keyFile().toFile())
+                .endpointIdentificationAlgorithm("HTTPS"),
+            files));
+  }
+
+  public static SslContext buildContext(SslContextBuilder builder) {
+    try {
+      return builder.build();
+    } catch (SSLException e) {
+      throw new ConfigException("the files in tls_directory are not usable: " + e.getMessage(), e);
+    }
+  }
+
+  private static SslContextBuilder applyCommonSettings(SslContextBuilder builder, TlsFiles files) {
+    return builder
+        .sslProvider(SslProvider.OPENSSL)
+        .protocols("TLSv1.3")
+        .trustManager(files.authorityFile().toFile());
+  }
+
+  private static void checkReadable(TlsFiles files) {
+    for (Path file : List.of(files.authorityFile(), files.certificateFile(), files.keyFile())) {
+      if (!Files.isReadable(file)) {
+        throw new ConfigException(
+            file
+                + " is missing or unreadable: copy it from the tls_directory that"
+                + " 'ecstream cluster init' wrote");
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.ecstream.server.transport;
+
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.util.AttributeKey;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Closes a connection on any error, and logs at most one line per exception class in 10 s. */
+@ChannelHandler.Sharable
+final class ConnectionErrorHandler extends ChannelInboundHandlerAdapter {
+  /** Set once the peer is known. */
+  static final AttributeKey<String> PEER_ID = AttributeKey.valueOf("ecstream.peerId");
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionErrorHandler.class);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Map<Class<?>, Long> lastLogNanos = new ConcurrentHashMap<>();
+  private final TransportMetrics metrics;
+
+  ConnectionErrorHandler(TransportMetrics metrics) {
+    this.metrics = metrics;
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void exceptionCaught(ChannelHandlerContext context, Throwable exception) {
+    Throwable cause = exception.getCause();
+    Throwable error = exception instanceof DecoderException && cause != null ? cause : exception;
+    metrics.connectionErrors.increment();
+    if (tryStartLogInterval(error.getClass())) {
+      String peerId = context.channel().attr(PEER_ID).get();
+      LOGGER.warn(
+          "Closing the connection with {} at {}: {}",
+          peerId == null ? "a peer" : peerId,
+          context.channel().remoteAddress(),
+          error instanceof HandshakeException ? error.getMessage() : error.toString());
+    }
+    // From the head of the pipeline: TLS would keep the socket open to flush a close_notify.
+    context.pipeline().firstContext().close();
+  }
+
+  private boolean tryStartLogInterval(Class<?> errorClass) {
+    long nowNanos = System.nanoTime();
+    Long previousNanos = lastLogNanos.putIfAbsent(errorClass, nowNanos);
+    return previousNanos == null
+        || (nowNanos - previousNanos >= LOG_INTERVAL_NANOS
+            && lastLogNanos.replace(errorClass, previousNanos, nowNanos));
+  }
+}

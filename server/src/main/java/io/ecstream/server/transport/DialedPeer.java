@@ -1,0 +1,47 @@
+package io.ecstream.server.transport;
+
+import io.ecstream.server.wire.NodeMessage;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The connections that this node opens to one peer, and the choice among them. Thread-safe. */
+final class DialedPeer {
+  private static final int MAX_SMALL_MESSAGE_BYTES = 16 << 10;
+
+  private final Dialer smallMessageDialer;
+  private final List<Dialer> bulkDialers;
+  private final AtomicInteger bulkMessageCount = new AtomicInteger();
+
+  /** The first of {@code dialers} carries small messages, or all if it is the only one. */
+  DialedPeer(List<Dialer> dialers) {
+    smallMessageDialer = dialers.getFirst();
+    bulkDialers = List.copyOf(dialers.subList(1, dialers.size()));
+  }
+
+  boolean isConnected() {
+    return smallMessageDialer.getSendQueue() != null;
+  }
+
+  /** Returns the queue for {@code message}, or null if there is no connection. */
+  @Nullable SendQueue selectSendQueue(NodeMessage message) {
+    SendQueue bulkQueue =
+        message.getSerializedSize() > MAX_SMALL_MESSAGE_BYTES ? findShortestBulkQueue() : null;
+    return bulkQueue != null ? bulkQueue : smallMessageDialer.getSendQueue();
+  }
+
+  /** Ties rotate, because an empty queue says nothing about the bytes in its socket buffer. */
+  private @Nullable SendQueue findShortestBulkQueue() {
+    int startIndex = bulkMessageCount.getAndIncrement();
+    SendQueue shortest = null;
+    for (int step = 0; step < bulkDialers.size(); step++) {
+      SendQueue queue =
+          bulkDialers.get(Math.floorMod(startIndex + step, bulkDialers.size())).getSendQueue();
+      if (queue != null
+          && (shortest == null || queue.getQueuedBytes() < shortest.getQueuedBytes())) {
+        shortest = queue;
+      }
+    }
+    return shortest;
+  }
+}

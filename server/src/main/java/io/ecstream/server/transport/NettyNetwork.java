@@ -1,0 +1,104 @@
+package io.ecstream.server.transport;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.runtime.Network;
+import io.ecstream.server.wire.NodeMessage;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Network} over TCP. A node sends to a peer that it dials (see {@link LinkType}) on its
+ * own connections, and to any other peer on the connection that the peer has opened. Shutting down
+ * the event loop group closes all connections.
+ */
+public final class NettyNetwork implements Network {
+  private final ClusterConfig config;
+  private final NodeConfig localNode;
+  private final EventLoopGroup group;
+  private final Executor roleExecutor;
+  private final TransportMetrics metrics;
+  private final PipelineBuilder pipelineBuilder;
+  private final Acceptor acceptor;
+  private final Map<String, DialedPeer> dialedPeers = new ConcurrentHashMap<>();
+  private final Executor resolverExecutor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver-", 0).daemon().factory());
+  private volatile @Nullable BiConsumer<String, NodeMessage> messageHandler;
+
+  public NettyNetwork(
+      ClusterConfig config,
+      String nodeId,
+      EventLoopGroup group,
+      Executor roleExecutor,
+      MeterRegistry registry) {
+    this.config = config;
+    this.localNode = config.getNode(nodeId);
+    this.group = group;
+    this.roleExecutor = roleExecutor;
+    this.metrics = new TransportMetrics(registry);
+    this.pipelineBuilder =
+        new PipelineBuilder(config, nodeId, roleExecutor, this::deliverMessage, metrics);
+    this.acceptor = new Acceptor(config, localNode.role(), pipelineBuilder);
+  }
+
+  /** Listens and dials. {@code messageHandler} receives sender and message on the role thread. */
+  public void start(BiConsumer<String, NodeMessage> messageHandler) {
+    this.messageHandler = messageHandler;
+    EventLoops.bindListener(group, localNode.address(), acceptor);
+    for (NodeConfig peer : config.nodes()) {
+      if (!peer.equals(localNode) && LinkType.isDialing(localNode.role(), peer.role())) {
+        dialPeer(peer);
+      }
+    }
+  }
+
+  private void dialPeer(NodeConfig peer) {
+    LinkType type = LinkType.between(localNode.role(), peer.role());
+    List<Dialer> dialers = new ArrayList<>();
+    for (int index = 0; index < type.connectionCount; index++) {
+      dialers.add(new Dialer(peer, type, index, group.next(), resolverExecutor, pipelineBuilder));
+    }
+    dialedPeers.put(peer.id(), new DialedPeer(dialers));
+    dialers.forEach(Dialer::startDialing);
+  }
+
+  @Override
+  public boolean send(String nodeId, NodeMessage message) {
+    if (nodeId.equals(localNode.id())) {
+      roleExecutor.execute(() -> deliverMessage(nodeId, message));
+      return true;
+    }
+    DialedPeer peer = dialedPeers.get(nodeId);
+    SendQueue queue = peer != null ? peer.selectSendQueue(message) : acceptor.getSendQueue(nodeId);
+    boolean isQueued =
+        queue != null
+            && message.getSerializedSize() <= MAX_MESSAGE_BYTES
+            && queue.offerMessage(message);
+    if (!isQueued) {
+      metrics.droppedBytes.add(FrameEncoder.getFrameBytes(message));
+    }
+    return isQueued;
+  }
+
+  @Override
+  public boolean isConnected(String nodeId) {
+    DialedPeer peer = dialedPeers.get(nodeId);
+    return peer != null
+        ? peer.isConnected()
+        : nodeId.equals(localNode.id()) || acceptor.getSendQueue(nodeId) != null;
+  }
+
+  private void deliverMessage(String senderId, NodeMessage message) {
+    Objects.requireNonNull(messageHandler, "start the network before the role thread")
+        .accept(senderId, message);
+  }
+}

@@ -1,0 +1,135 @@
+package io.ecstream.server.transport;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.runtime.Network;
+import io.ecstream.server.security.TlsContexts;
+import io.ecstream.server.security.TlsFiles;
+import io.ecstream.server.wire.Handshake;
+import io.ecstream.server.wire.NodeMessage;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sets up the handlers of a connection.
+ *
+ * <pre>
+ * at first:  [TLS] - FrameDecoder - HandshakeHandler - ConnectionErrorHandler
+ * then:      [TLS] - [HeartbeatHandler] - FrameDecoder - MessageReceiver - ConnectionErrorHandler
+ * </pre>
+ */
+final class PipelineBuilder {
+  private static final String DECODER_NAME = "decoder";
+  private static final String ERROR_HANDLER_NAME = "errors";
+  private static final int ACCEPTED_HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  private static final int MIN_READ_BYTES = 2 << 10;
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** Bounds the time for which one busy connection delays the others of its event loop. */
+  private static final int MAX_READS_PER_PASS = 4;
+
+  /**
+   * Processor links have no heartbeats, which would wake every processor 40 times a second. The
+   * kernel closes them instead when sent data stays unacknowledged for this long.
+   */
+  private static final int PROCESSOR_TCP_USER_TIMEOUT_MILLIS = 2_000;
+
+  /** A frame that would exhaust the heap closes its connection instead. */
+  private static final int MAX_FRAME_BYTES =
+      (int) Math.min(Network.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 3);
+
+  private final Handshake handshake;
+  private final @Nullable SslContext serverTls;
+  private final @Nullable SslContext clientTls;
+  private final Executor roleExecutor;
+  private final BiConsumer<String, NodeMessage> messageHandler;
+  private final TransportMetrics metrics;
+  private final ConnectionErrorHandler errorHandler;
+
+  PipelineBuilder(
+      ClusterConfig config,
+      String nodeId,
+      Executor roleExecutor,
+      BiConsumer<String, NodeMessage> messageHandler,
+      TransportMetrics metrics) {
+    this.handshake =
+        Handshake.newBuilder()
+            .setProtocolVersion(HandshakeHandler.PROTOCOL_VERSION)
+            .setClusterId(config.clusterId())
+            .setJobFingerprint(config.job().computeFingerprint())
+            .setSenderId(nodeId)
+            .build();
+    Path tlsDirectory = config.tlsDirectory();
+    TlsFiles tlsFiles = tlsDirectory == null ? null : TlsFiles.locate(tlsDirectory, nodeId);
+    this.serverTls = tlsFiles == null ? null : TlsContexts.createServerContext(tlsFiles);
+    this.clientTls = tlsFiles == null ? null : TlsContexts.createClientContext(tlsFiles);
+    this.roleExecutor = roleExecutor;
+    this.messageHandler = messageHandler;
+    this.metrics = metrics;
+    this.errorHandler = new ConnectionErrorHandler(metrics);
+  }
+
+  void startAcceptedHandshake(Channel channel, HandshakeHandler.Completion completion) {
+    if (serverTls != null) {
+      channel.pipeline().addLast(serverTls.newHandler(channel.alloc()));
+    }
+    startHandshake(
+        channel, new HandshakeHandler(handshake, ACCEPTED_HANDSHAKE_TIMEOUT_MILLIS, completion));
+  }
+
+  void startDialedHandshake(
+      Channel channel,
+      HostPort address,
+      LinkType type,
+      int connectionIndex,
+      HandshakeHandler.Completion completion) {
+    if (clientTls != null) {
+      channel
+          .pipeline()
+          .addLast(clientTls.newHandler(channel.alloc(), address.host(), address.port()));
+    }
+    Handshake indexed = handshake.toBuilder().setConnectionIndex(connectionIndex).build();
+    startHandshake(channel, new HandshakeHandler(indexed, type.handshakeTimeoutMillis, completion));
+  }
+
+  private void startHandshake(Channel channel, HandshakeHandler handler) {
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                .maxMessagesPerRead(MAX_READS_PER_PASS));
+    channel
+        .pipeline()
+        .addLast(DECODER_NAME, new FrameDecoder(HandshakeHandler.MAX_HANDSHAKE_BYTES))
+        .addLast(ERROR_HANDLER_NAME, errorHandler)
+        .addBefore(ERROR_HANDLER_NAME, null, handler);
+  }
+
+  /** Starts delivering the messages of {@code peerId}, and returns the queue for those to it. */
+  SendQueue startMessaging(Channel channel, String peerId, LinkType type) {
+    channel.attr(ConnectionErrorHandler.PEER_ID).set(peerId);
+    ChannelPipeline pipeline = channel.pipeline();
+    pipeline.get(FrameDecoder.class).setMaxFrameBytes(MAX_FRAME_BYTES);
+    pipeline.addBefore(
+        ERROR_HANDLER_NAME,
+        null,
+        new MessageReceiver(
+            roleExecutor,
+            message -> messageHandler.accept(peerId, message),
+            type.maxReceiveQueueBytes,
+            metrics));
+    if (type != LinkType.PROCESSOR) {
+      pipeline.addBefore(DECODER_NAME, null, new HeartbeatHandler());
+    } else if (channel instanceof EpollSocketChannel socket) {
+      socket.config().setTcpUserTimeout(PROCESSOR_TCP_USER_TIMEOUT_MILLIS);
+    }
+    return new SendQueue(channel, type.maxSendQueueBytes, metrics);
+  }
+}
