@@ -1,0 +1,140 @@
+package io.ecstream.cli.csv;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * The header row, which also determines the delimiter.
+ *
+ * @param isPadded whether spaces surround the delimiters; if so, they are not part of any field
+ */
+public record CsvHeader(
+    String inputName, long line, char delimiter, boolean isPadded, List<String> names) {
+  private static final String DELIMITERS = ",;\t|";
+  private static final int MAX_HEADER_LINE = 100;
+
+  /** Reads up to and including the first line that has all {@code requiredNames}. */
+  static CsvHeader readHeader(TextInput input, List<String> requiredNames) throws IOException {
+    CsvHeader closest = null;
+    int fewestMissing = requiredNames.size();
+    String text;
+    for (int line = 1;
+        line <= MAX_HEADER_LINE && (text = input.reader().readLine()) != null;
+        line++) {
+      for (int index = 0; index < DELIMITERS.length() && !text.isBlank(); index++) {
+        CsvHeader header = parseHeader(input.name(), line, DELIMITERS.charAt(index), text);
+        int missingCount = header.findMissingNames(requiredNames).size();
+        if (missingCount == 0) {
+          return header;
+        }
+        if (missingCount < fewestMissing) {
+          closest = header;
+          fewestMissing = missingCount;
+        }
+      }
+    }
+    if (closest != null) {
+      throw closest.createMissingException(requiredNames);
+    }
+    throw new CsvException(
+        "%s: found no header; expected a CSV row with the columns %s within the first %d lines"
+            .formatted(input.name(), String.join(", ", requiredNames), MAX_HEADER_LINE));
+  }
+
+  private static CsvHeader parseHeader(String inputName, int line, char delimiter, String text) {
+    boolean isPadded = delimiter != '\t' && (text.contains(delimiter + " ") || text.contains(" " + delimiter));
+    List<String> names;
+    try {
+      names = configureParser(delimiter, isPadded).ofSingleCsvRecord(text).getFields();
+    } catch (CsvParseException _) {
+      names = List.of(); // A title, or quoted names with another delimiter.
+    }
+    // A stray space beside one name does not make the spaces in the stream names padding.
+    boolean hasPaddedNames =
+        isPadded && text.split("[%1$s] | [%1$s]".formatted(delimiter), -1).length >= names.size();
+    return new CsvHeader(
+        inputName, line, delimiter, hasPaddedNames, names.stream().map(String::strip).toList());
+  }
+
+  static CsvReader.CsvReaderBuilder configureParser(char delimiter, boolean isPadded) {
+    return CsvReader.builder()
+        .fieldSeparator(delimiter)
+        .trimWhitespacesAroundQuotes(isPadded)
+        .allowExtraFields(true)
+        .allowMissingFields(true);
+  }
+
+  /**
+   * Returns the index of the column {@code name}, or -1. Without an exact match, case is ignored,
+   * and a space or a hyphen equals an underscore.
+   */
+  public int findColumn(String name) {
+    List<Integer> columns = findMatches(name);
+    if (columns.size() > 1) {
+      throw new CsvException(
+          inputName,
+          line,
+          "columns %d and %d are both named '%s'; rename or remove one"
+              .formatted(columns.get(0) + 1, columns.get(1) + 1, name));
+    }
+    return columns.isEmpty() ? -1 : columns.getFirst();
+  }
+
+  /** Returns the index of each of {@code requiredNames}. */
+  public int[] getColumns(List<String> requiredNames) {
+    if (!findMissingNames(requiredNames).isEmpty()) {
+      throw createMissingException(requiredNames);
+    }
+    return requiredNames.stream().mapToInt(this::findColumn).toArray();
+  }
+
+  /** Fails if the name of {@code column} could not be decoded. */
+  public void checkEncoding(int column) {
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(names.get(column))) {
+      throw new CsvException(
+          inputName, line, "the name of column %d %s".formatted(column + 1, CsvRow.ENCODING_FAULT));
+    }
+  }
+
+  private List<Integer> findMatches(String name) {
+    List<Integer> exactMatches = filterColumns(name::equals);
+    String normalized = normalizeName(name);
+    return exactMatches.isEmpty()
+        ? filterColumns(candidate -> normalizeName(candidate).equals(normalized))
+        : exactMatches;
+  }
+
+  private List<Integer> filterColumns(Predicate<String> isMatch) {
+    return IntStream.range(0, names.size())
+        .filter(column -> isMatch.test(names.get(column)))
+        .boxed()
+        .toList();
+  }
+
+  private static String normalizeName(String name) {
+    return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
+  }
+
+  private List<String> findMissingNames(List<String> requiredNames) {
+    return requiredNames.stream().filter(name -> findMatches(name).isEmpty()).toList();
+  }
+
+  private CsvException createMissingException(List<String> requiredNames) {
+    IntStream.range(0, names.size()).forEach(this::checkEncoding);
+    List<String> missingNames = findMissingNames(requiredNames);
+    return new CsvException(
+        inputName,
+        line,
+        "the header lacks the column%s %s; add or rename %s"
+            .formatted(
+                missingNames.size() == 1 ? "" : "s",
+                String.join(", ", missingNames),
+                missingNames.size() == 1 ? "it" : "them"));
+  }
+}

@@ -1,0 +1,185 @@
+package io.ecstream.cli.csv;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** The fields of the current row of a {@link RowBlock}. The instance is reused for every row. */
+public final class CsvRow {
+  static final String ENCODING_FAULT =
+      "has undecodable bytes; save the file as UTF-8 or pass --encoding, such as --encoding windows-1252";
+
+  private static final int MAX_QUOTED_CHARS = 80;
+
+  private final CsvHeader header;
+  private final NumberParser numberParser;
+  private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
+
+  /** Field i is {@code text[boundaries[i], boundaries[i + 1])}. */
+  private char[] text = new char[1024];
+
+  private final int[] boundaries;
+  private long line;
+  private int fieldCount;
+  private boolean hasSurplusValue;
+
+  CsvRow(CsvHeader header, NumberParser numberParser) {
+    this.header = header;
+    this.numberParser = numberParser;
+    this.boundaries = new int[header.names().size() + 1];
+  }
+
+  /** Returns the line on which the row starts. */
+  public long getLine() {
+    return line;
+  }
+
+  public String getText(int column) {
+    return new String(text, boundaries[column], boundaries[column + 1] - boundaries[column]);
+  }
+
+  /** Returns the field as UTF-8. */
+  public byte[] getUtf8(int column) {
+    String field = getText(column);
+    byte[] bytes = field.getBytes(StandardCharsets.UTF_8);
+    // String.getBytes encodes the marker of undecodable input as a question mark.
+    for (byte value : bytes) {
+      if (value == '?' && !encoder.canEncode(field)) {
+        throw createException(column, ENCODING_FAULT);
+      }
+    }
+    return bytes;
+  }
+
+  /** Returns the field as a number; NaN if the value is missing. */
+  public double getNumber(int column) {
+    try {
+      return parseNumber(column);
+    } catch (InvalidNumberException e) {
+      throw createException(column, e);
+    }
+  }
+
+  /** Like {@link #getNumber}, for a caller that expects some fields to be text. */
+  public double parseNumber(int column) throws InvalidNumberException {
+    int start = skipLeadingSpace(text, boundaries[column], boundaries[column + 1]);
+    int end = skipTrailingSpace(text, start, boundaries[column + 1]);
+    return start == end ? Double.NaN : numberParser.parseNumber(text, start, end - start);
+  }
+
+  /** Returns the field as an int64. A fraction of one or two zeros, as in 12.0, is accepted. */
+  public long getInteger(int column) {
+    int start = skipLeadingSpace(text, boundaries[column], boundaries[column + 1]);
+    int end = skipTrailingSpace(text, start, boundaries[column + 1]);
+    try {
+      return Long.parseLong(CharBuffer.wrap(text), start, end, 10);
+    } catch (NumberFormatException _) {
+      try {
+        return Long.parseLong(new String(text, start, end - start).replaceFirst("[.,]00?$", ""));
+      } catch (NumberFormatException _) {
+        throw createException(column, "is not a 64-bit integer in plain digits");
+      }
+    }
+  }
+
+  public CsvException createException(int column, InvalidNumberException cause) {
+    return createException(column, String.valueOf(cause.getMessage()));
+  }
+
+  /** Returns a failure that names the line, the column and the value, then {@code reason}. */
+  public CsvException createException(int column, String reason) {
+    String value = getText(column);
+    String quotedValue =
+        value.length() > MAX_QUOTED_CHARS ? value.substring(0, MAX_QUOTED_CHARS) + "..." : value;
+    return new CsvException(
+        header.inputName(),
+        line,
+        "column '%s': '%s' %s".formatted(header.names().get(column), quotedValue, reason));
+  }
+
+  boolean isBlank() {
+    int end = boundaries[Math.min(fieldCount, boundaries.length - 1)];
+    return !hasSurplusValue && skipLeadingSpace(text, 0, end) == end;
+  }
+
+  /** Requires a field for every named column, and only empty fields beyond the header. */
+  void checkFieldCount() {
+    boolean isValid = !hasSurplusValue;
+    for (int column = fieldCount; column < boundaries.length - 1; column++) {
+      isValid &= header.names().get(column).isEmpty();
+      boundaries[column + 1] = boundaries[column];
+    }
+    if (!isValid) {
+      throw new CsvException(
+          header.inputName(),
+          line,
+          "the row has %d field%s, but the header on line %d has %d%s"
+              .formatted(
+                  fieldCount,
+                  fieldCount == 1 ? "" : "s",
+                  header.line(),
+                  header.names().size(),
+                  hasSurplusValue ? "; quote any value that contains the delimiter" : ""));
+    }
+  }
+
+  private static int skipLeadingSpace(char[] chars, int start, int end) {
+    while (start < end && isSpace(chars[start])) {
+      start++;
+    }
+    return start;
+  }
+
+  private static int skipTrailingSpace(char[] chars, int start, int end) {
+    while (start < end && isSpace(chars[end - 1])) {
+      end--;
+    }
+    return end;
+  }
+
+  private static boolean isSpace(char character) {
+    return character <= ' ' || character == '\u00a0';
+  }
+
+  /** Copies the fields from the parser, which reuses its buffer within a record. */
+  final class Loader extends AbstractBaseCsvCallbackHandler<CsvRow> {
+    private final long firstLine;
+
+    Loader(long firstLine) {
+      this.firstLine = firstLine;
+    }
+
+    @Override
+    protected void handleBegin(long startingLineNumber) {
+      line = firstLine + startingLineNumber - 1;
+      fieldCount = 0;
+      hasSurplusValue = false;
+    }
+
+    @Override
+    protected void handleField(int column, char[] chars, int start, int length, boolean isQuoted) {
+      fieldCount = column + 1;
+      int end = start + length;
+      if (fieldCount >= boundaries.length) {
+        hasSurplusValue |= skipLeadingSpace(chars, start, end) < end;
+        return;
+      }
+      if (header.isPadded() && !isQuoted) {
+        start = skipLeadingSpace(chars, start, end);
+        end = skipTrailingSpace(chars, start, end);
+      }
+      boundaries[fieldCount] = boundaries[column] + end - start;
+      if (boundaries[fieldCount] > text.length) {
+        text = Arrays.copyOf(text, 2 * boundaries[fieldCount]);
+      }
+      System.arraycopy(chars, start, text, boundaries[column], end - start);
+    }
+
+    @Override
+    protected CsvRow buildRecord() {
+      return CsvRow.this;
+    }
+  }
+}

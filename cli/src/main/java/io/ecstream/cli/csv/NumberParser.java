@@ -1,0 +1,83 @@
+package io.ecstream.cli.csv;
+
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses numeric fields. A missing value gives NaN, and a boolean gives 1 or 0. Immutable.
+ *
+ * @param mark the file's decimal mark, or null if it is unknown
+ * @param isMarkExplicit whether the user named the mark; only then is 1,234 read as 1234
+ */
+record NumberParser(@Nullable DecimalMark mark, boolean isMarkExplicit) {
+  /** Parses the non-empty range of {@code text}, which has no surrounding whitespace. */
+  double parseNumber(char[] text, int start, int length) throws InvalidNumberException {
+    // The test of the last character excludes Java's suffixes, as in "3d".
+    char last = text[start + length - 1];
+    if (last >= '0' && last <= '9' && text[start] <= '9') {
+      try {
+        if (mark == DecimalMark.POINT) {
+          return JavaDoubleParser.parseDouble(text, start, length);
+        }
+        return JavaDoubleParser.parseDouble(translateMarks(text, start, length));
+      } catch (NumberFormatException _) {
+        return parseFormattedNumber(new String(text, start, length));
+      }
+    }
+    return parseWord(new String(text, start, length));
+  }
+
+  /** Returns a copy in which a decimal comma is a point and any other mark is a syntax error. */
+  private char[] translateMarks(char[] text, int start, int length) {
+    char[] translated = new char[length];
+    for (int index = 0; index < length; index++) {
+      char character = text[start + index];
+      if (character == '.') {
+        character = ',';
+      } else if (character == ',' && mark == DecimalMark.COMMA) {
+        character = '.';
+      }
+      translated[index] = character;
+    }
+    return translated;
+  }
+
+  private double parseWord(String text) throws InvalidNumberException {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n" -> Double.NaN;
+      case "true", "yes" -> 1;
+      case "false", "no" -> 0;
+      case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      default -> parseFormattedNumber(text.replace('\u2212', '-'));
+    };
+  }
+
+  private double parseFormattedNumber(String text) throws InvalidNumberException {
+    if (!isMarkExplicit && DecimalMark.isAmbiguous(text) && !hasMark(text)) {
+      throw new InvalidNumberException(
+          "is ambiguous, since its separator can be a decimal or a thousands mark;"
+              + " pass --decimal-mark point or --decimal-mark comma",
+          true);
+    }
+    DecimalMark inferredMark = DecimalMark.inferMark(text);
+    DecimalMark effectiveMark =
+        mark != null ? mark : inferredMark != null ? inferredMark : DecimalMark.POINT;
+    String normalized = effectiveMark.normalizeNumber(text);
+    if (normalized != null) {
+      return JavaDoubleParser.parseDouble(normalized);
+    }
+    if (inferredMark != null) {
+      throw new InvalidNumberException(
+          "is not a number under the file's decimal mark '%s'; use one mark throughout, and pass --decimal-mark if it is misdetected"
+              .formatted(effectiveMark.symbol),
+          true);
+    }
+    throw new InvalidNumberException("is not a number; leave a missing value empty", false);
+  }
+
+  private boolean hasMark(String text) {
+    return mark != null && text.indexOf(mark.symbol) >= 0;
+  }
+}

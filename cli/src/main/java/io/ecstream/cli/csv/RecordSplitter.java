@@ -1,0 +1,188 @@
+package io.ecstream.cli.csv;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts CSV text into blocks of whole records, so that several threads can parse it. It tracks
+ * quotes only to distinguish the end of a record from a line break within a field.
+ */
+final class RecordSplitter {
+  /** Whole records, which start at {@code firstLine} and hold at most {@code rowCount} rows. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record TextBlock(char[] text, long firstLine, int rowCount) {}
+
+  private static final int READ_CHARS = 1 << 16;
+  private static final int MAX_RECORD_CHARS = 8 << 20;
+  private static final int MAX_BLOCK_CHARS = 16 << 20;
+
+  private final TextInput input;
+  private final CsvHeader header;
+  private final int maxRowCount;
+
+  // blockStart <= recordStart <= position <= limit
+  private char[] buffer = new char[2 * READ_CHARS];
+  private int blockStart;
+  private int recordStart;
+  private int position;
+  private int limit;
+
+  private long blockLine;
+  private long recordLine;
+  private long line;
+  private int rowCount;
+  private boolean isInQuotes;
+  private boolean isQuotedField;
+  private int carriageReturnEnd = -1;
+  private boolean isExhausted;
+  private @Nullable CsvException failure;
+
+  RecordSplitter(TextInput input, CsvHeader header, int maxRowCount) {
+    this.input = input;
+    this.header = header;
+    this.maxRowCount = maxRowCount;
+    this.line = header.line() + 1;
+    this.blockLine = line;
+    this.recordLine = line;
+  }
+
+  /**
+   * Returns the next {@code maxRowCount} rows, or fewer rather than wait for a pipe; null at the
+   * end. A failure is thrown after the rows before it have been returned.
+   */
+  @Nullable TextBlock readBlock() {
+    while (!scanRecords() && !isExhausted) {
+      try {
+        if (rowCount > 0 && !input.isRegularFile() && !input.reader().ready()) {
+          break;
+        }
+        fillBuffer();
+      } catch (IOException e) {
+        stopReading("the input is truncated or damaged (%s)".formatted(e));
+      }
+    }
+    if (rowCount == 0 && failure != null) {
+      throw failure;
+    }
+    if (rowCount == 0) {
+      return null;
+    }
+    TextBlock block =
+        new TextBlock(Arrays.copyOfRange(buffer, blockStart, recordStart), blockLine, rowCount);
+    startBlock();
+    return block;
+  }
+
+  /** Scans the buffered text, and returns whether the block is full. */
+  private boolean scanRecords() {
+    while (rowCount < maxRowCount && recordStart - blockStart < MAX_BLOCK_CHARS) {
+      position = skipOrdinaryCharacters(buffer, position, limit);
+      if (position == limit) {
+        return false;
+      }
+      char character = buffer[position++];
+      if (character == '"') {
+        handleQuote();
+      } else if (character == '\r' || character == '\n') {
+        handleLineBreak(character);
+      }
+    }
+    return true;
+  }
+
+  private static int skipOrdinaryCharacters(char[] text, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (text[index] <= '"') {
+        return index;
+      }
+    }
+    return end;
+  }
+
+  /** A quote opens at the start of a field, or after a closing quote as the second of a pair. */
+  private void handleQuote() {
+    if (isInQuotes) {
+      isInQuotes = false;
+      return;
+    }
+    int previous = position - 2;
+    while (header.isPadded() && previous >= recordStart && buffer[previous] == ' ') {
+      previous--;
+    }
+    isInQuotes =
+        previous < recordStart
+            || buffer[previous] == header.delimiter()
+            || (buffer[previous] == '"' && isQuotedField);
+    isQuotedField = isInQuotes;
+  }
+
+  private void handleLineBreak(char character) {
+    if (character == '\r') {
+      carriageReturnEnd = position;
+    }
+    if (character == '\r' || carriageReturnEnd != position - 1) {
+      line++;
+    }
+    if (!isInQuotes) {
+      endRecord();
+    }
+  }
+
+  private void endRecord() {
+    for (int index = recordStart; index < position; index++) {
+      if (buffer[index] > ' ' && buffer[index] != header.delimiter()) {
+        rowCount++;
+        break;
+      }
+    }
+    recordStart = position;
+    recordLine = line;
+    if (rowCount == 0) {
+      startBlock();
+    }
+  }
+
+  private void startBlock() {
+    blockStart = recordStart;
+    blockLine = recordLine;
+    rowCount = 0;
+  }
+
+  private void fillBuffer() throws IOException {
+    if (position - recordStart > MAX_RECORD_CHARS) {
+      stopReading(
+          "the row exceeds %d characters; check for an unclosed quote".formatted(MAX_RECORD_CHARS));
+      return;
+    }
+    if (buffer.length - limit < READ_CHARS) {
+      compactBuffer();
+    }
+    int charCount = input.reader().read(buffer, limit, READ_CHARS);
+    if (charCount >= 0) {
+      limit += charCount;
+    } else if (isInQuotes) {
+      stopReading("a quote is not closed before the end of the input");
+    } else {
+      endRecord();
+      isExhausted = true;
+    }
+  }
+
+  private void compactBuffer() {
+    int length = limit - blockStart;
+    char[] target = length > buffer.length / 2 ? new char[2 * buffer.length] : buffer;
+    System.arraycopy(buffer, blockStart, target, 0, length);
+    buffer = target;
+    recordStart -= blockStart;
+    position -= blockStart;
+    limit -= blockStart;
+    carriageReturnEnd = Math.max(-1, carriageReturnEnd - blockStart);
+    blockStart = 0;
+  }
+
+  private void stopReading(String reason) {
+    failure = new CsvException(input.name(), recordLine, reason);
+    isExhausted = true;
+  }
+}

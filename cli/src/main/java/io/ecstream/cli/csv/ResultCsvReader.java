@@ -1,0 +1,60 @@
+package io.ecstream.cli.csv;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a result CSV. Background threads parse ahead of the caller. */
+public final class ResultCsvReader implements Closeable {
+  private static final int BLOCK_ROW_COUNT = 2048;
+
+  private final CsvInput input;
+  private final BlockPipeline<List<ResultRow>> blocks;
+  private Iterator<ResultRow> rows = Collections.emptyIterator();
+
+  public ResultCsvReader(Path file) throws IOException {
+    input = CsvInput.open(file, new CsvOptions(), ResultCsvWriter.COLUMNS);
+    int[] columns = input.getHeader().getColumns(ResultCsvWriter.COLUMNS);
+    int[] numberColumns = {columns[5], columns[6]};
+    blocks = input.parseBlocks(BLOCK_ROW_COUNT, numberColumns, block -> parseRows(block, columns));
+  }
+
+  /** Returns the next row, or null at the end. */
+  public @Nullable ResultRow readRow() throws InterruptedException {
+    while (!rows.hasNext()) {
+      List<ResultRow> block = blocks.takeBlock();
+      if (block == null) {
+        return null;
+      }
+      rows = block.iterator();
+    }
+    return rows.next();
+  }
+
+  private static List<ResultRow> parseRows(RowBlock block, int[] columns) {
+    List<ResultRow> parsedRows = new ArrayList<>(block.getMaxRowCount());
+    block.forEachRow(
+        row ->
+            parsedRows.add(
+                new ResultRow(
+                    row.getInteger(columns[0]),
+                    row.getInteger(columns[1]),
+                    row.getInteger(columns[2]),
+                    row.getText(columns[3]),
+                    row.getInteger(columns[4]),
+                    row.getNumber(columns[5]),
+                    row.getNumber(columns[6]))));
+    return parsedRows;
+  }
+
+  @Override
+  public void close() throws IOException {
+    blocks.close();
+    input.close();
+  }
+}

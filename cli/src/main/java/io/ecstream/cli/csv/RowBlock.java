@@ -1,0 +1,46 @@
+package io.ecstream.cli.csv;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import io.ecstream.cli.csv.RecordSplitter.TextBlock;
+import java.io.CharArrayReader;
+import java.util.function.Consumer;
+
+/** Consecutive rows of a CSV that are not yet parsed. */
+public final class RowBlock {
+  private final CsvHeader header;
+  private final NumberParser numberParser;
+  private final TextBlock block;
+
+  RowBlock(CsvHeader header, NumberParser numberParser, TextBlock block) {
+    this.header = header;
+    this.numberParser = numberParser;
+    this.block = block;
+  }
+
+  /** Returns an upper bound of the number of rows. */
+  public int getMaxRowCount() {
+    return block.rowCount();
+  }
+
+  /**
+   * Passes each row that is not blank to {@code action}.
+   *
+   * @throws CsvException at the first malformed row
+   */
+  public void forEachRow(Consumer<CsvRow> action) {
+    CsvRow row = new CsvRow(header, numberParser);
+    try {
+      for (CsvRow _ :
+          CsvHeader.configureParser(header.delimiter(), header.isPadded())
+              .build(row.new Loader(block.firstLine()), new CharArrayReader(block.text()))) {
+        if (!row.isBlank()) {
+          row.checkFieldCount();
+          action.accept(row);
+        }
+      }
+    } catch (CsvParseException e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      throw new CsvException(header.inputName(), row.getLine(), "malformed CSV: " + cause.getMessage());
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.ecstream.cli.csv;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+
+/**
+ * The characters of a plain or gzip-compressed file, or of standard input.
+ *
+ * @param isRegularFile whether reads never wait for a writer, and the input can be read again
+ */
+record TextInput(String name, BufferedReader reader, boolean isRegularFile) implements Closeable {
+  /**
+   * Replaces undecodable bytes. No valid input decodes to a lone surrogate, so the fault can be
+   * reported with its line and column, and only if the field is used.
+   */
+  private static final String MALFORMED_INPUT_MARKER = "\udfff";
+
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  static TextInput open(Path file, Charset encoding) throws IOException {
+    boolean isStandardInput = CsvInput.isStandardInput(file);
+    InputStream bytes = isStandardInput ? System.in : new FileInputStream(file.toFile());
+    try {
+      return new TextInput(
+          isStandardInput ? "standard input" : file.toString(),
+          decodeBytes(decompressBytes(bytes), encoding),
+          !isStandardInput && Files.isRegularFile(file));
+    } catch (IOException e) {
+      bytes.close();
+      throw new IOException("%s cannot be read: %s".formatted(file, e), e);
+    }
+  }
+
+  private static InputStream decompressBytes(InputStream bytes) throws IOException {
+    BufferedInputStream buffered = new BufferedInputStream(bytes, BUFFER_BYTES);
+    buffered.mark(2);
+    int magic = buffered.read() | buffered.read() << 8;
+    buffered.reset();
+    return magic == GZIPInputStream.GZIP_MAGIC
+        ? new GZIPInputStream(buffered, BUFFER_BYTES)
+        : buffered;
+  }
+
+  private static BufferedReader decodeBytes(InputStream bytes, Charset encoding)
+      throws IOException {
+    BOMInputStream content =
+        BOMInputStream.builder()
+            .setInputStream(bytes)
+            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .get();
+    CharsetDecoder decoder =
+        (content.hasBOM() ? Charset.forName(content.getBOMCharsetName()) : encoding)
+            .newDecoder()
+            .onMalformedInput(CodingErrorAction.REPLACE)
+            .onUnmappableCharacter(CodingErrorAction.REPLACE)
+            .replaceWith(MALFORMED_INPUT_MARKER);
+    return new BufferedReader(new InputStreamReader(content, decoder));
+  }
+
+  /** Closes a regular file. A pipe stays open, since closing would wait for a blocked read. */
+  @Override
+  public void close() throws IOException {
+    if (isRegularFile) {
+      reader.close();
+    }
+  }
+}
