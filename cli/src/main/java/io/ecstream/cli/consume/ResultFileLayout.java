@@ -1,0 +1,108 @@
+package io.ecstream.cli.consume;
+
+import io.ecstream.cli.csv.ResultCsvWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Where the rows of a file written by {@code consume} are, relative to a subscription's position.
+ *
+ * @param firstOffset the offset of the first row; the position if there is none
+ * @param nextOffset the offset after the last complete row
+ * @param committedBytes the length of the header and the rows below the position
+ * @param completeBytes the length without a torn tail; 0 if the header is torn
+ */
+record ResultFileLayout(
+    long firstOffset, long nextOffset, long committedBytes, long completeBytes) {
+  private static final byte[] HEADER = ResultCsvWriter.HEADER_LINE.getBytes(StandardCharsets.UTF_8);
+
+  /**
+   * Scans the whole file, since only a forward scan can tell a quoted line break from a row's end.
+   *
+   * @throws IllegalArgumentException if the content is not consecutive results
+   */
+  static ResultFileLayout scanFile(InputStream content, long position) throws IOException {
+    byte[] header = content.readNBytes(HEADER.length);
+    int mismatch = Arrays.mismatch(header, HEADER);
+    if (mismatch == header.length || (mismatch == 0 && header[0] == 0 && hasOnlyZeros(content))) {
+      return new ResultFileLayout(position, position, 0, 0);
+    }
+    if (mismatch >= 0) {
+      throw new IllegalArgumentException("its first line is not the header of a result CSV");
+    }
+    RowScanner scanner = new RowScanner(position);
+    byte[] buffer = new byte[1 << 16];
+    int byteCount = content.read(buffer);
+    while (byteCount >= 0 && scanner.scanBytes(buffer, byteCount)) {
+      byteCount = content.read(buffer);
+    }
+    return new ResultFileLayout(
+        scanner.firstOffset, scanner.nextOffset, scanner.committedBytes, scanner.completeBytes);
+  }
+
+  private static boolean hasOnlyZeros(InputStream content) throws IOException {
+    byte[] block = content.readNBytes(512);
+    return Arrays.equals(block, new byte[block.length]);
+  }
+
+  private static final class RowScanner {
+    private final long position;
+    private long firstOffset;
+    private long nextOffset;
+    private long committedBytes = HEADER.length;
+    private long completeBytes = HEADER.length;
+    private long scannedBytes = HEADER.length;
+    private long rowOffset;
+    private boolean isInOffset = true;
+    private boolean isInQuotes;
+
+    RowScanner(long position) {
+      this.position = position;
+      this.firstOffset = position;
+      this.nextOffset = position;
+    }
+
+    /** Returns false at a zero byte in the unsynced rows, which is a hole left by a power loss. */
+    boolean scanBytes(byte[] bytes, int byteCount) {
+      for (int index = 0; index < byteCount; index++) {
+        byte value = bytes[index];
+        if (isInOffset && value >= '0' && value <= '9') {
+          rowOffset = 10 * rowOffset + (value - '0');
+          continue;
+        }
+        isInOffset = false;
+        if (value == '"') {
+          isInQuotes = !isInQuotes;
+        } else if (value == '\n' && !isInQuotes) {
+          endRow(scannedBytes + index + 1);
+        } else if (value == 0 && (hasRows() ? nextOffset : rowOffset) >= position) {
+          return false;
+        }
+      }
+      scannedBytes += byteCount;
+      return true;
+    }
+
+    private boolean hasRows() {
+      return completeBytes > HEADER.length;
+    }
+
+    private void endRow(long endBytes) {
+      if (!hasRows()) {
+        firstOffset = rowOffset;
+      } else if (rowOffset != nextOffset) {
+        throw new IllegalArgumentException(
+            "the row at byte %d does not have offset %d".formatted(completeBytes, nextOffset));
+      }
+      nextOffset = rowOffset + 1;
+      completeBytes = endBytes;
+      if (rowOffset < position) {
+        committedBytes = endBytes;
+      }
+      rowOffset = 0;
+      isInOffset = true;
+    }
+  }
+}
