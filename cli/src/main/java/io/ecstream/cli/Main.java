@@ -2,6 +2,7 @@ package io.ecstream.cli;
 
 import io.ecstream.cli.cluster.ClusterCommand;
 import io.ecstream.cli.cluster.NodeCommand;
+import io.ecstream.cli.job.JobCommand;
 import io.ecstream.launcher.CodeParameters;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       // One per line, in the order of the help text.
+      JobCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
     })

@@ -42,7 +42,12 @@ public final class ProgressReporter implements AutoCloseable {
   public void printSummary() {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     errors.printf(
-        Locale.ROOT, "%,d %s in %.1f s (%,.0f/s)%n", getCount(), subject, seconds, getCount() / seconds);
+        Locale.ROOT,
+        "%,d %s in %.1f s (%,.0f/s)%n",
+        getCount(),
+        subject,
+        seconds,
+        getCount() / seconds);
   }
 
   private void printProgress() {

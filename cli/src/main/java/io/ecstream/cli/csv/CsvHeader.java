@@ -48,7 +48,8 @@ public record CsvHeader(
   }
 
   private static CsvHeader parseHeader(String inputName, int line, char delimiter, String text) {
-    boolean isPadded = delimiter != '\t' && (text.contains(delimiter + " ") || text.contains(" " + delimiter));
+    boolean isPadded =
+        delimiter != '\t' && (text.contains(delimiter + " ") || text.contains(" " + delimiter));
     List<String> names;
     try {
       names = configureParser(delimiter, isPadded).ofSingleCsvRecord(text).getFields();

@@ -53,8 +53,7 @@ final class EventParser {
 
   int[] getNumberColumns() {
     return IntStream.concat(
-            Arrays.stream(featureColumns),
-            IntStream.of(labelColumn, sampleWeightColumn))
+            Arrays.stream(featureColumns), IntStream.of(labelColumn, sampleWeightColumn))
         .filter(column -> column >= 0)
         .toArray();
   }

@@ -1,6 +1,8 @@
 package io.ecstream.cli.csv;
 
-/** A field is not a number, or could be two. It has no stack trace, since text columns are common. */
+/**
+ * A field is not a number, or could be two. It has no stack trace, since text columns are common.
+ */
 public final class InvalidNumberException extends Exception {
   private static final long serialVersionUID = 1;
 

@@ -40,7 +40,8 @@ public final class RowBlock {
       }
     } catch (CsvParseException e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
-      throw new CsvException(header.inputName(), row.getLine(), "malformed CSV: " + cause.getMessage());
+      throw new CsvException(
+          header.inputName(), row.getLine(), "malformed CSV: " + cause.getMessage());
     }
   }
 }

@@ -36,7 +36,8 @@ final class JobInference {
   private final int labelColumn;
   private final int[] candidateColumns;
 
-  private JobInference(CsvHeader header, Loss loss, List<String> excludedNames, PrintWriter errors) {
+  private JobInference(
+      CsvHeader header, Loss loss, List<String> excludedNames, PrintWriter errors) {
     this.header = header;
     this.loss = loss;
     this.errors = errors;
