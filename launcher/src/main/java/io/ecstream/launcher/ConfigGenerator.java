@@ -10,6 +10,7 @@ import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.config.Settings;
 import io.ecstream.server.config.SettingsFormat;
+import io.ecstream.server.security.CertificateGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,14 +30,8 @@ public final class ConfigGenerator {
     }
   }
 
-  /** Writes a configuration whose nodes run on {@code hosts}, with data below {@code dataRoot}. */
-  public static ClusterConfig writeHostConfig(
-      ClusterDirectory directory, ClusterSpec spec, HostPlacement hosts, Path dataRoot)
-      throws IOException {
-    return writeConfig(directory, spec, hosts, dataRoot);
-  }
-
-  private static ClusterConfig writeConfig(
+  /** Writes a configuration whose nodes keep their data below {@code dataRoot}. */
+  public static ClusterConfig writeConfig(
       ClusterDirectory directory, ClusterSpec spec, NodePlacement placement, Path dataRoot)
       throws IOException {
     if (directory.hasConfigFile()) {
@@ -56,6 +51,9 @@ public final class ConfigGenerator {
             createNodes(spec, placement, dataRoot));
     ClusterConfigValidator.validate(config);
     Files.createDirectories(directory.path());
+    if (spec.usesTls()) {
+      CertificateGenerator.writeCertificates(config);
+    }
     ClusterConfigFile.write(config, directory.getConfigFile());
     return config;
   }

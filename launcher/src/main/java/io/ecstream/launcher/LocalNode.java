@@ -36,6 +36,12 @@ record LocalNode(ClusterDirectory directory, NodeConfig config) {
       throw new ConfigException(
           "node " + getId() + " needs an http_address, through which its start is observed");
     }
+    // The other process's answers would be taken for a successful start.
+    if (queryStatus().state() == NodeState.RUNNING) {
+      throw new IOException(
+          "cannot start node %s: a process that 'cluster start' did not start here answers on %s"
+              .formatted(getId(), config.httpAddress()));
+    }
     Path logFile = directory.getLogFile(getId());
     Files.createDirectories(logFile.getParent());
     Files.writeString(
@@ -49,8 +55,10 @@ record LocalNode(ClusterDirectory directory, NodeConfig config) {
   NodeStatus queryStatus() {
     Optional<DetachedProcess> process = findProcess();
     if (process.isEmpty()) {
-      NodeState state = isOnLoopback() ? NodeState.STOPPED : HealthProbe.queryState(config);
-      return new NodeStatus(config, null, state);
+      // The node may run without a pid file: under a service manager, or on another host.
+      NodeState state = HealthProbe.queryState(config);
+      boolean isStopped = state == NodeState.UNREACHABLE && isOnLoopback();
+      return new NodeStatus(config, null, isStopped ? NodeState.STOPPED : state);
     }
     NodeState state = process.get().isPaused() ? NodeState.PAUSED : HealthProbe.queryState(config);
     return new NodeStatus(config, process.get().pid(), state);

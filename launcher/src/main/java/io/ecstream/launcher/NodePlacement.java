@@ -3,7 +3,7 @@ package io.ecstream.launcher;
 import io.ecstream.server.config.NodeRole;
 
 /** Assigns hosts and ports to the nodes of a generated configuration. */
-interface NodePlacement {
+public interface NodePlacement {
   /** Returns the host of the node that has {@code index} among the nodes of {@code role}. */
   String assignHost(NodeRole role, int index);
 

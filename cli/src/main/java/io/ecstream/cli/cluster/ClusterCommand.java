@@ -7,5 +7,11 @@ import picocli.CommandLine.Command;
     name = "cluster",
     description = "Start, inspect and stop a cluster, or write its configuration.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {StartCommand.class, StatusCommand.class, StopCommand.class, InitCommand.class})
+    subcommands = {
+      StartCommand.class,
+      StatusCommand.class,
+      StopCommand.class,
+      InitCommand.class,
+      CertificatesCommand.class
+    })
 public final class ClusterCommand {}

@@ -98,7 +98,7 @@ final class InitCommand implements Callable<Integer> {
             NodeRole.SINK, sinkHosts,
             NodeRole.PROCESSOR, processorHosts);
     ClusterConfig config =
-        ConfigGenerator.writeHostConfig(
+        ConfigGenerator.writeConfig(
             directory,
             specOptions.createSpec(!disablesTls),
             new HostPlacement(sharedHosts, roleHosts, firstPort),

@@ -35,9 +35,11 @@ import org.yaml.snakeyaml.resolver.Resolver;
  * @param keyPath the keys from the root, such as {@code features[2].scale}; empty for the root
  */
 record YamlValue(Path file, String keyPath, Node node) {
+  private static final int MAX_FILE_CODE_POINTS = 64 << 20;
 
   static YamlValue read(Path file) {
     LoaderOptions options = new LoaderOptions();
+    options.setCodePointLimit(MAX_FILE_CODE_POINTS);
     try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
       ParserImpl parser = new ParserImpl(new StreamReader(reader), options);
       Node root = new Composer(parser, new Resolver(), options).getSingleNode();

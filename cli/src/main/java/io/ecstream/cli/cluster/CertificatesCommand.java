@@ -1,0 +1,18 @@
+package io.ecstream.cli.cluster;
+
+import io.ecstream.cli.ConfigOption;
+import io.ecstream.server.security.CertificateGenerator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "certificates",
+    description = "Write the certificates that are missing, as after nodes were added to the file.")
+final class CertificatesCommand implements Runnable {
+  @Mixin private ConfigOption configOption;
+
+  @Override
+  public void run() {
+    CertificateGenerator.writeCertificates(configOption.readConfig());
+  }
+}

@@ -1,0 +1,119 @@
+package io.ecstream.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ClusterConfigFile;
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConfigGeneratorTest {
+  private static final Job JOB = Job.withDefaults(List.of(new Feature("a", 0, 1)));
+  private static final ClusterSpec SPEC = new ClusterSpec(JOB, 40, CodeParameters.DEFAULT);
+
+  @TempDir Path directory;
+
+  @Test
+  void givesConcurrentlyCreatedClustersDisjointPortsBelowTheEphemeralRange() throws Exception {
+    List<Callable<LocalCluster>> creations = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      Path path = directory.resolve("cluster-" + index);
+      creations.add(() -> LocalCluster.create(path, SPEC));
+    }
+    List<Integer> ports = new ArrayList<>();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (Future<LocalCluster> cluster : executor.invokeAll(creations)) {
+        ports.addAll(getPorts(cluster.get()));
+      }
+    }
+
+    assertThat(ports).doesNotHaveDuplicates().allMatch(port -> port >= 16_384 && port < 32_768);
+  }
+
+  @Test
+  void skipsAPortOnWhichAProcessListens() throws IOException {
+    LocalCluster deleted = LocalCluster.create(directory.resolve("deleted"), SPEC);
+    int port = getPorts(deleted).getFirst();
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      Files.delete(deleted.getConfigFile());
+
+      assertThat(getPorts(LocalCluster.create(directory.resolve("new"), SPEC)))
+          .doesNotContain(socket.getLocalPort());
+    }
+  }
+
+  @Test
+  void neverReplacesAnExistingConfiguration() throws IOException {
+    ClusterConfig config = LocalCluster.create(directory, SPEC).getConfig();
+
+    assertThatThrownBy(() -> LocalCluster.create(directory, SPEC))
+        .hasMessageContaining("already exists");
+    assertThat(LocalCluster.open(directory).getConfig()).isEqualTo(config);
+  }
+
+  @Test
+  void refusesAProcessorCountThatLeavesAnIncompleteGroup() {
+    assertThatThrownBy(() -> new ClusterSpec(JOB, 25, CodeParameters.parse("8+2")))
+        .hasMessageContaining("multiple of 10");
+  }
+
+  @Test
+  void spreadsGroupsAndReplicasOverHosts() throws IOException {
+    List<String> hosts = List.of("h0", "h1", "h2", "h3", "h4");
+
+    ClusterConfig config = writeHostConfig(hosts, Map.of(NodeRole.SINK, List.of("k0", "k1")));
+
+    assertThat(HostPlacement.findRisks(config)).isEmpty();
+    assertThat(config.getNodes(NodeRole.SINK))
+        .extracting(NodeConfig::address)
+        .containsExactly("k0:9000", "k1:9000");
+    assertThat(config.getNodes(NodeRole.PROCESSOR).subList(10, 20))
+        .allMatch(node -> Integer.valueOf(1).equals(node.group()))
+        .extracting(NodeConfig::getHost)
+        .containsAll(hosts);
+    assertThat(config.getNode("sink-0").dataDirectory()).isEqualTo(Path.of("/srv/data/sink-0"));
+  }
+
+  @Test
+  void reportsHostsWhoseLossExceedsTheRedundancy() throws IOException {
+    ClusterConfig config = writeHostConfig(List.of("h0", "h1"), Map.of());
+
+    assertThat(HostPlacement.findRisks(config))
+        .satisfiesExactly(
+            risk -> assertThat(risk).contains("h0 has 2 controllers"),
+            risk -> assertThat(risk).contains("more than r=2 processors"));
+  }
+
+  private ClusterConfig writeHostConfig(List<String> hosts, Map<NodeRole, List<String>> roleHosts)
+      throws IOException {
+    ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
+    ConfigGenerator.writeConfig(
+        clusterDirectory, SPEC, new HostPlacement(hosts, roleHosts, 9000), Path.of("/srv/data"));
+    return ClusterConfigFile.read(clusterDirectory.getConfigFile());
+  }
+
+  private static List<Integer> getPorts(LocalCluster cluster) {
+    return cluster.getConfig().nodes().stream()
+        .flatMap(node -> node.getListenAddresses().stream())
+        .map(address -> HostPort.parse(address).port())
+        .toList();
+  }
+}
