@@ -1,24 +1,26 @@
 package io.ecstream.protocol;
 
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks events against a job. Thread-safe, and allocates nothing per valid event. */
 public final class EventValidator {
   public static final int MAX_STREAM_BYTES = 1024;
   public static final double MAX_SAMPLE_WEIGHT = 1e6;
 
-  private static final int MAX_QUOTED_STREAM_BYTES = 80;
-
   private final JobDescription job;
+  private final boolean isLogistic;
 
   /** No value up to this magnitude overflows in any feature, so it needs no division. */
   private final double safeMagnitude;
 
   public EventValidator(JobDescription job) {
     this.job = job;
+    this.isLogistic = job.getLoss() == JobDescription.Loss.LOSS_LOGISTIC;
     this.safeMagnitude =
         job.getFeaturesList().stream()
             .mapToDouble(EventValidator::computeSafeMagnitude)
@@ -62,6 +64,32 @@ public final class EventValidator {
     validateFeatures(events);
   }
 
+  /**
+   * Checks one event, which an exception reports as event 0.
+   *
+   * @throws InvalidEventException if it is invalid
+   */
+  public void validateEvent(
+      String stream, long eventId, double label, double sampleWeight, double[] features) {
+    String fault = findStreamFault(stream);
+    if (fault == null) {
+      fault = findLabelFault(label);
+    }
+    if (fault == null) {
+      fault = findSampleWeightFault(sampleWeight);
+    }
+    if (fault == null && features.length != job.getFeaturesCount()) {
+      fault =
+          "features has %d values, expected %d".formatted(features.length, job.getFeaturesCount());
+    }
+    for (int index = 0; fault == null && index < features.length; index++) {
+      fault = findFeatureFault(index, features[index]);
+    }
+    if (fault != null) {
+      throw new InvalidEventException(0, stream, eventId, fault);
+    }
+  }
+
   private static double computeSafeMagnitude(JobDescription.Feature feature) {
     // The factor of 4 covers the rounding errors of this bound and of the standardization.
     return Double.MAX_VALUE / 4 * Math.min(1, Math.abs(feature.getScale()))
@@ -95,20 +123,13 @@ public final class EventValidator {
     int start = 0;
     for (int row = 0; row < eventCount; row++) {
       int length = lengths.getChar(row * Character.BYTES);
-      if (length > MAX_STREAM_BYTES) {
-        throw createException(
-            events,
-            row,
-            "stream has %d bytes, the limit is %d".formatted(length, MAX_STREAM_BYTES));
-      }
+      throwIfFaulty(events, row, findStreamLengthFault(length));
       int end = start + length;
       boolean isValid =
           isColumnValid
               ? end == names.size() || !isContinuationByte(names.byteAt(end))
               : names.substring(start, end).isValidUtf8();
-      if (!isValid) {
-        throw createException(events, row, "stream is not valid UTF-8");
-      }
+      throwIfFaulty(events, row, isValid ? null : "stream is not valid UTF-8");
       start = end;
     }
   }
@@ -119,59 +140,75 @@ public final class EventValidator {
 
   private void validateLabels(EventColumns events, int eventCount) {
     ByteBuffer labels = Columns.viewColumn(events.getLabels());
-    boolean isLogistic = job.getLoss() == JobDescription.Loss.LOSS_LOGISTIC;
     for (int row = 0; row < eventCount; row++) {
-      double label = labels.getDouble(row * Double.BYTES);
-      boolean isValid = isLogistic ? label == 0 || label == 1 : Double.isFinite(label);
-      if (!isValid && !Double.isNaN(label)) {
-        String expected = isLogistic ? "0, 1" : "a finite number";
-        throw createException(
-            events, row, "label is %s, expected %s or none".formatted(label, expected));
-      }
+      throwIfFaulty(events, row, findLabelFault(labels.getDouble(row * Double.BYTES)));
     }
   }
 
   private static void validateSampleWeights(EventColumns events) {
     ByteBuffer weights = Columns.viewColumn(events.getSampleWeights());
     for (int row = 0; row < weights.limit() / Double.BYTES; row++) {
-      double weight = weights.getDouble(row * Double.BYTES);
-      if (!(weight >= 0 && weight <= MAX_SAMPLE_WEIGHT)) {
-        throw createException(events, row, "sample_weight is " + weight + ", expected 0 to 1e6");
-      }
+      throwIfFaulty(events, row, findSampleWeightFault(weights.getDouble(row * Double.BYTES)));
     }
   }
 
   private void validateFeatures(EventColumns events) {
     ByteBuffer values = Columns.viewColumn(events.getFeatures());
     int valueCount = values.limit() / Double.BYTES;
+    int featureCount = job.getFeaturesCount();
     for (int index = 0; index < valueCount; index++) {
       double value = values.getDouble(index * Double.BYTES);
       if (Math.abs(value) > safeMagnitude) {
-        validateLargeValue(events, index, value);
+        throwIfFaulty(events, index / featureCount, findFeatureFault(index % featureCount, value));
       }
     }
   }
 
-  private void validateLargeValue(EventColumns events, int index, double value) {
-    JobDescription.Feature feature = job.getFeatures(index % job.getFeaturesCount());
-    if (Double.isInfinite((value - feature.getOffset()) / feature.getScale())) {
-      throw createException(
-          events,
-          index / job.getFeaturesCount(),
-          "feature '%s' is %s, which is infinite after subtracting offset %s and dividing by scale %s"
-              .formatted(feature.getName(), value, feature.getOffset(), feature.getScale()));
+  private static @Nullable String findStreamFault(String stream) {
+    try {
+      return findStreamLengthFault(Utf8.encodedLength(stream));
+    } catch (IllegalArgumentException unpairedSurrogate) {
+      return "stream has no UTF-8 encoding: " + unpairedSurrogate.getMessage();
     }
   }
 
-  private static InvalidEventException createException(
-      EventColumns events, int row, String reason) {
-    EventColumns event = Columns.sliceEvents(events, row, 1);
-    ByteString name = event.getStreamNames();
-    String stream =
-        name.size() <= MAX_QUOTED_STREAM_BYTES
-            ? name.toStringUtf8()
-            : name.substring(0, MAX_QUOTED_STREAM_BYTES).toStringUtf8() + "...";
-    long eventId = Columns.viewColumn(event.getEventIds()).getLong(0);
-    return new InvalidEventException(row, stream, eventId, reason);
+  private static @Nullable String findStreamLengthFault(int byteCount) {
+    return byteCount <= MAX_STREAM_BYTES
+        ? null
+        : "stream has %d bytes, the limit is %d".formatted(byteCount, MAX_STREAM_BYTES);
+  }
+
+  private @Nullable String findLabelFault(double label) {
+    if (Double.isNaN(label) || (isLogistic ? label == 0 || label == 1 : Double.isFinite(label))) {
+      return null;
+    }
+    return "label is %s, expected %s or none"
+        .formatted(label, isLogistic ? "0, 1" : "a finite number");
+  }
+
+  private static @Nullable String findSampleWeightFault(double weight) {
+    return weight >= 0 && weight <= MAX_SAMPLE_WEIGHT
+        ? null
+        : "sample_weight is " + weight + ", expected 0 to 1e6";
+  }
+
+  private @Nullable String findFeatureFault(int featureIndex, double value) {
+    if (Double.isNaN(value) || Math.abs(value) <= safeMagnitude) {
+      return null;
+    }
+    JobDescription.Feature feature = job.getFeatures(featureIndex);
+    if (!Double.isInfinite((value - feature.getOffset()) / feature.getScale())) {
+      return null;
+    }
+    return "feature '%s' is %s, which gives an infinite (value - %s) / %s"
+        .formatted(feature.getName(), value, feature.getOffset(), feature.getScale());
+  }
+
+  private static void throwIfFaulty(EventColumns events, int row, @Nullable String fault) {
+    if (fault != null) {
+      EventColumns event = Columns.sliceEvents(events, row, 1);
+      long eventId = Columns.viewColumn(event.getEventIds()).getLong(0);
+      throw new InvalidEventException(row, event.getStreamNames().toStringUtf8(), eventId, fault);
+    }
   }
 }

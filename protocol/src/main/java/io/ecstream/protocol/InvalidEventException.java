@@ -1,8 +1,11 @@
 package io.ecstream.protocol;
 
+import com.google.common.base.Ascii;
+
 /** Events that the job cannot accept. The message names the event and the field. */
 public final class InvalidEventException extends IllegalArgumentException {
   private static final long serialVersionUID = 1L;
+  private static final int MAX_QUOTED_STREAM_LENGTH = 80;
 
   private final int eventIndex;
   private final String reason;
@@ -16,7 +19,13 @@ public final class InvalidEventException extends IllegalArgumentException {
 
   /** Reports a fault of one event. */
   public InvalidEventException(int eventIndex, String stream, long eventId, String reason) {
-    super("event %d (stream '%s', event_id %d): %s".formatted(eventIndex, stream, eventId, reason));
+    super(
+        "event %d (stream '%s', event_id %d): %s"
+            .formatted(
+                eventIndex,
+                Ascii.truncate(stream, MAX_QUOTED_STREAM_LENGTH, "..."),
+                eventId,
+                reason));
     this.eventIndex = eventIndex;
     this.reason = reason;
   }

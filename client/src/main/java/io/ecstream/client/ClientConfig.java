@@ -1,0 +1,42 @@
+package io.ecstream.client;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to reach a cluster.
+ *
+ * @param sourceAddresses the {@code api_address} of every source, as {@code host:port}
+ * @param sinkAddresses the {@code api_address} of every sink
+ * @param tls the files for mutual TLS, or null for plaintext
+ * @param timeout how long opening, closing, committing and administrative calls keep retrying
+ */
+public record ClientConfig(
+    List<String> sourceAddresses,
+    List<String> sinkAddresses,
+    @Nullable TlsFiles tls,
+    Duration timeout) {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  public ClientConfig {
+    sourceAddresses = List.copyOf(sourceAddresses);
+    sinkAddresses = List.copyOf(sinkAddresses);
+    if (timeout.isNegative() || timeout.isZero()) {
+      throw new IllegalArgumentException("timeout must be positive, found " + timeout);
+    }
+  }
+
+  /** Creates a plaintext configuration with the default timeout. */
+  public ClientConfig(List<String> sourceAddresses, List<String> sinkAddresses) {
+    this(sourceAddresses, sinkAddresses, null, DEFAULT_TIMEOUT);
+  }
+
+  public ClientConfig withTls(TlsFiles tls) {
+    return new ClientConfig(sourceAddresses, sinkAddresses, tls, timeout);
+  }
+
+  public ClientConfig withTimeout(Duration timeout) {
+    return new ClientConfig(sourceAddresses, sinkAddresses, tls, timeout);
+  }
+}

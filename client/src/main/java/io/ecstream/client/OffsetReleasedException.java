@@ -1,0 +1,10 @@
+package io.ecstream.client;
+
+/** The requested offset is no longer retained, because every subscription has consumed it. */
+public final class OffsetReleasedException extends ClientException {
+  private static final long serialVersionUID = 1L;
+
+  OffsetReleasedException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,55 @@
+package io.ecstream.client;
+
+import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.ResultsGrpc;
+import io.grpc.Status;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Commits a subscription's position with one call in flight, and coalesces the rest. Thread-safe.
+ */
+final class PositionCommitter {
+  private final UnaryCaller caller;
+  private final String subscription;
+  private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
+  private boolean isLastCommitQueued;
+  private long requestedOffset;
+
+  PositionCommitter(UnaryCaller caller, String subscription) {
+    this.caller = caller;
+    this.subscription = subscription;
+  }
+
+  /** Returns a future that completes when the position is at least {@code nextOffset}. */
+  synchronized CompletableFuture<Void> commitPosition(long nextOffset) {
+    requestedOffset = Math.max(requestedOffset, nextOffset);
+    if (!isLastCommitQueued) {
+      isLastCommitQueued = true;
+      lastCommit = lastCommit.exceptionally(failure -> null).thenCompose(previous -> startCall());
+    }
+    return lastCommit.copy();
+  }
+
+  /** Returns a future that completes when the last requested commit has succeeded or failed. */
+  synchronized CompletableFuture<Void> getLastCommit() {
+    return lastCommit.copy();
+  }
+
+  private synchronized CompletableFuture<Void> startCall() {
+    isLastCommitQueued = false;
+    CommitPositionRequest request =
+        CommitPositionRequest.newBuilder()
+            .setSubscription(subscription)
+            .setNextOffset(requestedOffset)
+            .build();
+    return caller
+        .callAsync(ResultsGrpc.getCommitPositionMethod(), request)
+        .<Void>thenApply(response -> null)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    UnaryCaller.getRejectionCode(failure) == Status.Code.NOT_FOUND
+                        ? new UnknownSubscriptionException(subscription)
+                        : failure));
+  }
+}

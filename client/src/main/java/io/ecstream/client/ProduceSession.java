@@ -1,0 +1,282 @@
+package io.ecstream.client;
+
+import io.ecstream.protocol.v1.ProduceRequest;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.grpc.Status;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives a producer's requests to their commit: it chooses the source, and resends after a refusal
+ * or a failover. Runs on the I/O thread; journal/client-failover.md gives the reasons.
+ *
+ * <ul>
+ *   <li>Refusal: wait until the call has answered everything, back off, then probe with the first
+ *       uncommitted request.
+ *   <li>The source failed, is silent or unhealthy, or commits nothing: resend to a usable source.
+ *       If there is none, stay.
+ *   <li>The preferred source has been usable for a while: stop sending, and move back once nothing
+ *       is in flight, so that nothing is sent twice.
+ * </ul>
+ */
+final class ProduceSession implements SourceStream.Listener, SendWindow.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProduceSession.class);
+  private static final long LINGER_MILLIS = 1;
+  private static final long STALL_TIMEOUT_MILLIS = 400;
+  private static final int MAX_STALL_DOUBLINGS = 2;
+  private static final long MIN_REFUSAL_BACKOFF_MILLIS = 10;
+  private static final long MAX_REFUSAL_BACKOFF_MILLIS = 100;
+  private static final long RETURN_DELAY_MILLIS = 3_000;
+
+  private final NodeChannels channels;
+  private final String producerId;
+  private final SendWindow window;
+  private final RequestPipeline pipeline;
+  private final List<SourceStream> streams;
+  private final SourceStream preferredStream;
+  private SourceStream activeStream;
+  private int unansweredCount;
+  private boolean isRefused;
+  private long refusalBackoffMillis;
+  private long resumeMillis;
+  private long lastProgressMillis;
+  private int fruitlessFailoverCount;
+  private boolean isStopped;
+  private volatile ProducerStatus status;
+
+  /**
+   * Creates a session that {@link #tick} starts.
+   *
+   * @param template the producer id and epoch, and the committed sequence and cursor
+   */
+  ProduceSession(
+      NodeChannels channels,
+      ProduceRequest template,
+      int maxRequestEvents,
+      long maxWindowBytes,
+      int preferredIndex) {
+    this.channels = channels;
+    this.producerId = template.getProducerId();
+    this.status = new ProducerStatus(template.getFirstSequence(), template.getCursor(), 0, 0, "");
+    this.window = new SendWindow(template, maxRequestEvents, maxWindowBytes, this);
+    this.pipeline = new RequestPipeline(maxWindowBytes);
+    this.streams =
+        IntStream.range(0, channels.getNodeCount())
+            .mapToObj(index -> new SourceStream(channels, index, this))
+            .toList();
+    this.preferredStream = streams.get(preferredIndex);
+    this.activeStream = preferredStream;
+  }
+
+  SendWindow getWindow() {
+    return window;
+  }
+
+  ProducerStatus getStatus() {
+    return status;
+  }
+
+  void tick() {
+    if (!isStopped) {
+      streams.forEach(SourceStream::tick);
+      onStateChanged();
+    }
+  }
+
+  /** Ends the session; the outcome of its uncommitted events stays unknown. */
+  void abandon(String reason) {
+    stop(
+        new UnknownOutcomeException(
+            ("%s, so the outcome of the events of producer '%s' from sequence %d on is unknown; open"
+                    + " the producer again to learn its committed sequence")
+                .formatted(reason, producerId, status.committedSequence())));
+  }
+
+  @Override
+  public void onRequestsSealed() {
+    channels.execute(
+        () -> {
+          if (pipeline.isEmpty()) {
+            lastProgressMillis = channels.getClockMillis();
+          }
+          pipeline.addRequests(window.takeRequests());
+          onStateChanged();
+        });
+  }
+
+  @Override
+  public void onBatchOpened() {
+    channels.schedule(window::sealBatch, LINGER_MILLIS);
+  }
+
+  @Override
+  public void onStateChanged() {
+    if (!isStopped) {
+      failOverIfNeeded();
+      sendRequests();
+    }
+  }
+
+  @Override
+  public void onResponse(SourceStream stream, ProduceResponse response) {
+    if (!stream.equals(activeStream)) {
+      return;
+    }
+    unansweredCount--;
+    switch (response.getStatus()) {
+      case STATUS_COMMITTED -> completeRequests(response.getCommittedSequence());
+      case STATUS_FENCED -> handleFencing(response);
+      case STATUS_INVALID -> handleInvalidRequest(response);
+      default -> handleRefusal(response);
+    }
+    onStateChanged();
+  }
+
+  @Override
+  public void onClosed(SourceStream stream, Status closeStatus) {
+    if (!stream.equals(activeStream)) {
+      return;
+    }
+    status = status.withProblem(stream.describeProblem());
+    if (NodeChannels.isRetryable(closeStatus)) {
+      restartCall();
+      onStateChanged();
+    } else {
+      abandon(stream.describeProblem());
+    }
+  }
+
+  private void completeRequests(long committedSequence) {
+    List<PendingRequest> requests = pipeline.removeRequests(committedSequence);
+    if (requests.isEmpty()) {
+      return;
+    }
+    PendingRequest last = requests.get(requests.size() - 1);
+    status = status.withCommit(last.getEndSequence(), last.message().getCursor());
+    lastProgressMillis = channels.getClockMillis();
+    fruitlessFailoverCount = 0;
+    refusalBackoffMillis = 0;
+    long byteCount = 0;
+    for (PendingRequest request : requests) {
+      request.completeFutures();
+      byteCount += request.byteCount();
+    }
+    window.releaseBytes(byteCount, last.getEndSequence());
+  }
+
+  private void handleFencing(ProduceResponse response) {
+    if (response.hasCommittedSequence()) {
+      completeRequests(response.getCommittedSequence());
+      stop(new ProducerFencedException(producerId, response.getCommittedSequence()));
+    } else {
+      abandon(
+          "other instances opened the producer id and its final sequence is no longer recorded");
+    }
+  }
+
+  /** Fails only once the requests before the invalid one are committed; until then it is resent. */
+  private void handleInvalidRequest(ProduceResponse response) {
+    if (response.getFirstSequence() > status.committedSequence()) {
+      handleRefusal(response);
+      return;
+    }
+    stop(
+        new ClientException(
+            "the request at sequence %d of producer '%s' is invalid, and nothing from there on was committed: %s"
+                .formatted(response.getFirstSequence(), producerId, response.getMessage())));
+  }
+
+  private void handleRefusal(ProduceResponse response) {
+    // The later refusals of a call only follow from its first.
+    status = status.withRefusal(isRefused ? status.problem() : "refused: " + response.getMessage());
+    if (!isRefused) {
+      isRefused = true;
+      refusalBackoffMillis =
+          Math.min(
+              MAX_REFUSAL_BACKOFF_MILLIS,
+              Math.max(MIN_REFUSAL_BACKOFF_MILLIS, 2 * refusalBackoffMillis));
+      resumeMillis = channels.getClockMillis() + refusalBackoffMillis;
+      pipeline.startProbing();
+    }
+  }
+
+  private void failOverIfNeeded() {
+    long stallTimeoutMillis =
+        STALL_TIMEOUT_MILLIS << Math.min(fruitlessFailoverCount, MAX_STALL_DOUBLINGS);
+    boolean isStalled =
+        !pipeline.isEmpty() && channels.getClockMillis() - lastProgressMillis >= stallTimeoutMillis;
+    if (!isStalled && (activeStream.isUsable() || activeStream.isStarting())) {
+      return;
+    }
+    // The last candidate is the active source itself: a new call recovers a lost response.
+    for (int step = 1; step <= streams.size(); step++) {
+      SourceStream candidate = streams.get((activeStream.getNodeIndex() + step) % streams.size());
+      if (candidate.isUsable()
+          || (candidate.isResponsive() && !activeStream.isResponsive() && isStalled)) {
+        failOver(candidate);
+        return;
+      }
+    }
+    if (isStalled && refusalBackoffMillis == 0) {
+      status = status.withProblem(activeStream.describeProblem());
+    }
+  }
+
+  private void failOver(SourceStream target) {
+    if (refusalBackoffMillis == 0) {
+      String problem = activeStream.describeProblem();
+      LOGGER.info(
+          "Producer '{}' resends to {} after {}",
+          producerId,
+          channels.describeNode(target.getNodeIndex()),
+          problem);
+      status = status.withFailover(problem);
+    }
+    if (fruitlessFailoverCount++ > 0) {
+      pipeline.startProbing();
+    }
+    activeStream.cancelCall();
+    activeStream = target;
+    lastProgressMillis = channels.getClockMillis();
+    restartCall();
+  }
+
+  private void restartCall() {
+    pipeline.rewind();
+    unansweredCount = 0;
+    isRefused = false;
+  }
+
+  private void sendRequests() {
+    if (isRefused) {
+      if (unansweredCount > 0 || channels.getClockMillis() < resumeMillis) {
+        return;
+      }
+      restartCall();
+    }
+    if (!activeStream.equals(preferredStream)
+        && preferredStream.getUsableMillis() >= RETURN_DELAY_MILLIS) {
+      if (unansweredCount > 0) {
+        return;
+      }
+      activeStream = preferredStream;
+      restartCall();
+    }
+    while (pipeline.canSend() && activeStream.isWritable()) {
+      activeStream.sendRequest(pipeline.takeNextMessage());
+      unansweredCount++;
+    }
+  }
+
+  private void stop(ClientException failure) {
+    if (isStopped) {
+      return;
+    }
+    isStopped = true;
+    streams.forEach(SourceStream::cancelCall);
+    pipeline.addRequests(window.fail(failure));
+    pipeline.removeRequests(Long.MAX_VALUE).forEach(request -> request.failFutures(failure));
+  }
+}

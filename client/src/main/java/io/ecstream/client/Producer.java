@@ -1,0 +1,258 @@
+package io.ecstream.client;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventValidator;
+import io.ecstream.protocol.InvalidEventException;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.GetJobRequest;
+import io.ecstream.protocol.v1.IngestGrpc;
+import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.protocol.v1.OpenProducerRequest;
+import io.ecstream.protocol.v1.OpenProducerResponse;
+import io.ecstream.protocol.v1.ProduceRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends events exactly once and in order. Thread-safe.
+ *
+ * <p>Each accepted event gets the next sequence number of the producer id, and is retried through
+ * refusals and failovers until it is committed. Invalid events throw {@link InvalidEventException},
+ * and then nothing of that call is accepted.
+ *
+ * <p>A future completes with the sequence number that follows its last event, once that event and
+ * all before it are committed. It fails only if the producer stops for good, with {@link
+ * ProducerFencedException}, {@link UnknownOutcomeException} or another {@link ClientException},
+ * which later calls throw too. Futures complete in order on the I/O thread, so callbacks must not
+ * block.
+ */
+public final class Producer implements AutoCloseable {
+  public static final int MAX_CURSOR_BYTES = 4096;
+
+  private final NodeChannels channels;
+  private final Duration timeout;
+  private final JobDescription job;
+  private final EventValidator validator;
+  private final ProduceSession session;
+  private final SendWindow window;
+
+  private Producer(
+      NodeChannels channels, Duration timeout, JobDescription job, ProduceSession session) {
+    this.channels = channels;
+    this.timeout = timeout;
+    this.job = job;
+    this.validator = new EventValidator(job);
+    this.session = session;
+    this.window = session.getWindow();
+    channels.setTickListener(session::tick);
+  }
+
+  /** Opens {@code producerId} with the default options. */
+  public static Producer open(ClientConfig config, String producerId) throws InterruptedException {
+    return open(config, producerId, ProducerOptions.DEFAULTS);
+  }
+
+  /**
+   * Opens {@code producerId}, which fences every earlier instance of it. To resume their input,
+   * continue from {@link #getCommittedSequence} or {@link #getCursor}.
+   */
+  public static Producer open(ClientConfig config, String producerId, ProducerOptions options)
+      throws InterruptedException {
+    NodeChannels channels = new NodeChannels("source", config.sourceAddresses(), config.tls());
+    try {
+      int sourceCount = channels.getNodeCount();
+      int preferredIndex =
+          Objects.checkIndex(
+              Objects.requireNonNullElse(
+                  options.preferredSourceIndex(), ThreadLocalRandom.current().nextInt(sourceCount)),
+              sourceCount);
+      UnaryCaller caller = new UnaryCaller(channels, config.timeout(), preferredIndex);
+      JobDescription job =
+          caller.call(IngestGrpc.getGetJobMethod(), GetJobRequest.getDefaultInstance());
+      ProduceSession session =
+          new ProduceSession(
+              channels,
+              openEpoch(caller, producerId),
+              job.getMaxRequestEvents(),
+              options.maxWindowBytes(),
+              preferredIndex);
+      return new Producer(channels, config.timeout(), job, session);
+    } catch (RuntimeException | InterruptedException e) {
+      channels.close();
+      throw e;
+    }
+  }
+
+  /** Returns the features, in the order that events must have, and the loss. */
+  public JobDescription getJob() {
+    return job;
+  }
+
+  /** Returns the number of events known to be committed under this id, in all its instances. */
+  public long getCommittedSequence() {
+    return getStatus().committedSequence();
+  }
+
+  /** Returns the last cursor known to be committed; empty if there is none. */
+  public ByteString getCursor() {
+    return getStatus().cursor();
+  }
+
+  /** Returns the sequence number that the next event gets. */
+  public long getNextSequence() {
+    return window.getNextSequence();
+  }
+
+  public ProducerStatus getStatus() {
+    return session.getStatus();
+  }
+
+  /** Copies and sends {@code event}, waiting while the window is full. */
+  public CompletableFuture<Long> send(Event event) throws InterruptedException {
+    channels.checkMayBlock();
+    return window.addWhenFree(prepareEvent(event));
+  }
+
+  /** Like {@link #send(Event)}, but accepts nothing and returns empty if the window is full. */
+  public Optional<CompletableFuture<Long>> trySend(Event event) {
+    return window.addIfFree(prepareEvent(event));
+  }
+
+  /**
+   * Sends {@code events} without copying them, waiting while the window is full. They are cut into
+   * requests of at most {@code max_request_events}, each of which commits by itself.
+   */
+  public CompletableFuture<Long> send(EventColumns events) throws InterruptedException {
+    return send(events, eventCount -> null);
+  }
+
+  /**
+   * Sends {@code events} and commits {@code cursor} with their last request. The requests before it
+   * repeat the previous cursor, so after a crash the committed sequence, which is exact, can be
+   * ahead of the committed cursor.
+   */
+  public CompletableFuture<Long> send(EventColumns events, ByteString cursor)
+      throws InterruptedException {
+    return send(events, eventCount -> eventCount == Columns.countEvents(events) ? cursor : null);
+  }
+
+  /**
+   * Sends {@code events} with a cursor for each request.
+   *
+   * @param createCursor gets the number of {@code events} up to the end of a request, and returns
+   *     the position in the input after them, or null to repeat the previous cursor
+   */
+  public CompletableFuture<Long> send(
+      EventColumns events, IntFunction<@Nullable ByteString> createCursor)
+      throws InterruptedException {
+    channels.checkMayBlock();
+    return window.addWhenFree(prepareColumns(events, createCursor));
+  }
+
+  /**
+   * Like {@link #send(EventColumns)}, but accepts nothing and returns empty if the window is full.
+   */
+  public Optional<CompletableFuture<Long>> trySend(EventColumns events) {
+    return window.addIfFree(prepareColumns(events, eventCount -> null));
+  }
+
+  /** Waits, without a timeout, until every event accepted so far is committed. */
+  public void flush() throws InterruptedException {
+    channels.checkMayBlock();
+    window.flush(Long.MAX_VALUE);
+  }
+
+  /** Returns whether every event accepted so far was committed within {@code timeout}. */
+  public boolean flush(Duration timeout) throws InterruptedException {
+    channels.checkMayBlock();
+    return window.flush(TimeUnit.NANOSECONDS.convert(timeout));
+  }
+
+  /** Calls {@link #close(Duration)} with {@link ClientConfig#timeout}. */
+  @Override
+  public void close() {
+    close(timeout);
+  }
+
+  /**
+   * Waits up to {@code flushTimeout} for the accepted events to commit, and disconnects.
+   *
+   * @throws UnknownOutcomeException if some are still unanswered; their futures fail with it too
+   * @throws ClientException if the producer failed with uncommitted events and no call has thrown
+   *     that
+   */
+  public void close(Duration flushTimeout) {
+    channels.checkMayBlock();
+    if (!window.close()) {
+      return;
+    }
+    try {
+      window.awaitCommit(TimeUnit.NANOSECONDS.convert(flushTimeout));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    String problem = getStatus().problem();
+    channels.executeAndWait(
+        () ->
+            session.abandon(
+                "the producer was closed" + (problem.isEmpty() ? "" : " (" + problem + ")")));
+    channels.close();
+    window.throwIfIncomplete();
+  }
+
+  private static ProduceRequest openEpoch(UnaryCaller caller, String producerId)
+      throws InterruptedException {
+    OpenProducerRequest.Builder request =
+        OpenProducerRequest.newBuilder()
+            .setProducerId(producerId)
+            .setOwnerToken(UnaryCaller.createToken());
+    OpenProducerResponse response;
+    do {
+      response = caller.call(IngestGrpc.getOpenProducerMethod(), request.build());
+      request.setExpectedEpoch(response.getEpoch());
+    } while (!response.getIsOpened());
+    return ProduceRequest.newBuilder()
+        .setProducerId(producerId)
+        .setEpoch(response.getEpoch())
+        .setFirstSequence(response.getCommittedSequence())
+        .setCursor(response.getCursor())
+        .build();
+  }
+
+  private Supplier<CompletableFuture<Long>> prepareEvent(Event event) {
+    validator.validateEvent(
+        event.stream(), event.eventId(), event.label(), event.sampleWeight(), event.features());
+    return () -> window.addEvent(event);
+  }
+
+  private Supplier<CompletableFuture<Long>> prepareColumns(
+      EventColumns events, IntFunction<@Nullable ByteString> createCursor) {
+    validator.validateColumns(events);
+    List<EventColumns> slices = Columns.splitEvents(events, job.getMaxRequestEvents());
+    if (slices.isEmpty()) {
+      throw new InvalidEventException("events must hold at least 1 event");
+    }
+    List<@Nullable ByteString> cursors = new ArrayList<>();
+    int eventCount = 0;
+    for (EventColumns slice : slices) {
+      eventCount += Columns.countEvents(slice);
+      ByteString cursor = createCursor.apply(eventCount);
+      if (cursor != null && cursor.size() > MAX_CURSOR_BYTES) {
+        throw new IllegalArgumentException(
+            "cursor has %d bytes, the limit is %d".formatted(cursor.size(), MAX_CURSOR_BYTES));
+      }
+      cursors.add(cursor);
+    }
+    return () -> window.addSlices(slices, cursors);
+  }
+}

@@ -1,0 +1,209 @@
+package io.ecstream.client;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ProduceRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hand-over from sending threads to the I/O thread: it assigns sequence numbers, batches single
+ * events into requests and bounds the uncommitted bytes. Thread-safe.
+ *
+ * <p>A call is admitted whole while the window is below its bound, so the bound can be exceeded by
+ * one call, and a large call cannot starve.
+ */
+final class SendWindow {
+  private final ProduceRequest template;
+  private final int maxRequestEvents;
+  private final long maxBytes;
+  private final Listener listener;
+  private final EventColumnsBuilder openBatch = new EventColumnsBuilder();
+  private List<CompletableFuture<Long>> openFutures = new ArrayList<>();
+  private long openBytes;
+  private List<PendingRequest> sealedRequests = new ArrayList<>();
+  private ByteString cursor;
+  private long sealedSequence;
+  private long reportedSequence;
+  private long usedBytes;
+  private boolean isClosed;
+  private boolean isFailureThrown;
+  private @Nullable ClientException failure;
+
+  /** Is called with the window's lock held. */
+  interface Listener {
+    /** {@link #takeRequests} has something to return. */
+    void onRequestsSealed();
+
+    /** A batch of single events is waiting for {@link #sealBatch}. */
+    void onBatchOpened();
+  }
+
+  /**
+   * Creates an empty window.
+   *
+   * @param template the producer id and epoch, and the committed sequence and cursor
+   */
+  SendWindow(ProduceRequest template, int maxRequestEvents, long maxBytes, Listener listener) {
+    this.template = template;
+    this.maxRequestEvents = maxRequestEvents;
+    this.maxBytes = maxBytes;
+    this.listener = listener;
+    this.cursor = template.getCursor();
+    this.sealedSequence = template.getFirstSequence();
+    this.reportedSequence = template.getFirstSequence();
+  }
+
+  /** Waits for room, and then returns {@code addition}'s value. */
+  synchronized <T> T addWhenFree(Supplier<T> addition) throws InterruptedException {
+    while (!hasRoom()) {
+      wait();
+    }
+    return addition.get();
+  }
+
+  /** Returns {@code addition}'s value if there is room. */
+  synchronized <T> Optional<T> addIfFree(Supplier<T> addition) {
+    return hasRoom() ? Optional.of(addition.get()) : Optional.empty();
+  }
+
+  synchronized CompletableFuture<Long> addEvent(Event event) {
+    CompletableFuture<Long> future = new CompletableFuture<>();
+    boolean isIdle = usedBytes == 0;
+    int byteCount = openBatch.addEvent(event);
+    openFutures.add(future);
+    openBytes += byteCount;
+    usedBytes += byteCount;
+    if (isIdle || openFutures.size() == maxRequestEvents) {
+      sealBatch();
+    } else if (openFutures.size() == 1) {
+      listener.onBatchOpened();
+    }
+    return future;
+  }
+
+  /** Adds a request for each slice. A null cursor repeats the previous one. */
+  synchronized CompletableFuture<Long> addSlices(
+      List<EventColumns> slices, List<@Nullable ByteString> cursors) {
+    sealBatch();
+    CompletableFuture<Long> future = new CompletableFuture<>();
+    for (int index = 0; index < slices.size(); index++) {
+      cursor = Objects.requireNonNullElse(cursors.get(index), cursor);
+      long byteCount = slices.get(index).getSerializedSize() + cursor.size();
+      usedBytes += byteCount;
+      sealRequest(
+          slices.get(index), byteCount, index == slices.size() - 1 ? List.of(future) : List.of());
+    }
+    return future;
+  }
+
+  /** Turns the single events added so far into a request. */
+  synchronized void sealBatch() {
+    if (!openFutures.isEmpty()) {
+      sealRequest(openBatch.takeColumns(), openBytes, openFutures);
+      openFutures = new ArrayList<>();
+      openBytes = 0;
+    }
+  }
+
+  synchronized List<PendingRequest> takeRequests() {
+    List<PendingRequest> requests = sealedRequests;
+    sealedRequests = new ArrayList<>();
+    return requests;
+  }
+
+  synchronized long getNextSequence() {
+    return sealedSequence + openFutures.size();
+  }
+
+  /** Frees the bytes of committed requests, whose futures up to {@code sequence} are complete. */
+  synchronized void releaseBytes(long byteCount, long sequence) {
+    usedBytes -= byteCount;
+    reportedSequence = sequence;
+    notifyAll();
+  }
+
+  /** Returns whether the events added so far were committed within {@code timeoutNanos}. */
+  synchronized boolean flush(long timeoutNanos) throws InterruptedException {
+    if (awaitCommit(timeoutNanos)) {
+      return true;
+    }
+    throwIfFailed();
+    return false;
+  }
+
+  /** Like {@link #flush}, but returns false after a failure. */
+  synchronized boolean awaitCommit(long timeoutNanos) throws InterruptedException {
+    sealBatch();
+    long targetSequence = sealedSequence;
+    long startNanos = System.nanoTime();
+    while (reportedSequence < targetSequence) {
+      long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
+      if (remainingNanos <= 0 || failure != null) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+    return true;
+  }
+
+  /** Rejects further events, and returns whether it was open. */
+  synchronized boolean close() {
+    boolean wasOpen = !isClosed;
+    isClosed = true;
+    notifyAll();
+    return wasOpen;
+  }
+
+  /** Rejects further events with {@code cause}, and returns the requests not yet taken. */
+  synchronized List<PendingRequest> fail(ClientException cause) {
+    failure = cause;
+    sealBatch();
+    notifyAll();
+    return takeRequests();
+  }
+
+  /** Throws the failure if events are uncommitted and no call has thrown it yet. */
+  synchronized void throwIfIncomplete() {
+    if (reportedSequence < sealedSequence && !isFailureThrown) {
+      throwIfFailed();
+    }
+  }
+
+  private boolean hasRoom() {
+    throwIfFailed();
+    if (isClosed) {
+      throw new IllegalStateException("producer '" + template.getProducerId() + "' is closed");
+    }
+    return usedBytes < maxBytes;
+  }
+
+  private void throwIfFailed() {
+    if (failure != null) {
+      isFailureThrown = true;
+      throw failure;
+    }
+  }
+
+  private void sealRequest(
+      EventColumns events, long byteCount, List<CompletableFuture<Long>> futures) {
+    ProduceRequest message =
+        template.toBuilder()
+            .setFirstSequence(sealedSequence)
+            .setCursor(cursor)
+            .setEvents(events)
+            .build();
+    sealedSequence += Columns.countEvents(events);
+    sealedRequests.add(new PendingRequest(message, byteCount, futures));
+    if (sealedRequests.size() == 1) {
+      listener.onRequestsSealed();
+    }
+  }
+}

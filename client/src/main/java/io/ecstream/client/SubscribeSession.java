@@ -1,0 +1,236 @@
+package io.ecstream.client;
+
+import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one Subscribe call open, and moves it to another sink at the same offset when it fails, is
+ * silent or reports that it is unhealthy. Runs on the I/O thread.
+ *
+ * <p>The next response is requested only while the queue has room, so gRPC flow control holds back
+ * the sink. Silence counts only while a response is requested.
+ */
+final class SubscribeSession {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SubscribeSession.class);
+  private static final long REOPEN_DELAY_MILLIS = 20;
+  private static final int MAX_SILENCE_DOUBLINGS = 3;
+  private static final long BACKOFF_RESET_MILLIS = 3_000;
+
+  private final NodeChannels channels;
+  private final ResultQueue queue;
+  private final SubscribeRequest.Builder request;
+  private final CompletableFuture<Long> firstOffset = new CompletableFuture<>();
+  private @Nullable ClientCall<SubscribeRequest, SubscribeResponse> call;
+  private int nodeIndex;
+  private boolean isAwaitingResponse;
+  private long openedMillis = -REOPEN_DELAY_MILLIS;
+  private long requestedMillis;
+  private int silenceDoublingCount;
+  private int rejectionCount;
+  private boolean isReceiving;
+  private boolean isStopped;
+  private volatile long failoverCount;
+  private volatile String problem = "no response";
+
+  SubscribeSession(NodeChannels channels, SubscribeRequest request) {
+    this.channels = channels;
+    this.queue = new ResultQueue(() -> channels.execute(this::requestResponse));
+    this.request = request.toBuilder();
+  }
+
+  ResultQueue getQueue() {
+    return queue;
+  }
+
+  /** Returns the offset of the first result, which completes when a sink accepts the call. */
+  CompletableFuture<Long> getFirstOffset() {
+    return firstOffset;
+  }
+
+  long getFailoverCount() {
+    return failoverCount;
+  }
+
+  String getProblem() {
+    return problem;
+  }
+
+  void tick() {
+    long nowMillis = channels.getClockMillis();
+    if (call == null) {
+      openCallIfDue();
+      return;
+    }
+    if (nowMillis - openedMillis >= BACKOFF_RESET_MILLIS) {
+      silenceDoublingCount = 0;
+    }
+    long silenceMillis = isAwaitingResponse ? nowMillis - requestedMillis : 0;
+    if (silenceMillis >= NodeChannels.CONNECTION_TIMEOUT_MILLIS) {
+      channels.replaceConnection(nodeIndex);
+      switchSink("no heartbeat");
+    } else if (silenceMillis >= NodeChannels.SILENCE_TIMEOUT_MILLIS << silenceDoublingCount
+        && hasAlternative()) {
+      // A large response on a slow link looks like silence, so repeated timeouts get longer.
+      silenceDoublingCount = Math.min(MAX_SILENCE_DOUBLINGS, silenceDoublingCount + 1);
+      channels.replaceConnection(nodeIndex);
+      switchSink("no heartbeat");
+    }
+  }
+
+  void stop(RuntimeException failure) {
+    isStopped = true;
+    cancelCall();
+    queue.fail(failure);
+    firstOffset.completeExceptionally(failure);
+  }
+
+  private boolean hasAlternative() {
+    return findConnectedAlternative().isPresent();
+  }
+
+  private OptionalInt findConnectedAlternative() {
+    int nodeCount = channels.getNodeCount();
+    return IntStream.range(1, nodeCount)
+        .map(step -> (nodeIndex + step) % nodeCount)
+        .filter(channels::isConnected)
+        .findFirst();
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the I/O thread writes failoverCount.
+  private void switchSink(String reason) {
+    problem = channels.describeNode(nodeIndex) + ": " + reason;
+    if (isReceiving) {
+      isReceiving = false;
+      failoverCount++;
+      LOGGER.info("Subscription '{}' switches sink after {}", request.getSubscription(), problem);
+    }
+    cancelCall();
+    nodeIndex = findConnectedAlternative().orElse((nodeIndex + 1) % channels.getNodeCount());
+    openCallIfDue();
+  }
+
+  private void cancelCall() {
+    if (call != null) {
+      call.cancel("the subscriber abandoned the call", null);
+      call = null;
+    }
+    isAwaitingResponse = false;
+  }
+
+  private void openCallIfDue() {
+    if (isStopped || channels.getClockMillis() - openedMillis < REOPEN_DELAY_MILLIS) {
+      return;
+    }
+    var newCall =
+        channels.createCall(nodeIndex, ResultsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
+    call = newCall;
+    openedMillis = channels.getClockMillis();
+    newCall.start(new CallListener(newCall), new Metadata());
+    newCall.sendMessage(request.build());
+    newCall.halfClose();
+    requestResponse();
+  }
+
+  private void requestResponse() {
+    if (call != null && !isAwaitingResponse && !queue.isFull()) {
+      isAwaitingResponse = true;
+      requestedMillis = channels.getClockMillis();
+      call.request(1);
+    }
+  }
+
+  private void handleResponse(SubscribeResponse response) {
+    isAwaitingResponse = false;
+    if (response.getIsHealthy() || response.getBatchesCount() > 0) {
+      acceptResponse(response);
+    } else if (channels.getClockMillis() - openedMillis >= NodeChannels.SILENCE_TIMEOUT_MILLIS
+        && hasAlternative()) {
+      switchSink("reports that it cannot make progress");
+    } else {
+      problem = channels.describeNode(nodeIndex) + ": reports that it cannot make progress";
+    }
+    requestResponse();
+  }
+
+  private void acceptResponse(SubscribeResponse response) {
+    isReceiving = true;
+    rejectionCount = 0;
+    if (!request.hasFirstOffset()) {
+      request.setFirstOffset(
+          response.getBatchesCount() > 0
+              ? response.getBatches(0).getFirstOffset()
+              : response.getNextOffset());
+    }
+    firstOffset.complete(request.getFirstOffset());
+    for (ResultBatch message : response.getBatchesList()) {
+      if (message.getFirstOffset() != request.getFirstOffset()) {
+        stop(
+            new ClientException(
+                "%s sent offset %d, expected %d"
+                    .formatted(
+                        channels.describeNode(nodeIndex),
+                        message.getFirstOffset(),
+                        request.getFirstOffset())));
+        return;
+      }
+      ResultColumns batch = new ResultColumns(message);
+      request.setFirstOffset(batch.getNextOffset());
+      queue.addBatch(batch);
+    }
+  }
+
+  /** One sink may lag or have lost its disk, so a rejection is final only when it is repeated. */
+  private void handleClose(Status status) {
+    call = null;
+    String description = NodeChannels.describeStatus(status);
+    if (NodeChannels.isRetryable(status) || ++rejectionCount < channels.getNodeCount()) {
+      switchSink(description);
+      return;
+    }
+    String message =
+        "%s rejected subscription '%s': %s"
+            .formatted(channels.describeNode(nodeIndex), request.getSubscription(), description);
+    stop(
+        switch (status.getCode()) {
+          case NOT_FOUND -> new UnknownSubscriptionException(request.getSubscription());
+          case OUT_OF_RANGE -> new OffsetReleasedException(message);
+          default -> new ClientException(message);
+        });
+  }
+
+  /** Ignores the late callbacks of a cancelled call. */
+  @SuppressWarnings("ReferenceEquality") // Calls are compared by identity.
+  private final class CallListener extends ClientCall.Listener<SubscribeResponse> {
+    private final ClientCall<SubscribeRequest, SubscribeResponse> ownCall;
+
+    CallListener(ClientCall<SubscribeRequest, SubscribeResponse> ownCall) {
+      this.ownCall = ownCall;
+    }
+
+    @Override
+    public void onMessage(SubscribeResponse response) {
+      if (call == ownCall) {
+        handleResponse(response);
+      }
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (call == ownCall) {
+        handleClose(status);
+      }
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.ecstream.client;
+
+import io.ecstream.protocol.v1.SubscribeRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Reads results in offset order, without a gap or a repeat, from whichever sink is healthy. One
+ * thread polls; any thread may commit or close.
+ *
+ * <p>Results are retained until they are committed. Commit an offset only after the results below
+ * it are durable on your side. For exactly-once output, store the next offset atomically with the
+ * output and reopen there.
+ */
+public final class Subscriber implements AutoCloseable {
+  private final NodeChannels channels;
+  private final SubscribeSession session;
+  private final PositionCommitter committer;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private volatile long nextOffset;
+
+  private Subscriber(ClientConfig config, SubscribeRequest request) {
+    this.channels = new NodeChannels("sink", config.sinkAddresses(), config.tls());
+    this.session = new SubscribeSession(channels, request);
+    this.committer =
+        new PositionCommitter(
+            new UnaryCaller(channels, config.timeout(), 0), request.getSubscription());
+    channels.setTickListener(session::tick);
+  }
+
+  /**
+   * Opens {@code subscription} at its committed position.
+   *
+   * @throws UnknownSubscriptionException if it does not exist
+   */
+  public static Subscriber open(ClientConfig config, String subscription)
+      throws InterruptedException {
+    return connect(config, SubscribeRequest.newBuilder().setSubscription(subscription).build());
+  }
+
+  /**
+   * Opens {@code subscription} at {@code firstOffset}.
+   *
+   * @throws UnknownSubscriptionException if it does not exist
+   * @throws OffsetReleasedException if {@code firstOffset} is no longer retained
+   */
+  public static Subscriber open(ClientConfig config, String subscription, long firstOffset)
+      throws InterruptedException {
+    if (firstOffset < 0) {
+      throw new IllegalArgumentException("firstOffset must not be negative, found " + firstOffset);
+    }
+    return connect(
+        config,
+        SubscribeRequest.newBuilder()
+            .setSubscription(subscription)
+            .setFirstOffset(firstOffset)
+            .build());
+  }
+
+  /**
+   * Waits up to {@code timeout} for results, and returns all that have arrived. While no sink is
+   * reachable it returns empty lists and keeps reconnecting.
+   *
+   * @throws ClientException if the subscription was deleted or the next offset was released
+   */
+  public List<ResultColumns> poll(Duration timeout) throws InterruptedException {
+    channels.checkMayBlock();
+    List<ResultColumns> batches =
+        session.getQueue().takeBatches(TimeUnit.NANOSECONDS.convert(timeout));
+    if (!batches.isEmpty()) {
+      nextOffset = batches.get(batches.size() - 1).getNextOffset();
+    }
+    return batches;
+  }
+
+  /** Returns the offset of the first result that {@link #poll} has not returned. */
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns how often a sink that was delivering had to be left. */
+  public long getFailoverCount() {
+    return session.getFailoverCount();
+  }
+
+  /** Records that every offset below {@code nextOffset} is durably consumed, and waits for that. */
+  public void commit(long nextOffset) throws InterruptedException {
+    channels.checkMayBlock();
+    UnaryCaller.awaitResult(commitAsync(nextOffset));
+  }
+
+  /**
+   * Like {@link #commit}, without waiting. Calls are coalesced, so one after each poll is cheap.
+   * The future completes on the I/O thread, so callbacks must not block.
+   */
+  public CompletableFuture<Void> commitAsync(long nextOffset) {
+    if (nextOffset < 0 || nextOffset > this.nextOffset) {
+      throw new IllegalArgumentException(
+          "nextOffset must be 0 to %d, the end of the polled results, found %d"
+              .formatted(this.nextOffset, nextOffset));
+    }
+    if (isClosed.get()) {
+      throw createClosedException();
+    }
+    return committer.commitPosition(nextOffset);
+  }
+
+  /** Waits for the pending commits, which report through their futures, and disconnects. */
+  @Override
+  public void close() {
+    channels.checkMayBlock();
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    channels.executeAndWait(() -> session.stop(createClosedException()));
+    committer.getLastCommit().exceptionally(failure -> null).join();
+    channels.close();
+  }
+
+  private static IllegalStateException createClosedException() {
+    return new IllegalStateException("the subscriber is closed");
+  }
+
+  private static Subscriber connect(ClientConfig config, SubscribeRequest request)
+      throws InterruptedException {
+    Subscriber subscriber = new Subscriber(config, request);
+    CompletableFuture<Long> firstOffset = subscriber.session.getFirstOffset();
+    subscriber.channels.schedule(
+        () ->
+            firstOffset.completeExceptionally(
+                new ClientException(
+                    "no sink accepted subscription '%s' within %d ms; check that the cluster is running. %s"
+                        .formatted(
+                            request.getSubscription(),
+                            config.timeout().toMillis(),
+                            subscriber.session.getProblem()))),
+        config.timeout().toMillis());
+    try {
+      subscriber.nextOffset = UnaryCaller.awaitResult(firstOffset);
+      return subscriber;
+    } catch (RuntimeException | InterruptedException e) {
+      subscriber.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.ecstream.client;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.grpc.CallOptions;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Makes idempotent unary calls on whichever node answers. While a node does not answer, the call is
+ * repeated on the next one without cancelling the first, so a slow call still completes.
+ */
+final class UnaryCaller {
+  private static final long HEDGE_DELAY_MILLIS = 200;
+  private static final long RETRY_DELAY_MILLIS = 20;
+  private static final long ATTEMPT_TIMEOUT_MILLIS = 5_000;
+  private static final SecureRandom TOKEN_GENERATOR = new SecureRandom();
+
+  private final NodeChannels channels;
+  private final Duration timeout;
+
+  /** The node that answered last. Confined to the I/O thread, like all state of a call. */
+  private int firstNodeIndex;
+
+  UnaryCaller(NodeChannels channels, Duration timeout, int firstNodeIndex) {
+    this.channels = channels;
+    this.timeout = timeout;
+    this.firstNodeIndex = firstNodeIndex;
+  }
+
+  /** Returns a random nonzero number by which the cluster recognizes a repeated call. */
+  static long createToken() {
+    return TOKEN_GENERATOR.nextLong() | 1;
+  }
+
+  /** Returns the status code with which a node rejected a call, or UNKNOWN. */
+  static Status.Code getRejectionCode(Throwable failure) {
+    return Status.fromThrowable(failure).getCode();
+  }
+
+  /** Waits for {@code future} and rethrows its failure. */
+  static <R> R awaitResult(CompletableFuture<R> future) throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof ClientException failure
+          ? failure
+          : new ClientException("the call failed", e);
+    }
+  }
+
+  <Q, R> R call(MethodDescriptor<Q, R> method, Q request) throws InterruptedException {
+    channels.checkMayBlock();
+    return awaitResult(callAsync(method, request));
+  }
+
+  /** Returns a future that fails only with a {@link ClientException}. */
+  <Q, R> CompletableFuture<R> callAsync(MethodDescriptor<Q, R> method, Q request) {
+    HedgedCall<Q, R> call = new HedgedCall<>(method, request);
+    channels.execute(call::start);
+    return call.result;
+  }
+
+  private final class HedgedCall<Q, R> {
+    private final MethodDescriptor<Q, R> method;
+    private final Q request;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final Map<Integer, ListenableFuture<R>> attemptsByNode = new HashMap<>();
+    private final Map<Integer, String> failuresByNode = new HashMap<>();
+    private final long startNanos = System.nanoTime();
+    private int nextNodeIndex;
+    private long nextAttemptMillis;
+
+    HedgedCall(MethodDescriptor<Q, R> method, Q request) {
+      this.method = method;
+      this.request = request;
+    }
+
+    void start() {
+      nextNodeIndex = firstNodeIndex;
+      poll();
+    }
+
+    private void poll() {
+      if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) > 0) {
+        result.completeExceptionally(createTimeoutException());
+      }
+      if (result.isDone()) {
+        attemptsByNode.values().forEach(attempt -> attempt.cancel(false));
+        return;
+      }
+      if (channels.getClockMillis() >= nextAttemptMillis) {
+        if (!attemptsByNode.containsKey(nextNodeIndex)) {
+          startAttempt(nextNodeIndex);
+        }
+        nextNodeIndex = (nextNodeIndex + 1) % channels.getNodeCount();
+      }
+      channels.schedule(this::poll, RETRY_DELAY_MILLIS);
+    }
+
+    private void startAttempt(int nodeIndex) {
+      nextAttemptMillis = channels.getClockMillis() + HEDGE_DELAY_MILLIS;
+      CallOptions options =
+          CallOptions.DEFAULT.withDeadlineAfter(ATTEMPT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      ListenableFuture<R> attempt =
+          ClientCalls.futureUnaryCall(channels.createCall(nodeIndex, method, options), request);
+      attemptsByNode.put(nodeIndex, attempt);
+      attempt.addListener(() -> finishAttempt(nodeIndex, attempt), channels::execute);
+    }
+
+    private void finishAttempt(int nodeIndex, ListenableFuture<R> attempt) {
+      attemptsByNode.remove(nodeIndex);
+      if (result.isDone()) {
+        return;
+      }
+      try {
+        R response = Futures.getDone(attempt);
+        firstNodeIndex = nodeIndex;
+        result.complete(response);
+      } catch (ExecutionException e) {
+        Status status = Status.fromThrowable(e);
+        String failure = NodeChannels.describeStatus(status);
+        if (NodeChannels.isRetryable(status)) {
+          failuresByNode.put(nodeIndex, failure);
+          nextAttemptMillis = 0;
+        } else {
+          result.completeExceptionally(
+              new ClientException(
+                  "%s rejected %s: %s"
+                      .formatted(
+                          channels.describeNode(nodeIndex), method.getBareMethodName(), failure),
+                  status.asRuntimeException()));
+        }
+      }
+    }
+
+    private UnknownOutcomeException createTimeoutException() {
+      List<String> failures =
+          IntStream.range(0, channels.getNodeCount())
+              .mapToObj(
+                  index ->
+                      channels.describeNode(index)
+                          + ": "
+                          + failuresByNode.getOrDefault(index, "no response"))
+              .toList();
+      return new UnknownOutcomeException(
+          "no node answered %s within %d ms, so its outcome is unknown; check that the cluster is running. %s"
+              .formatted(
+                  method.getBareMethodName(), timeout.toMillis(), String.join("; ", failures)));
+    }
+  }
+}
