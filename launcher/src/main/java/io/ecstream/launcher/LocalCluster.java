@@ -6,6 +6,7 @@ import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.ClusterConfigFile;
 import io.ecstream.server.config.ConfigException;
 import io.ecstream.server.config.EnumNames;
+import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.config.Settings;
 import io.ecstream.server.config.SettingsFormat;
@@ -15,10 +16,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Runs the nodes of a {@link ClusterDirectory} as processes of this machine. The processes outlive
@@ -56,8 +59,11 @@ public final class LocalCluster {
       throw new ConfigException(path + " is not a cluster directory: it has no cluster.yaml");
     }
     ClusterConfig config = ClusterConfigFile.read(directory.getConfigFile());
+    MonitoringClient monitoring = new MonitoringClient(config);
     return new LocalCluster(
-        directory, config, config.nodes().stream().map(n -> new LocalNode(directory, n)).toList());
+        directory,
+        config,
+        config.nodes().stream().map(node -> new LocalNode(directory, node, monitoring)).toList());
   }
 
   /** Returns a view that manages only the nodes whose address names {@code host}. */
@@ -147,16 +153,18 @@ public final class LocalCluster {
     long startNanos = System.nanoTime();
     List<LocalNode> pendingNodes = nodes;
     while (true) {
-      List<NodeStatus> statuses = queryStatuses(pendingNodes);
+      List<LocalNode> queriedNodes = pendingNodes;
+      List<NodeStatus> statuses = queryStatuses(queriedNodes);
       pendingNodes = new ArrayList<>();
-      for (NodeStatus status : statuses) {
-        LocalNode node = new LocalNode(directory, status.node());
-        if (status.state() == NodeState.STOPPED) {
+      for (int index = 0; index < statuses.size(); index++) {
+        LocalNode node = queriedNodes.get(index);
+        NodeState state = statuses.get(index).state();
+        if (state == NodeState.STOPPED) {
           throw node.createFailure("is not running");
-        } else if (status.state() != NodeState.RUNNING) {
+        } else if (state != NodeState.RUNNING) {
           if (System.nanoTime() - startNanos > timeout.toNanos()) {
             throw node.createFailure(
-                "is " + EnumNames.format(status.state()) + " after " + timeout.toSeconds() + " s");
+                "is " + EnumNames.format(state) + " after " + timeout.toSeconds() + " s");
           }
           pendingNodes.add(node);
         }
@@ -230,7 +238,8 @@ public final class LocalCluster {
   }
 
   private List<LocalNode> getNodes(Collection<String> nodeIds) {
-    return nodeIds.stream().map(id -> new LocalNode(directory, config.getNode(id))).toList();
+    Set<NodeConfig> selected = nodeIds.stream().map(config::getNode).collect(Collectors.toSet());
+    return nodes.stream().filter(node -> selected.contains(node.config())).toList();
   }
 
   private static List<NodeStatus> queryStatuses(List<LocalNode> nodes) {

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** One node with its pid file and log. It keeps no state, so any process can manage the node. */
-record LocalNode(ClusterDirectory directory, NodeConfig config) {
+record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient monitoring) {
   private static final String START_MARKER = "--- started at ";
   private static final int LOG_EXCERPT_BYTES = 3000;
 
@@ -56,11 +56,11 @@ record LocalNode(ClusterDirectory directory, NodeConfig config) {
     Optional<DetachedProcess> process = findProcess();
     if (process.isEmpty()) {
       // The node may run without a pid file: under a service manager, or on another host.
-      NodeState state = HealthProbe.queryState(config);
+      NodeState state = monitoring.queryHealth(config);
       boolean isStopped = state == NodeState.UNREACHABLE && isOnLoopback();
       return new NodeStatus(config, null, isStopped ? NodeState.STOPPED : state);
     }
-    NodeState state = process.get().isPaused() ? NodeState.PAUSED : HealthProbe.queryState(config);
+    NodeState state = process.get().isPaused() ? NodeState.PAUSED : monitoring.queryHealth(config);
     return new NodeStatus(config, process.get().pid(), state);
   }
 

@@ -1,0 +1,98 @@
+package io.ecstream.launcher;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.security.Identity;
+import io.ecstream.server.security.TlsContexts;
+import io.ecstream.server.security.TlsFiles;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Queries the HTTP endpoints of a cluster's nodes, with mutual TLS if the cluster uses it. */
+public final class MonitoringClient {
+  private static final int TIMEOUT_MS = 3000;
+
+  private final ClusterConfig config;
+  private @Nullable SSLSocketFactory tlsSocketFactory;
+
+  public MonitoringClient(ClusterConfig config) {
+    this.config = config;
+  }
+
+  /** Prepares a GET request for {@code path}, such as {@code /metrics}. Thread-safe. */
+  public HttpURLConnection openConnection(NodeConfig node, String path) throws IOException {
+    if (node.httpAddress() == null) {
+      throw new IOException("node " + node.id() + " has no http_address");
+    }
+    Path tlsDirectory = config.tlsDirectory();
+    URI uri =
+        URI.create((tlsDirectory == null ? "http://" : "https://") + node.httpAddress() + path);
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    if (tlsDirectory != null) {
+      ((HttpsURLConnection) connection).setSSLSocketFactory(getTlsSocketFactory(tlsDirectory));
+    }
+    connection.setConnectTimeout(TIMEOUT_MS);
+    connection.setReadTimeout(TIMEOUT_MS);
+    connection.setRequestProperty("Connection", "close");
+    return connection;
+  }
+
+  /** Returns {@code RUNNING}, {@code UNHEALTHY} or {@code UNREACHABLE}. */
+  NodeState queryHealth(NodeConfig node) {
+    try {
+      HttpURLConnection connection = openConnection(node, "/health");
+      try {
+        return connection.getResponseCode() == HttpURLConnection.HTTP_OK
+            ? NodeState.RUNNING
+            : NodeState.UNHEALTHY;
+      } finally {
+        connection.disconnect();
+      }
+    } catch (IOException e) {
+      return NodeState.UNREACHABLE;
+    }
+  }
+
+  /** Created on first use, so that stopping a cluster needs no certificate. */
+  private synchronized SSLSocketFactory getTlsSocketFactory(Path tlsDirectory) {
+    if (tlsSocketFactory == null) {
+      TlsFiles files = findReadableIdentity(tlsDirectory);
+      SslContextBuilder builder =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .keyManager(files.certificateFile().toFile(), files.keyFile().toFile())
+              .trustManager(files.authorityFile().toFile());
+      tlsSocketFactory =
+          ((JdkSslContext) TlsContexts.buildContext(builder)).context().getSocketFactory();
+    }
+    return tlsSocketFactory;
+  }
+
+  /** Any identity may read the endpoints, and a host may have only the keys of its own nodes. */
+  private TlsFiles findReadableIdentity(Path tlsDirectory) {
+    return Stream.concat(
+            Stream.of(Identity.CLIENT.name(), Identity.ADMIN.name()),
+            config.nodes().stream().map(NodeConfig::id))
+        .map(name -> TlsFiles.locate(tlsDirectory, name))
+        .filter(files -> Files.isReadable(files.keyFile()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    tlsDirectory
+                        + " has no readable key; copy the files that 'cluster init' wrote, or run"
+                        + " 'ecstream cluster certificates'"));
+  }
+}
