@@ -1,0 +1,52 @@
+package io.ecstream.server.api;
+
+import io.ecstream.protocol.v1.AdminGrpc;
+import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
+import io.ecstream.protocol.v1.ExportModelRequest;
+import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.ImportModelRequest;
+import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.sink.SinkRequests;
+import io.ecstream.server.sink.SinkRole;
+import io.grpc.stub.StreamObserver;
+
+/** The gRPC service through which a sink serves administrators. */
+public final class AdminService extends AdminGrpc.AdminImplBase {
+  private final Environment environment;
+  private final SinkRequests requests;
+
+  public AdminService(Environment environment, SinkRole sink) {
+    this.environment = environment;
+    requests = sink.getRequests();
+  }
+
+  @Override
+  public void createSubscription(
+      CreateSubscriptionRequest request, StreamObserver<Subscription> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> requests.createSubscription(request, responder));
+  }
+
+  @Override
+  public void deleteSubscription(
+      DeleteSubscriptionRequest request, StreamObserver<Subscription> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> requests.deleteSubscription(request, responder));
+  }
+
+  @Override
+  public void exportModel(
+      ExportModelRequest request, StreamObserver<ExportModelResponse> observer) {
+    GrpcResponder.forwardCall(environment, observer, requests::exportModel);
+  }
+
+  @Override
+  public void importModel(
+      ImportModelRequest request, StreamObserver<ImportModelResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> requests.importModel(request, responder));
+  }
+}

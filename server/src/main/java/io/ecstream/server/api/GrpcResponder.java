@@ -1,0 +1,30 @@
+package io.ecstream.server.api;
+
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Responder;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.function.Consumer;
+
+/** Answers a unary gRPC call from the role thread. */
+record GrpcResponder<T>(StreamObserver<T> observer) implements Responder<T> {
+  /** Runs {@code handler} on the role thread. */
+  static <T> void forwardCall(
+      Environment environment, StreamObserver<T> observer, Consumer<Responder<T>> handler) {
+    // With a cancel handler, answering a cancelled call does nothing instead of throwing.
+    ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
+    environment.execute(() -> handler.accept(new GrpcResponder<>(observer)));
+  }
+
+  @Override
+  public void respond(T response) {
+    observer.onNext(response);
+    observer.onCompleted();
+  }
+
+  @Override
+  public void fail(Status status) {
+    observer.onError(status.asRuntimeException());
+  }
+}

@@ -1,0 +1,46 @@
+package io.ecstream.server.api;
+
+import io.ecstream.protocol.v1.GetJobRequest;
+import io.ecstream.protocol.v1.IngestGrpc;
+import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.protocol.v1.OpenProducerRequest;
+import io.ecstream.protocol.v1.OpenProducerResponse;
+import io.ecstream.protocol.v1.ProduceRequest;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.source.RequestPreparer;
+import io.ecstream.server.source.SourceRole;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+
+/** The gRPC service of a source. */
+public final class IngestService extends IngestGrpc.IngestImplBase {
+  private final Environment environment;
+  private final SourceRole source;
+  private final RequestPreparer preparer;
+
+  public IngestService(Environment environment, ClusterConfig config, SourceRole source) {
+    this.environment = environment;
+    this.source = source;
+    preparer = new RequestPreparer(config.job());
+  }
+
+  @Override
+  public void getJob(GetJobRequest request, StreamObserver<JobDescription> observer) {
+    new GrpcResponder<>(observer).respond(preparer.getJobDescription());
+  }
+
+  @Override
+  public void openProducer(
+      OpenProducerRequest request, StreamObserver<OpenProducerResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> source.openProducer(request, responder));
+  }
+
+  @Override
+  public StreamObserver<ProduceRequest> produce(StreamObserver<ProduceResponse> observer) {
+    return new ProduceRequestObserver(
+        environment, source, preparer, (ServerCallStreamObserver<ProduceResponse>) observer);
+  }
+}

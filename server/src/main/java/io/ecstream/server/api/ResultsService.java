@@ -1,0 +1,50 @@
+package io.ecstream.server.api;
+
+import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.ListSubscriptionsRequest;
+import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.sink.SinkRequests;
+import io.ecstream.server.sink.SinkRole;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+
+/** The gRPC service through which a sink serves subscribers. */
+public final class ResultsService extends ResultsGrpc.ResultsImplBase {
+  private static final int RESPONSE_BUFFER_BYTES = 2 << 20;
+
+  private final Environment environment;
+  private final SinkRequests requests;
+
+  public ResultsService(Environment environment, SinkRole sink) {
+    this.environment = environment;
+    requests = sink.getRequests();
+  }
+
+  @Override
+  public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
+    // The empty task makes the role poll, which sends more results.
+    GrpcResponseStream<SubscribeResponse> stream =
+        new GrpcResponseStream<>(
+            (ServerCallStreamObserver<SubscribeResponse>) observer,
+            RESPONSE_BUFFER_BYTES,
+            () -> environment.execute(() -> {}));
+    environment.execute(() -> requests.subscribe(request, stream));
+  }
+
+  @Override
+  public void commitPosition(CommitPositionRequest request, StreamObserver<Subscription> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> requests.commitPosition(request, responder));
+  }
+
+  @Override
+  public void listSubscriptions(
+      ListSubscriptionsRequest request, StreamObserver<ListSubscriptionsResponse> observer) {
+    GrpcResponder.forwardCall(environment, observer, requests::listSubscriptions);
+  }
+}

@@ -1,0 +1,64 @@
+package io.ecstream.server.holder;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.PeerMonitor;
+import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.wire.NodeMessage;
+
+/** What sources and sinks have in common: a metadata replica, payload records and peer tracking. */
+public final class HolderNode {
+  /** The poll delay of a role while it has work in flight, and while it has none. */
+  public static final long BUSY_POLL_NANOS = 1_000_000;
+
+  public static final long IDLE_POLL_NANOS = 5_000_000;
+
+  private final Environment environment;
+  private final NodeStorage storage;
+  private final MetadataReplica replica;
+  private final PayloadHolder holder;
+  private final PeerMonitor peers;
+
+  public HolderNode(Environment environment, ClusterConfig config, NodeStorage storage) {
+    this.environment = environment;
+    this.storage = storage;
+    replica = new MetadataReplica(environment, config, storage.historyLog());
+    holder = new PayloadHolder(environment, config, replica, storage.payloadLog());
+    peers = new PeerMonitor(environment.getNetwork());
+  }
+
+  public MetadataReplica getReplica() {
+    return replica;
+  }
+
+  public PayloadHolder getHolder() {
+    return holder;
+  }
+
+  public PeerMonitor getPeers() {
+    return peers;
+  }
+
+  /** Takes every message that the role receives, and ignores those of the role's own. */
+  public void handleMessage(String senderId, NodeMessage message) {
+    peers.recordMessage(senderId);
+    switch (message.getKindCase()) {
+      case METADATA_ENTRIES -> replica.handleEntries(message.getMetadataEntries());
+      case METADATA_SNAPSHOT -> replica.handleSnapshot(message.getMetadataSnapshot());
+      case STORE_RECORD -> holder.handleStoreRecord(senderId, message.getStoreRecord());
+      case FETCH_RECORD -> holder.handleFetchRecord(senderId, message.getFetchRecord().getId());
+      case DISPATCH -> holder.handleDispatch(senderId, message.getDispatch());
+      case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
+      default -> {}
+    }
+  }
+
+  /** Call last in the role's poll, so that the commands and appends of that poll leave with it. */
+  public void poll(long nowNanos) {
+    replica.poll(nowNanos);
+    holder.poll(nowNanos);
+    peers.poll(nowNanos);
+    storage.poll();
+  }
+}

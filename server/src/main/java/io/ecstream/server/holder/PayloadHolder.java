@@ -1,0 +1,150 @@
+package io.ecstream.server.holder;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.storage.RecordLog;
+import io.ecstream.server.wire.Dispatch;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.RecordReference;
+import io.ecstream.server.wire.StoreOutcome;
+import io.ecstream.server.wire.StoreRecord;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Keeps this node's payload records equal to what the metadata requires: stores new ones, repairs
+ * missing ones and reclaims obsolete ones. Every source and sink has one.
+ */
+public final class PayloadHolder {
+  private final Environment environment;
+  private final MetadataReplica replica;
+  private final PayloadStore store;
+  private final PayloadRepair repair;
+  private final Dispatcher dispatcher;
+
+  /** Records here that have no position in the order, as far as the replica knows. */
+  private final Set<RecordId> unorderedIds;
+
+  /** The retained positions below {@code nextBatch}. */
+  private final Deque<OrderedBatch> orderedBatches = new ArrayDeque<>();
+
+  private final Interval reclaimInterval = new Interval(100);
+  private long nextBatch;
+
+  public PayloadHolder(
+      Environment environment, ClusterConfig config, MetadataReplica replica, RecordLog log) {
+    this.environment = environment;
+    this.replica = replica;
+    repair = new PayloadRepair(environment);
+    store = new PayloadStore(log, this::handleLoss);
+    dispatcher = new Dispatcher(environment, config.job().getFeatureCount(), store);
+    unorderedIds = new LinkedHashSet<>(store.getRecordIds());
+  }
+
+  /** Stores a record; {@code completion}, which may run at once, learns whether it is synced. */
+  public void storeRecord(StoreRecord record, Consumer<Boolean> completion) {
+    followOrder();
+    RecordId id = record.getId();
+    RecordReference committed = getOrder().findRetainedRecord(id);
+    if (committed == null) {
+      unorderedIds.add(id);
+    }
+    store.storeRecord(record, completion);
+    if (committed != null && store.containsRecord(committed)) {
+      repair.removeRecord(id);
+    }
+  }
+
+  public void handleStoreRecord(String senderId, StoreRecord record) {
+    StoreOutcome.Builder outcome = StoreOutcome.newBuilder().setId(record.getId());
+    storeRecord(
+        record,
+        isSynced ->
+            sendMessage(
+                senderId, NodeMessage.newBuilder().setStoreOutcome(outcome.setIsSynced(isSynced))));
+  }
+
+  public void handleFetchRecord(String senderId, RecordId id) {
+    RecordReference reference = getOrder().findRetainedRecord(id);
+    if (reference == null) {
+      return;
+    }
+    StoreRecord.Builder record =
+        StoreRecord.newBuilder().setId(id).setChecksum(reference.getChecksum());
+    store.loadPayload(
+        reference,
+        loaded ->
+            loaded.ifPresent(
+                payload ->
+                    sendMessage(
+                        senderId,
+                        NodeMessage.newBuilder().setStoreRecord(record.setPayload(payload)))));
+  }
+
+  public void handleDispatch(String sinkId, Dispatch dispatch) {
+    dispatcher.handleDispatch(sinkId, dispatch);
+  }
+
+  public void poll(long nowNanos) {
+    followOrder();
+    if (reclaimInterval.tryRestart(nowNanos)) {
+      for (Iterator<RecordId> iterator = unorderedIds.iterator(); iterator.hasNext(); ) {
+        RecordId id = iterator.next();
+        if (replica.getState().isRecordObsolete(id)) {
+          iterator.remove();
+          store.removeRecord(id);
+        }
+      }
+    }
+    repair.poll(nowNanos);
+  }
+
+  private void followOrder() {
+    BatchOrder order = getOrder();
+    long firstRetainedBatch = order.getCheckpoint().getNextBatch();
+    while (!orderedBatches.isEmpty() && orderedBatches.getFirst().getBatch() < firstRetainedBatch) {
+      RecordId id = orderedBatches.removeFirst().getRecord().getId();
+      store.removeRecord(id);
+      repair.removeRecord(id);
+    }
+    nextBatch = Math.max(nextBatch, firstRetainedBatch);
+    for (; nextBatch < order.getNextBatch(); nextBatch++) {
+      OrderedBatch batch = order.getBatch(nextBatch);
+      orderedBatches.addLast(batch);
+      unorderedIds.remove(batch.getRecord().getId());
+      repairIfRequired(batch.getRecord().getId());
+    }
+  }
+
+  private void handleLoss(RecordId id) {
+    // The repair ends with the release of the position, so that must be in orderedBatches.
+    followOrder();
+    repairIfRequired(id);
+  }
+
+  private void repairIfRequired(RecordId id) {
+    RecordReference reference = getOrder().findRetainedRecord(id);
+    if (reference != null
+        && reference.getHolderIdsList().contains(environment.getNodeId())
+        && !store.containsRecord(reference)) {
+      repair.addRecord(reference);
+    }
+  }
+
+  private BatchOrder getOrder() {
+    return replica.getState().getOrder();
+  }
+
+  private void sendMessage(String nodeId, NodeMessage.Builder message) {
+    environment.getNetwork().send(nodeId, message.build());
+  }
+}

@@ -1,0 +1,172 @@
+package io.ecstream.server.processor;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.core.coding.PieceProducts;
+import io.ecstream.core.model.Learner;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.PeerMonitor;
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.wire.ModelVersion;
+import io.ecstream.server.wire.ModelVersions;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.Piece;
+import io.ecstream.server.wire.PieceReplies;
+import io.ecstream.server.wire.PieceReply;
+import io.ecstream.server.wire.Pieces;
+import io.micrometer.core.instrument.Counter;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Multiplies coded pieces by model versions. Pieces come from a holder and versions from a sink, in
+ * either order; whichever is first waits for the other. Nothing here needs to survive: a piece that
+ * is lost or evicted is an erasure.
+ */
+public final class ProcessorRole implements Role {
+  /** The bound on the pieces and versions that wait. */
+  public static final int MAX_WAITING_BYTES = 32 << 20;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final long EXPIRY_NANOS = 5_000_000_000L;
+  private static final long POLL_NANOS = 1_000_000_000;
+
+  private record DispatchKey(String sinkId, long dispatchId) {}
+
+  /** What has arrived of one dispatch. */
+  private static final class WaitingDispatch {
+    final long startNanos;
+    final Map<Long, double[]> coefficientsByBatch = new HashMap<>();
+    @Nullable Pieces pieces;
+    int answeredCount;
+    long chargedBytes;
+
+    WaitingDispatch(long startNanos) {
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final Environment environment;
+  private final Learner learner;
+  private final LinkedHashMap<DispatchKey, WaitingDispatch> dispatches = new LinkedHashMap<>();
+  private final Counter pieceCounter;
+  private long waitingBytes;
+
+  public ProcessorRole(Environment environment, ClusterConfig config) {
+    this.environment = environment;
+    learner = new Learner(config.job());
+    pieceCounter = environment.getMeterRegistry().counter("ecstream.processor.pieces");
+  }
+
+  @Override
+  public void handleMessage(String senderId, NodeMessage message) {
+    switch (message.getKindCase()) {
+      case PIECES -> handlePieces(message.getPieces());
+      case MODEL_VERSIONS -> handleModelVersions(senderId, message.getModelVersions());
+      case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
+      default -> {}
+    }
+  }
+
+  @Override
+  public long poll() {
+    evictDispatches();
+    return POLL_NANOS;
+  }
+
+  @Override
+  public boolean isHealthy() {
+    return true;
+  }
+
+  private void handlePieces(Pieces pieces) {
+    DispatchKey key = new DispatchKey(pieces.getSinkId(), pieces.getDispatchId());
+    WaitingDispatch dispatch = chargeDispatch(key, pieces.getSerializedSize());
+    dispatch.pieces = pieces;
+    answerReadyPieces(key, dispatch);
+  }
+
+  private void handleModelVersions(String sinkId, ModelVersions versions) {
+    DispatchKey key = new DispatchKey(sinkId, versions.getDispatchId());
+    WaitingDispatch dispatch = chargeDispatch(key, versions.getSerializedSize());
+    for (ModelVersion version : versions.getVersionsList()) {
+      ByteBuffer bytes = version.getCoefficients().asReadOnlyByteBuffer();
+      double[] coefficients = new double[bytes.remaining() / Double.BYTES];
+      bytes.order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer().get(coefficients);
+      for (long batch : version.getBatchesList()) {
+        dispatch.coefficientsByBatch.put(batch, coefficients);
+      }
+    }
+    answerReadyPieces(key, dispatch);
+  }
+
+  private WaitingDispatch chargeDispatch(DispatchKey key, int messageBytes) {
+    WaitingDispatch dispatch =
+        dispatches.computeIfAbsent(key, unused -> new WaitingDispatch(environment.getNanoTime()));
+    dispatch.chargedBytes += messageBytes + ENTRY_OVERHEAD_BYTES;
+    waitingBytes += messageBytes + ENTRY_OVERHEAD_BYTES;
+    return dispatch;
+  }
+
+  private void answerReadyPieces(DispatchKey key, WaitingDispatch dispatch) {
+    Pieces pieces = dispatch.pieces;
+    if (pieces != null && !dispatch.coefficientsByBatch.isEmpty()) {
+      PieceReplies.Builder replies =
+          PieceReplies.newBuilder()
+              .setDispatchId(key.dispatchId())
+              .setPieceIndex(pieces.getPieceIndex());
+      for (Piece piece : pieces.getPiecesList()) {
+        double[] coefficients = dispatch.coefficientsByBatch.remove(piece.getBatch());
+        if (coefficients != null) {
+          replies.addReplies(computeReply(piece, pieces.getIsParity(), coefficients));
+        }
+      }
+      environment
+          .getNetwork()
+          .send(key.sinkId(), NodeMessage.newBuilder().setPieceReplies(replies).build());
+      pieceCounter.increment(replies.getRepliesCount());
+      dispatch.answeredCount += replies.getRepliesCount();
+      if (dispatch.answeredCount >= pieces.getPiecesCount()) {
+        dispatches.remove(key);
+        waitingBytes -= dispatch.chargedBytes;
+      }
+    }
+    evictDispatches();
+  }
+
+  private PieceReply computeReply(Piece piece, boolean isParity, double[] coefficients) {
+    ByteBuffer rows = piece.getRows().asReadOnlyByteBuffer();
+    ByteBuffer products =
+        isParity
+            ? PieceProducts.computeParityProducts(rows, coefficients)
+            : PieceProducts.computeDataProducts(rows, coefficients);
+    PieceReply.Builder reply =
+        PieceReply.newBuilder()
+            .setBatch(piece.getBatch())
+            .setProducts(UnsafeByteOperations.unsafeWrap(products));
+    if (!piece.getLabels().isEmpty()) {
+      ByteBuffer labels = piece.getLabels().asReadOnlyByteBuffer();
+      ByteBuffer sampleWeights = piece.getSampleWeights().asReadOnlyByteBuffer();
+      reply.setGradient(
+          UnsafeByteOperations.unsafeWrap(
+              learner.computeGradient(coefficients, rows, labels, sampleWeights).toBytes()));
+    }
+    return reply.build();
+  }
+
+  private void evictDispatches() {
+    while (!dispatches.isEmpty()) {
+      WaitingDispatch oldest = dispatches.firstEntry().getValue();
+      if (waitingBytes <= MAX_WAITING_BYTES
+          && environment.getNanoTime() - oldest.startNanos < EXPIRY_NANOS) {
+        return;
+      }
+      dispatches.pollFirstEntry();
+      waitingBytes -= oldest.chargedBytes;
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.ecstream.server.scoring;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.runtime.PeerMonitor;
+import java.util.List;
+import java.util.SequencedCollection;
+
+/**
+ * Dispatches again what will not finish otherwise: at once if its holder or more than r of its
+ * processors are suspected, and after the hedge delay if output has stopped. Hedges draw on a
+ * budget, so that overload cannot feed itself; the oldest micro-batch is exempt.
+ */
+final class HedgeControl {
+  private static final long CHECK_PERIOD_NANOS = 1_000_000;
+  private static final long OWN_PAUSE_NANOS = 10_000_000;
+  private static final long GRADIENT_GRACE_NANOS = 2_000_000;
+  private static final long HOLDER_PENALTY_NANOS = 200_000_000;
+  private static final int MAX_BACKOFF_SHIFT = 3;
+  private static final double MAX_BUDGET_BATCHES = 512;
+  private static final double BUDGET_PER_BATCH = 0.1;
+  private static final double ROUND_TRIP_GAIN = 1.0 / 16;
+  private static final int ROUND_TRIPS_PER_DELAY = 8;
+
+  private final PeerMonitor peers;
+  private final AttemptSender sender;
+  private final ScoringMetrics metrics;
+  private final int dataPieceCount;
+  private final long maxDelayNanos;
+  private double budgetBatches = MAX_BUDGET_BATCHES;
+  private double roundTripNanos = 1e6;
+  private long lastProgressNanos;
+  private long lastCheckNanos;
+
+  HedgeControl(
+      ClusterConfig config,
+      PeerMonitor peers,
+      AttemptSender sender,
+      ScoringMetrics metrics,
+      long nowNanos) {
+    this.peers = peers;
+    this.sender = sender;
+    this.metrics = metrics;
+    dataPieceCount = config.dataPieceCount();
+    maxDelayNanos = config.settings().maxHedgeDelay().toNanos();
+    lastProgressNanos = nowNanos;
+    lastCheckNanos = nowNanos;
+  }
+
+  /** Returns the smoothed time from sending a model to the k-th reply. */
+  double getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  void recordDecodable(BatchTask task, long nowNanos) {
+    roundTripNanos += ROUND_TRIP_GAIN * (nowNanos - task.waitStartNanos - roundTripNanos);
+    task.waitStartNanos = nowNanos;
+    expectMissingReplies(task, nowNanos);
+  }
+
+  void recordFinishedBatch(long nowNanos) {
+    budgetBatches = Math.min(MAX_BUDGET_BATCHES, budgetBatches + BUDGET_PER_BATCH);
+    lastProgressNanos = nowNanos;
+  }
+
+  void checkTasks(SequencedCollection<BatchTask> tasks, long nowNanos) {
+    long elapsedNanos = nowNanos - lastCheckNanos;
+    if (elapsedNanos < CHECK_PERIOD_NANOS) {
+      return;
+    }
+    lastCheckNanos = nowNanos;
+    if (elapsedNanos > OWN_PAUSE_NANOS) {
+      // This thread was delayed, so the replies may be waiting in its sockets.
+      return;
+    }
+    long delayNanos =
+        Math.clamp(
+            (long) (ROUND_TRIPS_PER_DELAY * roundTripNanos), maxDelayNanos / 2, maxDelayNanos);
+    boolean isOutputStopped = nowNanos - lastProgressNanos >= delayNanos;
+    Attempt checkedAttempt = null;
+    for (BatchTask task : tasks) {
+      Attempt attempt = task.attempt;
+      if (attempt == null || attempt == checkedAttempt || !task.lacksInput()) {
+        continue;
+      }
+      boolean isOldest = task == tasks.getFirst();
+      long backoffNanos = delayNanos << Math.min(task.attemptCount - 1, MAX_BACKOFF_SHIFT);
+      boolean isOverdue =
+          isOutputStopped
+              && nowNanos - task.waitStartNanos >= backoffNanos
+              && (isOldest || task.isModelSent || !attempt.hasManifests);
+      checkTask(task, attempt, isOldest, isOverdue, nowNanos);
+      checkedAttempt = task.attempt;
+    }
+  }
+
+  /** Checks the first waiting task of an attempt; the others share its fate. */
+  private void checkTask(
+      BatchTask task, Attempt attempt, boolean isOldest, boolean isOverdue, long nowNanos) {
+    if (nowNanos - task.waitStartNanos >= GRADIENT_GRACE_NANOS) {
+      if (task.isDecodeStarted && !task.isTrainedAtSink) {
+        sender.fetchTrainingRows(attempt);
+        return;
+      }
+      if (task.isModelSent && attempt.hasManifests) {
+        expectMissingReplies(task, nowNanos);
+      }
+    }
+    if (isOldest && isOverdue && (!attempt.hasManifests || task.replyCount == 0)) {
+      penalizeHolder(attempt, nowNanos);
+    }
+    if ((isOverdue || isAttemptFutile(task, attempt, nowNanos))
+        && (isOldest || budgetBatches >= 1)) {
+      List<BatchTask> waitingTasks = attempt.getWaitingTasks();
+      int hedgedCount = sender.dispatchTasks(waitingTasks, nowNanos);
+      budgetBatches = Math.max(0, budgetBatches - hedgedCount);
+      metrics.hedgedBatches().increment(hedgedCount);
+    }
+  }
+
+  void penalizeHolder(Attempt attempt, long nowNanos) {
+    peers.expectReply(attempt.holderId, nowNanos);
+    peers.penalizePeer(attempt.holderId, nowNanos + HOLDER_PENALTY_NANOS);
+  }
+
+  private boolean isAttemptFutile(BatchTask task, Attempt attempt, long nowNanos) {
+    if (!attempt.hasManifests || !attempt.hasReplies || task.events == null) {
+      String holderId = sender.selectHolder(task, nowNanos);
+      if (!peers.isAvailable(attempt.holderId, nowNanos) && peers.isAvailable(holderId, nowNanos)) {
+        return true;
+      }
+    }
+    int possibleReplyCount = 0;
+    for (int index = 0; index < task.replies.length; index++) {
+      if (task.replies[index] != null
+          || peers.isAvailable(attempt.processorIds.get(index), nowNanos)) {
+        possibleReplyCount++;
+      }
+    }
+    return possibleReplyCount < dataPieceCount;
+  }
+
+  private void expectMissingReplies(BatchTask task, long nowNanos) {
+    for (int index = 0; task.attempt != null && index < task.replies.length; index++) {
+      if (task.replies[index] == null) {
+        peers.expectReply(task.attempt.processorIds.get(index), nowNanos);
+      }
+    }
+  }
+}

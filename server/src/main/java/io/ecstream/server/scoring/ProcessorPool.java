@@ -1,0 +1,67 @@
+package io.ecstream.server.scoring;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.runtime.PeerMonitor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Chooses the processors of each dispatch. Groups take turns and rotate their parity. A suspected
+ * member is replaced by a processor of another group, so that the code regains its slack.
+ */
+final class ProcessorPool {
+  private final PeerMonitor peers;
+  private final int dataPieceCount;
+  private final List<String> processorIds;
+  private final List<List<String>> groups;
+  private long placementCount;
+  private int spareIndex;
+
+  ProcessorPool(ClusterConfig config, PeerMonitor peers) {
+    this.peers = peers;
+    dataPieceCount = config.dataPieceCount();
+    processorIds = config.getNodeIds(NodeRole.PROCESSOR);
+    Map<Integer, List<String>> membersByGroup = new TreeMap<>();
+    for (NodeConfig node : config.getNodes(NodeRole.PROCESSOR)) {
+      membersByGroup
+          .computeIfAbsent(Objects.requireNonNull(node.group()), group -> new ArrayList<>())
+          .add(node.id());
+    }
+    groups = List.copyOf(membersByGroup.values());
+  }
+
+  int getGroupCount() {
+    return groups.size();
+  }
+
+  /** Returns k+r distinct processors, or empty while fewer than k are available. */
+  Optional<List<String>> selectProcessors(long nowNanos) {
+    List<String> group = groups.get((int) (placementCount % groups.size()));
+    long rotation = placementCount++ / groups.size();
+    List<String> selected = new ArrayList<>(group.size());
+    List<String> suspected = new ArrayList<>();
+    for (int index = 0; index < group.size(); index++) {
+      String memberId = group.get((int) ((index + rotation) % group.size()));
+      (peers.isAvailable(memberId, nowNanos) ? selected : suspected).add(memberId);
+    }
+    for (int count = 0; count < processorIds.size() && selected.size() < group.size(); count++) {
+      spareIndex = (spareIndex + 1) % processorIds.size();
+      String spareId = processorIds.get(spareIndex);
+      if (!group.contains(spareId) && peers.isAvailable(spareId, nowNanos)) {
+        selected.add(spareId);
+      }
+    }
+    if (selected.size() < dataPieceCount) {
+      return Optional.empty();
+    }
+    // Suspected members get parity, whose loss costs no gradient and no decoding.
+    selected.addAll(suspected.subList(0, group.size() - selected.size()));
+    return Optional.of(selected);
+  }
+}

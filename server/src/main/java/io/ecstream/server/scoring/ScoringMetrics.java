@@ -1,0 +1,22 @@
+package io.ecstream.server.scoring;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** The counters of the work that this sink drives. */
+record ScoringMetrics(
+    Counter dispatchedBatches,
+    Counter hedgedBatches,
+    Counter decodedErasures,
+    Counter codedUpdates,
+    Counter lookaheadUpdates) {
+
+  static ScoringMetrics register(MeterRegistry registry) {
+    return new ScoringMetrics(
+        registry.counter("ecstream.sink.dispatched.batches"),
+        registry.counter("ecstream.sink.hedged.batches"),
+        registry.counter("ecstream.sink.decoded.erasures"),
+        registry.counter("ecstream.sink.updates", "plan", "coded"),
+        registry.counter("ecstream.sink.updates", "plan", "lookahead"));
+  }
+}

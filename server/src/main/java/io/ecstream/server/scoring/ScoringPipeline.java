@@ -1,0 +1,221 @@
+package io.ecstream.server.scoring;
+
+import io.ecstream.core.coding.ErasureCode;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.plan.Plan;
+import io.ecstream.core.plan.PlanSelector;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.PeerMonitor;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.Manifest;
+import io.ecstream.server.wire.Manifests;
+import io.ecstream.server.wire.PieceReplies;
+import io.ecstream.server.wire.PieceReply;
+import io.ecstream.server.wire.ResultShipment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the committed order into results, from a checkpoint on. A bounded window of micro-batches
+ * is in flight, each with its own model version; results leave in order. The pipeline holds nothing
+ * that cannot be recomputed, so its owner may discard it at any time.
+ */
+public final class ScoringPipeline {
+  private static final int MAX_WINDOW_BATCHES = 1024;
+  private static final long MAX_WINDOW_BYTES = 48 << 20;
+
+  /** Keeps the window of a small fleet within its processors' send queues. */
+  private static final long WINDOW_BYTES_PER_PROCESSOR = 1500 << 10;
+
+  private static final int BATCHES_PER_DECODE_TASK = 8;
+
+  private final Environment environment;
+  private final ErasureCode code;
+  private final Learner learner;
+  private final ScoringMetrics metrics;
+  private final PlanSelector planSelector;
+  private final AttemptSender sender;
+  private final HedgeControl hedgeControl;
+  private final UpdateChain chain;
+  private final long maxWindowBytes;
+  private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
+  private final List<BatchTask> undispatchedTasks = new ArrayList<>();
+  private final List<BatchTask> decodableTasks = new ArrayList<>();
+  private long nextBatch;
+  private long windowBytes;
+
+  public ScoringPipeline(
+      Environment environment,
+      ClusterConfig config,
+      PeerMonitor peers,
+      Learner learner,
+      Checkpoint start) {
+    this.environment = environment;
+    this.learner = learner;
+    int dataPieceCount = config.dataPieceCount();
+    code = ErasureCode.of(dataPieceCount, config.parityPieceCount());
+    metrics = ScoringMetrics.register(environment.getMeterRegistry());
+    planSelector = new PlanSelector(config.settings().plan());
+    ProcessorPool pool = new ProcessorPool(config, peers);
+    sender = new AttemptSender(environment, peers, pool, dataPieceCount);
+    hedgeControl = new HedgeControl(config, peers, sender, metrics, environment.getNanoTime());
+    chain =
+        new UpdateChain(
+            learner,
+            ModelCodec.readModel(start, learner),
+            dataPieceCount,
+            metrics,
+            sender::handleScoringModel);
+    maxWindowBytes =
+        Math.min(
+            MAX_WINDOW_BYTES, WINDOW_BYTES_PER_PROCESSOR * pool.getGroupCount() * dataPieceCount);
+    nextBatch = start.getNextBatch();
+  }
+
+  public void handleManifests(Manifests manifests) {
+    for (Manifest manifest : manifests.getManifestsList()) {
+      BatchTask task = findTask(manifests.getDispatchId(), manifest.getBatch());
+      if (task == null) {
+        continue;
+      }
+      if (task.attempt != null && task.attempt.dispatchId == manifests.getDispatchId()) {
+        task.attempt.hasManifests = true;
+      }
+      if (manifest.hasTrainingRows() && task.lacksGradient()) {
+        task.trainingRows = manifest.getTrainingRows();
+      }
+      task.events = manifest.getEvents();
+      queueIfDecodable(task);
+    }
+    for (long batch : manifests.getMissingBatchesList()) {
+      BatchTask task = findTask(manifests.getDispatchId(), batch);
+      if (task != null
+          && task.attempt != null
+          && task.attempt.dispatchId == manifests.getDispatchId()) {
+        hedgeControl.penalizeHolder(task.attempt, environment.getNanoTime());
+      }
+    }
+  }
+
+  public void handleReplies(PieceReplies replies) {
+    for (PieceReply reply : replies.getRepliesList()) {
+      BatchTask task = findTask(replies.getDispatchId(), reply.getBatch());
+      if (task == null || task.replies[replies.getPieceIndex()] != null) {
+        continue;
+      }
+      if (task.attempt != null && task.attempt.dispatchId == replies.getDispatchId()) {
+        task.attempt.hasReplies = true;
+      }
+      task.replies[replies.getPieceIndex()] = reply;
+      task.replyCount++;
+      queueIfDecodable(task);
+    }
+  }
+
+  /**
+   * Advances every stage, and returns the results that are next in order.
+   *
+   * @param order must not have released anything that this pipeline has not returned
+   * @param admitsBatches false while the owner has no room for more results
+   */
+  public Optional<ResultShipment> poll(BatchOrder order, boolean admitsBatches, long nowNanos) {
+    startDecoding();
+    if (admitsBatches) {
+      admitBatches(order, nowNanos);
+    }
+    dispatchNewTasks(nowNanos);
+    chain.advanceChain();
+    Optional<ResultShipment> finished = takeFinishedResults(nowNanos);
+    hedgeControl.checkTasks(window.sequencedValues(), nowNanos);
+    sender.sendModels(environment.getNanoTime());
+    return finished;
+  }
+
+  private @Nullable BatchTask findTask(long dispatchId, long batch) {
+    return sender.hasIssued(dispatchId) ? window.get(batch) : null;
+  }
+
+  private void admitBatches(BatchOrder order, long nowNanos) {
+    while (nextBatch < order.getNextBatch()
+        && window.size() < MAX_WINDOW_BATCHES
+        && windowBytes < maxWindowBytes) {
+      BatchTask task = new BatchTask(order.getBatch(nextBatch), code.getPieceCount());
+      window.put(nextBatch++, task);
+      windowBytes += task.position.getRecord().getPayloadBytes();
+      chain.submitTask(task);
+      if (task.isUpdate()) {
+        planSelector.recordUpdate(nowNanos);
+      }
+      if (task.position.hasRecord()) {
+        undispatchedTasks.add(task);
+      }
+    }
+  }
+
+  private void dispatchNewTasks(long nowNanos) {
+    if (undispatchedTasks.isEmpty()) {
+      return;
+    }
+    Plan plan =
+        planSelector.selectPlan(
+            chain.getPendingUpdateCount(), hedgeControl.getRoundTripNanos(), nowNanos);
+    undispatchedTasks.forEach(task -> task.isTrainedAtSink = plan == Plan.LOOKAHEAD);
+    int dispatchedCount = sender.dispatchTasks(undispatchedTasks, nowNanos);
+    undispatchedTasks.subList(0, dispatchedCount).clear();
+    metrics.dispatchedBatches().increment(dispatchedCount);
+  }
+
+  private void queueIfDecodable(BatchTask task) {
+    if (!task.isDecodeStarted
+        && task.events != null
+        && task.replyCount >= code.getDataPieceCount()) {
+      task.isDecodeStarted = true;
+      decodableTasks.add(task);
+      hedgeControl.recordDecodable(task, environment.getNanoTime());
+    }
+  }
+
+  private void startDecoding() {
+    for (int start = 0; start < decodableTasks.size(); start += BATCHES_PER_DECODE_TASK) {
+      int end = Math.min(decodableTasks.size(), start + BATCHES_PER_DECODE_TASK);
+      List<DecodeJob> jobs =
+          decodableTasks.subList(start, end).stream().map(DecodeJob::new).toList();
+      environment.compute(
+          () -> jobs.stream().map(job -> job.decodeResults(code, learner)).toList(),
+          results -> {
+            for (int index = 0; index < jobs.size(); index++) {
+              DecodeJob job = jobs.get(index);
+              job.task.results = results.get(index);
+              metrics.decodedErasures().increment(job.countErasures(code.getDataPieceCount()));
+            }
+          });
+    }
+    decodableTasks.clear();
+  }
+
+  private Optional<ResultShipment> takeFinishedResults(long nowNanos) {
+    ResultShipment.Builder shipment = ResultShipment.newBuilder();
+    BatchTask lastTask = null;
+    while (!window.isEmpty() && window.firstEntry().getValue().isFinished()) {
+      lastTask = window.pollFirstEntry().getValue();
+      windowBytes -= lastTask.position.getRecord().getPayloadBytes();
+      hedgeControl.recordFinishedBatch(nowNanos);
+      if (lastTask.results != null) {
+        shipment.addBatches(lastTask.results);
+      }
+    }
+    if (lastTask == null) {
+      return Optional.empty();
+    }
+    Checkpoint checkpoint =
+        ModelCodec.createCheckpointAfter(
+            lastTask.position, Objects.requireNonNull(lastTask.nextModel));
+    return Optional.of(shipment.setCheckpoint(checkpoint).build());
+  }
+}

@@ -1,0 +1,63 @@
+package io.ecstream.server.sink;
+
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.ReportSinkProgress;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells the controllers what this sink has synced, and proposes checkpoints to release payload. */
+final class CheckpointReporter {
+  private static final int MAX_CANDIDATE_COUNT = 64;
+
+  private final String sinkId;
+  private final MetadataReplica replica;
+  private final Interval reportInterval = new Interval(50);
+
+  /** Recent positions, oldest first, whose results were not yet safe. */
+  private final List<Checkpoint> candidates = new ArrayList<>();
+
+  private boolean isReporting;
+
+  CheckpointReporter(String sinkId, MetadataReplica replica) {
+    this.sinkId = sinkId;
+    this.replica = replica;
+  }
+
+  void poll(Checkpoint position, ResultStore store, long nowNanos) {
+    if (isReporting || !reportInterval.tryRestart(nowNanos)) {
+      return;
+    }
+    MetadataState state = replica.getState();
+    addCandidate(position);
+    long checkpointBatch = state.getOrder().getCheckpoint().getNextBatch();
+    candidates.removeIf(candidate -> candidate.getNextBatch() <= checkpointBatch);
+
+    ReportSinkProgress.Builder report =
+        ReportSinkProgress.newBuilder().setSyncedOffset(store.getSyncedOffset());
+    candidates.reversed().stream()
+        .filter(candidate -> state.areResultsSafe(candidate.getNextOffset()))
+        .findFirst()
+        .ifPresent(report::setCheckpoint);
+    if (report.hasCheckpoint()
+        || report.getSyncedOffset() != state.getSession(sinkId).getSyncedOffset()) {
+      isReporting = true;
+      replica.submitCommand(
+          Command.newBuilder().setReportSinkProgress(report), outcome -> isReporting = false);
+    }
+  }
+
+  private void addCandidate(Checkpoint position) {
+    if (candidates.isEmpty() || candidates.getLast().getNextBatch() < position.getNextBatch()) {
+      if (candidates.size() == MAX_CANDIDATE_COUNT) {
+        for (int index = MAX_CANDIDATE_COUNT - 1; index > 0; index -= 2) {
+          candidates.remove(index);
+        }
+      }
+      candidates.add(position);
+    }
+  }
+}

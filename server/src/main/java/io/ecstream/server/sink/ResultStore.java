@@ -1,0 +1,246 @@
+package io.ecstream.server.sink;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.metadata.BacklogCharge;
+import io.ecstream.server.runtime.MemoryBudget;
+import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.storage.RecordLog;
+import io.ecstream.server.storage.RecordLog.StoredRecord;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The retained results by offset, possibly with gaps. Results can be recomputed until their payload
+ * is released, so they are served from memory at once, and written only if subscribers have not
+ * consumed them within {@link #WRITE_DELAY_NANOS}.
+ *
+ * <p>A record's key is its first and end offset as big-endian int64; its value is a ResultBatch.
+ */
+final class ResultStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResultStore.class);
+  private static final long WRITE_DELAY_NANOS = 500_000_000;
+  private static final long MAX_UNSYNCED_BYTES = MemoryBudget.QUEUE_BYTES;
+  private static final int MAX_WRITING_BYTES = 8 << 20;
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  private static final class Entry {
+    final long firstOffset;
+    final long endOffset;
+    final long chargedBytes;
+    long queuedNanos;
+
+    /** Exactly one of these two is set while the entry is in the store. */
+    @Nullable ResultBatch unsynced;
+
+    @Nullable StoredRecord stored;
+
+    Entry(long firstOffset, long endOffset, int valueBytes) {
+      this.firstOffset = firstOffset;
+      this.endOffset = endOffset;
+      chargedBytes = BacklogCharge.computeRecordCharge(valueBytes);
+    }
+  }
+
+  private final RecordLog log;
+  private final TreeMap<Long, Entry> entries = new TreeMap<>();
+  private final Deque<Entry> writeQueue = new ArrayDeque<>();
+  private long unsyncedBytes;
+  private long writingBytes;
+  private long retainedOffset;
+  private long completeOffset;
+  private long syncedOffset;
+
+  ResultStore(RecordLog log) {
+    this.log = log;
+    for (StoredRecord stored : log.takeRecoveredRecords()) {
+      ByteBuffer key = stored.getKey().asReadOnlyByteBuffer();
+      Entry entry = new Entry(key.getLong(), key.getLong(), stored.getValueBytes());
+      entry.stored = stored;
+      if (entries.putIfAbsent(entry.firstOffset, entry) != null) {
+        log.release(stored);
+      }
+    }
+  }
+
+  static long getEndOffset(ResultBatch batch) {
+    return batch.getFirstOffset() + Columns.countEvents(batch.getEvents());
+  }
+
+  /** Returns false while the disk is too far behind for more results. */
+  boolean hasCapacity() {
+    return unsyncedBytes < MAX_UNSYNCED_BYTES;
+  }
+
+  /** Returns the first retained offset that is not here. */
+  long getCompleteOffset() {
+    completeOffset = findGap(completeOffset);
+    return completeOffset;
+  }
+
+  /** Returns the first retained offset that is not synced here. */
+  long getSyncedOffset() {
+    syncedOffset = skipEntries(syncedOffset, entry -> entry.stored != null);
+    return syncedOffset;
+  }
+
+  /** Returns the first retained offset from {@code offset} on that is not here. */
+  long findGap(long offset) {
+    return skipEntries(offset, entry -> true);
+  }
+
+  /** Returns the end of the gap at {@code offset}; Long.MAX_VALUE if nothing follows. */
+  long findGapEnd(long offset) {
+    return Objects.requireNonNullElse(entries.higherKey(offset), Long.MAX_VALUE);
+  }
+
+  boolean containsOffset(long offset) {
+    return findEntry(offset) != null;
+  }
+
+  /** Adds results, unless they are already here or no longer retained. */
+  void addResults(ResultBatch batch, long nowNanos) {
+    Entry entry = new Entry(batch.getFirstOffset(), getEndOffset(batch), batch.getSerializedSize());
+    if (entry.endOffset > retainedOffset && entries.putIfAbsent(entry.firstOffset, entry) == null) {
+      entry.unsynced = batch;
+      entry.queuedNanos = nowNanos;
+      unsyncedBytes += entry.chargedBytes;
+      writeQueue.addLast(entry);
+    }
+  }
+
+  /**
+   * Reads about 1 MiB of consecutive micro-batches, from the one that holds {@code offset} up to
+   * {@code endOffset} or a gap. {@code completion} may run at once.
+   */
+  void readResults(long offset, long endOffset, Consumer<List<ResultBatch>> completion) {
+    List<Entry> selected = new ArrayList<>();
+    long selectedBytes = 0;
+    for (Entry entry = findEntry(offset);
+        entry != null && entry.firstOffset < endOffset && selectedBytes < MAX_READ_BYTES;
+        entry = entries.get(entry.endOffset)) {
+      selected.add(entry);
+      selectedBytes += entry.chargedBytes;
+    }
+    if (selected.isEmpty()) {
+      completion.accept(List.of());
+      return;
+    }
+    @Nullable ResultBatch[] batches = new ResultBatch[selected.size()];
+    int[] remainingCount = {batches.length};
+    for (int index = 0; index < batches.length; index++) {
+      int batchIndex = index;
+      readEntry(
+          selected.get(index),
+          batch -> {
+            batches[batchIndex] = batch;
+            if (--remainingCount[0] == 0) {
+              completion.accept(Arrays.stream(batches).takeWhile(Objects::nonNull).toList());
+            }
+          });
+    }
+  }
+
+  /** Releases what lies below {@code newRetainedOffset}, and writes what is due. */
+  void poll(long newRetainedOffset, long nowNanos) {
+    retainedOffset = newRetainedOffset;
+    while (!entries.isEmpty() && entries.firstEntry().getValue().endOffset <= retainedOffset) {
+      removeEntry(entries.firstEntry().getValue());
+    }
+    while (!writeQueue.isEmpty()) {
+      Entry entry = writeQueue.getFirst();
+      if (entry.unsynced != null) {
+        boolean isDue =
+            nowNanos - entry.queuedNanos >= WRITE_DELAY_NANOS
+                || unsyncedBytes > MAX_UNSYNCED_BYTES / 2;
+        if (!isDue || writingBytes > MAX_WRITING_BYTES || !log.isWritable()) {
+          return;
+        }
+        writeEntry(entry, entry.unsynced.toByteString());
+      }
+      writeQueue.removeFirst();
+    }
+  }
+
+  private void writeEntry(Entry entry, ByteString value) {
+    ByteBuffer key =
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(entry.firstOffset).putLong(entry.endOffset);
+    writingBytes += entry.chargedBytes;
+    log.append(
+        ByteString.copyFrom(key.flip()),
+        value,
+        stored -> {
+          writingBytes -= entry.chargedBytes;
+          if (entry.unsynced == null) {
+            stored.ifPresent(log::release);
+          } else if (stored.isEmpty()) {
+            writeQueue.addFirst(entry);
+          } else {
+            entry.stored = stored.get();
+            entry.unsynced = null;
+            unsyncedBytes -= entry.chargedBytes;
+          }
+        });
+  }
+
+  private void readEntry(Entry entry, Consumer<@Nullable ResultBatch> completion) {
+    if (entry.stored == null) {
+      completion.accept(entry.unsynced);
+      return;
+    }
+    log.read(
+        entry.stored,
+        value -> {
+          if (value.isEmpty() && entry.stored != null) {
+            LOGGER.error(
+                "The results at offsets {} to {} are damaged on this disk; restoring them",
+                entry.firstOffset,
+                entry.endOffset - 1);
+            removeEntry(entry);
+            completeOffset = Math.min(completeOffset, entry.firstOffset);
+            syncedOffset = Math.min(syncedOffset, entry.firstOffset);
+          }
+          completion.accept(
+              value.isEmpty() ? null : Protobufs.parseMessage(ResultBatch.parser(), value.get()));
+        });
+  }
+
+  private void removeEntry(Entry entry) {
+    entries.remove(entry.firstOffset);
+    if (entry.stored != null) {
+      log.release(entry.stored);
+    } else {
+      unsyncedBytes -= entry.chargedBytes;
+    }
+    entry.stored = null;
+    entry.unsynced = null;
+  }
+
+  private long skipEntries(long offset, Predicate<Entry> condition) {
+    long nextOffset = Math.max(offset, retainedOffset);
+    for (Entry entry = findEntry(nextOffset);
+        entry != null && condition.test(entry);
+        entry = entries.get(nextOffset)) {
+      nextOffset = entry.endOffset;
+    }
+    return nextOffset;
+  }
+
+  private @Nullable Entry findEntry(long offset) {
+    Map.Entry<Long, Entry> floor = entries.floorEntry(offset);
+    return floor != null && offset < floor.getValue().endOffset ? floor.getValue() : null;
+  }
+}

@@ -1,0 +1,163 @@
+package io.ecstream.server.sink;
+
+import io.ecstream.core.model.Learner;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.PeerMonitor;
+import io.ecstream.server.scoring.ScoringPipeline;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.ResultShipment;
+import io.micrometer.core.instrument.Gauge;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Advances this sink's position, by driving the processors or by following the sink that does. Both
+ * compute the same function, so two drivers at once only waste work and there is no election.
+ *
+ * <ul>
+ *   <li>Standby to driving: committed micro-batches have waited {@link #TAKEOVER_NANOS} without
+ *       progress of either sink. The first sink also starts as the driver.
+ *   <li>Driving to standby: the other sink is ahead, or level and first. Both cannot hold at once.
+ * </ul>
+ */
+final class ScoringDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScoringDriver.class);
+  private static final long TAKEOVER_NANOS = 70_000_000;
+  private static final long STALL_NANOS = 200_000_000;
+
+  private final Environment environment;
+  private final ClusterConfig config;
+  private final PeerMonitor peers;
+  private final Learner learner;
+  private final ResultStore store;
+  private final String peerId;
+  private final boolean isFirstSink;
+  private @Nullable ScoringPipeline pipeline;
+
+  /** Every retained result between the cluster's checkpoint and this one is in the store. */
+  private Checkpoint position = Checkpoint.getDefaultInstance();
+
+  private Checkpoint peerPosition = Checkpoint.getDefaultInstance();
+  private boolean hasPolled;
+  private long ownProgressNanos;
+  private long peerProgressNanos;
+
+  ScoringDriver(
+      Environment environment,
+      ClusterConfig config,
+      PeerMonitor peers,
+      Learner learner,
+      ResultStore store,
+      String peerId) {
+    this.environment = environment;
+    this.config = config;
+    this.peers = peers;
+    this.learner = learner;
+    this.store = store;
+    this.peerId = peerId;
+    isFirstSink = config.getNodeIds(NodeRole.SINK).getFirst().equals(environment.getNodeId());
+    ownProgressNanos = environment.getNanoTime();
+    peerProgressNanos = ownProgressNanos;
+    Gauge.builder("ecstream.sink.driving", () -> pipeline == null ? 0 : 1)
+        .description("1 while this sink drives the processors")
+        .register(environment.getMeterRegistry());
+  }
+
+  Checkpoint getPosition() {
+    return position;
+  }
+
+  /** Returns the end of the results that either sink is known to have computed. */
+  long getComputedOffset() {
+    return Math.max(position.getNextOffset(), peerPosition.getNextOffset());
+  }
+
+  boolean isStalled(long nowNanos) {
+    return nowNanos - ownProgressNanos > STALL_NANOS;
+  }
+
+  void handleProcessingMessage(NodeMessage message) {
+    if (pipeline != null && message.hasManifests()) {
+      pipeline.handleManifests(message.getManifests());
+    } else if (pipeline != null) {
+      pipeline.handleReplies(message.getPieceReplies());
+    }
+  }
+
+  void handleShipment(ResultShipment shipment, long nowNanos) {
+    if (store.hasCapacity()) {
+      shipment.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
+    }
+    Checkpoint shipped = shipment.getCheckpoint();
+    if (shipped.getNextBatch() <= peerPosition.getNextBatch()) {
+      return;
+    }
+    peerPosition = shipped;
+    long lead = shipped.getNextBatch() - position.getNextBatch();
+    if (lead > 0 || (lead == 0 && !isFirstSink)) {
+      peerProgressNanos = nowNanos;
+      stopDriving();
+    }
+  }
+
+  void poll(BatchOrder order, long nowNanos) {
+    adoptCheckpoints(order.getCheckpoint(), nowNanos);
+    if (position.getNextBatch() >= order.getNextBatch() || !hasPolled) {
+      ownProgressNanos = nowNanos;
+    }
+    boolean isOverdue =
+        nowNanos - ownProgressNanos > TAKEOVER_NANOS
+            && nowNanos - peerProgressNanos > TAKEOVER_NANOS;
+    if (pipeline == null && (isOverdue || (isFirstSink && !hasPolled))) {
+      LOGGER.info("Driving the processors from micro-batch {}", position.getNextBatch());
+      pipeline = new ScoringPipeline(environment, config, peers, learner, position);
+    }
+    hasPolled = true;
+    if (pipeline != null) {
+      pipeline
+          .poll(order, store.hasCapacity(), nowNanos)
+          .ifPresent(shipment -> emitResults(shipment, nowNanos));
+    }
+  }
+
+  private void emitResults(ResultShipment shipment, long nowNanos) {
+    shipment.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
+    position = shipment.getCheckpoint();
+    ownProgressNanos = nowNanos;
+    environment
+        .getNetwork()
+        .send(peerId, NodeMessage.newBuilder().setResultShipment(shipment).build());
+  }
+
+  private void adoptCheckpoints(Checkpoint clusterCheckpoint, long nowNanos) {
+    long completeOffset = store.getCompleteOffset();
+    boolean hasRecomputableGap =
+        completeOffset >= clusterCheckpoint.getNextOffset()
+            && completeOffset < position.getNextOffset();
+    if (clusterCheckpoint.getNextBatch() > position.getNextBatch() || hasRecomputableGap) {
+      adoptPosition(clusterCheckpoint, nowNanos);
+    }
+    if (peerPosition.getNextBatch() > position.getNextBatch()
+        && store.findGap(position.getNextOffset()) >= peerPosition.getNextOffset()) {
+      adoptPosition(peerPosition, nowNanos);
+    }
+  }
+
+  private void adoptPosition(Checkpoint checkpoint, long nowNanos) {
+    position = checkpoint;
+    ownProgressNanos = nowNanos;
+    stopDriving();
+  }
+
+  private void stopDriving() {
+    if (pipeline != null) {
+      LOGGER.info("Following {} from micro-batch {}", peerId, position.getNextBatch());
+      pipeline = null;
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.ecstream.server.sink;
+
+import io.ecstream.core.model.Learner;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.holder.HolderNode;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.NodeMessage;
+
+/**
+ * Produces and serves results. {@link ScoringDriver} fills the {@link ResultStore}, {@link
+ * SubscriberFeeds} sends from it, and {@link CheckpointReporter} lets the cluster release payload.
+ */
+public final class SinkRole implements Role {
+  private final Environment environment;
+  private final HolderNode node;
+  private final ResultStore store;
+  private final ResultRepair repair;
+  private final ScoringDriver driver;
+  private final CheckpointReporter reporter;
+  private final SubscriberFeeds feeds;
+  private final SinkRequests requests;
+
+  public SinkRole(Environment environment, ClusterConfig config, NodeStorage storage) {
+    this.environment = environment;
+    String peerId =
+        config.getNodeIds(NodeRole.SINK).stream()
+            .filter(sinkId -> !sinkId.equals(environment.getNodeId()))
+            .findFirst()
+            .orElseThrow();
+    Learner learner = new Learner(config.job());
+    node = new HolderNode(environment, config, storage);
+    store = new ResultStore(storage.resultLog());
+    repair = new ResultRepair(environment, store, peerId);
+    driver = new ScoringDriver(environment, config, node.getPeers(), learner, store, peerId);
+    reporter = new CheckpointReporter(environment.getNodeId(), node.getReplica());
+    feeds = new SubscriberFeeds(store);
+    requests = new SinkRequests(node.getReplica(), learner, feeds);
+  }
+
+  public SinkRequests getRequests() {
+    return requests;
+  }
+
+  @Override
+  public void handleMessage(String senderId, NodeMessage message) {
+    node.handleMessage(senderId, message);
+    // Until the session is open, the stored results are not known to belong to this history.
+    if (!node.getReplica().isSessionOpen()) {
+      return;
+    }
+    long nowNanos = environment.getNanoTime();
+    switch (message.getKindCase()) {
+      case MANIFESTS, PIECE_REPLIES -> driver.handleProcessingMessage(message);
+      case RESULT_SHIPMENT -> driver.handleShipment(message.getResultShipment(), nowNanos);
+      case FETCH_RESULTS -> repair.handleFetchResults(message.getFetchResults());
+      case FETCHED_RESULTS -> repair.handleFetchedResults(message.getFetchedResults(), nowNanos);
+      default -> {}
+    }
+  }
+
+  @Override
+  public long poll() {
+    long nowNanos = environment.getNanoTime();
+    MetadataState state = node.getReplica().getState();
+    if (node.getReplica().isSessionOpen()) {
+      store.poll(state.getSubscriptions().getRetainedOffset(), nowNanos);
+      driver.poll(state.getOrder(), nowNanos);
+      Checkpoint position = driver.getPosition();
+      feeds.poll(state.getSubscriptions(), isHealthy(), position.getNextOffset(), nowNanos);
+      requests.answerExports(position);
+      repair.poll(driver.getComputedOffset(), nowNanos);
+      reporter.poll(position, store, nowNanos);
+    }
+    node.poll(nowNanos);
+    return driver.getPosition().getNextBatch() < state.getOrder().getNextBatch()
+        ? HolderNode.BUSY_POLL_NANOS
+        : HolderNode.IDLE_POLL_NANOS;
+  }
+
+  @Override
+  public boolean isHealthy() {
+    return node.getReplica().isConnected() && !driver.isStalled(environment.getNanoTime());
+  }
+}

@@ -1,0 +1,11 @@
+package io.ecstream.server.source;
+
+import io.ecstream.server.wire.ProducerRange;
+
+/**
+ * A request that awaits its commit.
+ *
+ * @param chargedBytes what it counts against the bounds meanwhile
+ */
+record AdmittedRequest(
+    ProduceCall call, ProducerRange range, long chargedBytes, long arrivalNanos) {}

@@ -1,0 +1,85 @@
+package io.ecstream.server.source;
+
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.metadata.ProducerTable;
+import io.ecstream.server.runtime.ResponseStream;
+import io.ecstream.server.wire.ProducerRange;
+import io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one Produce call. Used on the role thread. */
+public final class ProduceCall {
+  private final ResponseStream<ProduceResponse> responses;
+
+  /** The first refused request that has not been sent again. */
+  private @Nullable ProducerRange refusedRange;
+
+  private int unansweredCount;
+  private boolean isInputFinished;
+
+  public ProduceCall(ResponseStream<ProduceResponse> responses) {
+    this.responses = responses;
+  }
+
+  /** Ends the call as soon as every request has its response. */
+  public void finishInput() {
+    isInputFinished = true;
+    closeIfFinished();
+  }
+
+  boolean isClosed() {
+    return responses.isClosed();
+  }
+
+  /**
+   * Registers a request, and returns whether it follows a refused one. The controllers would reject
+   * it as a gap, so it is not worth storing.
+   */
+  boolean beginRequest(ProducerRange range, ProducerTable producers) {
+    unansweredCount++;
+    if (refusedRange != null
+        && (!isAfterRefusal(range)
+            || producers.getCommittedSequence(range.getProducerId())
+                > refusedRange.getFirstSequence())) {
+      refusedRange = null;
+    }
+    return refusedRange != null;
+  }
+
+  /** Refuses a request on arrival, and with it those that follow until the producer goes back. */
+  void refuseRequest(ProducerRange range, String reason) {
+    if (refusedRange == null) {
+      refusedRange = range;
+    }
+    answerRequest(ProducerTable.createRefusal(range, reason));
+  }
+
+  void answerRequest(ProduceResponse response) {
+    unansweredCount--;
+    responses.send(response);
+    closeIfFinished();
+  }
+
+  void sendHeartbeat(ProduceResponse heartbeat) {
+    if (responses.isReady()) {
+      responses.send(heartbeat);
+    }
+  }
+
+  void failCall(Status status) {
+    responses.close(status);
+  }
+
+  private boolean isAfterRefusal(ProducerRange range) {
+    return refusedRange != null
+        && range.getProducerId().equals(refusedRange.getProducerId())
+        && range.getEpoch() == refusedRange.getEpoch()
+        && range.getFirstSequence() > refusedRange.getFirstSequence();
+  }
+
+  private void closeIfFinished() {
+    if (isInputFinished && unansweredCount == 0) {
+      responses.close(Status.OK);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.ecstream.server.source;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.v1.OpenProducerRequest;
+import io.ecstream.protocol.v1.OpenProducerResponse;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.holder.HolderNode;
+import io.ecstream.server.metadata.BacklogCharge;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.metadata.ProducerTable;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.Responder;
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.storage.RecordLog;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.ProducerRange;
+import io.ecstream.server.wire.RecordReference;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Accepts events. A request is admitted ({@link AdmissionControl}), packed into a record ({@link
+ * MicroBatcher}), synced on two nodes ({@link RecordReplicator}), ordered by the controllers, and
+ * only then acknowledged.
+ */
+public final class SourceRole implements Role {
+  private final Environment environment;
+  private final HolderNode node;
+  private final MetadataReplica replica;
+  private final RecordLog payloadLog;
+  private final long maxBacklogBytes;
+  private final AdmissionControl admission;
+  private final MicroBatcher batcher;
+  private final RecordReplicator replicator;
+  private final List<ProduceCall> calls = new ArrayList<>();
+  private final Interval heartbeatInterval = new Interval(20);
+  private final Counter committedCounter;
+  private final Counter refusedCounter;
+  private final Timer commitTimer;
+  private long uncommittedBytes;
+
+  public SourceRole(Environment environment, ClusterConfig config, NodeStorage storage) {
+    this.environment = environment;
+    node = new HolderNode(environment, config, storage);
+    replica = node.getReplica();
+    payloadLog = storage.payloadLog();
+    maxBacklogBytes = config.settings().maxBacklogBytes();
+    admission = new AdmissionControl(maxBacklogBytes);
+    replicator = new RecordReplicator(environment, config, node);
+    batcher = new MicroBatcher(config.job().getBatchEventLimit(), this::storeBatch);
+    committedCounter = environment.getMeterRegistry().counter("ecstream.source.committed.events");
+    refusedCounter = environment.getMeterRegistry().counter("ecstream.source.refused.events");
+    commitTimer = environment.getMeterRegistry().timer("ecstream.source.commit.latency");
+  }
+
+  public void openProducer(OpenProducerRequest request, Responder<OpenProducerResponse> responder) {
+    if (responder.validateRequest(() -> RequestPreparer.validateOpenRequest(request))) {
+      replica.submitCommand(
+          Command.newBuilder().setOpenProducer(request),
+          outcome -> outcome.completeCall(OpenProducerResponse.class, responder));
+    }
+  }
+
+  /** Starts the heartbeats of a Produce call. */
+  public void registerCall(ProduceCall call) {
+    calls.add(call);
+  }
+
+  /** Handles the next request of {@code call}. */
+  public void handleRequest(ProduceCall call, PreparedRequest request) {
+    ProducerRange range = request.range();
+    ProducerTable producers = replica.getState().getProducers();
+    boolean followsRefusal = call.beginRequest(range, producers);
+    Optional<ProduceResponse> finalResponse = producers.findFinalResponse(range);
+    if (finalResponse.isPresent()) {
+      call.answerRequest(finalResponse.get());
+      return;
+    }
+    long chargedBytes =
+        BacklogCharge.computeBatchCharge(request.payload().size(), range.getResultBytes());
+    Optional<String> refusalReason =
+        followsRefusal
+            ? Optional.of("an earlier request of this call was refused")
+            : findRefusalReason(range.getProducerId(), chargedBytes);
+    if (refusalReason.isPresent()) {
+      refusedCounter.increment(range.getEventCount());
+      call.refuseRequest(range, refusalReason.get());
+      return;
+    }
+    uncommittedBytes += chargedBytes;
+    batcher.addRequest(
+        new AdmittedRequest(call, range, chargedBytes, environment.getNanoTime()),
+        request.payload());
+  }
+
+  @Override
+  public void handleMessage(String senderId, NodeMessage message) {
+    node.handleMessage(senderId, message);
+    if (message.hasStoreOutcome()) {
+      replicator.handleStoreOutcome(senderId, message.getStoreOutcome());
+    }
+  }
+
+  @Override
+  public long poll() {
+    long nowNanos = environment.getNanoTime();
+    admission.poll(nowNanos);
+    replicator.poll(nowNanos);
+    batcher.poll(nowNanos, replicator.isIdle());
+    if (heartbeatInterval.tryRestart(nowNanos)) {
+      ProduceResponse heartbeat = ProduceResponse.newBuilder().setIsHealthy(isHealthy()).build();
+      calls.removeIf(ProduceCall::isClosed);
+      calls.forEach(call -> call.sendHeartbeat(heartbeat));
+    }
+    node.poll(nowNanos);
+    return uncommittedBytes > 0 ? HolderNode.BUSY_POLL_NANOS : HolderNode.IDLE_POLL_NANOS;
+  }
+
+  @Override
+  public boolean isHealthy() {
+    return replica.isConnected()
+        && payloadLog.isWritable()
+        && !replicator.isStalled(environment.getNanoTime());
+  }
+
+  private Optional<String> findRefusalReason(String producerId, long chargedBytes) {
+    if (!replica.isSessionOpen()) {
+      return Optional.of("the source is starting and has not reached the controllers yet");
+    }
+    if (!payloadLog.isWritable()) {
+      return Optional.of("the disk of " + environment.getNodeId() + " is full or failing");
+    }
+    return admission.findRefusalReason(
+        producerId, chargedBytes, replica.getState().getBacklogBytes(), uncommittedBytes);
+  }
+
+  private void storeBatch(List<AdmittedRequest> requests, ByteString payload) {
+    replicator.replicateRecord(payload, record -> commitRecord(requests, record));
+  }
+
+  private void commitRecord(List<AdmittedRequest> requests, RecordReference record) {
+    CommitRecord.Builder command =
+        CommitRecord.newBuilder().setRecord(record).setMaxBacklogBytes(maxBacklogBytes);
+    if (record.getHolderIdsCount() == 0) {
+      for (AdmittedRequest request : requests) {
+        answerRequest(
+            request,
+            ProducerTable.createRefusal(request.range(), "two nodes could not sync the events"));
+      }
+      // A commit without ranges lets the holder of a single copy reclaim it.
+      replica.submitCommand(Command.newBuilder().setCommitRecord(command), outcome -> {});
+      return;
+    }
+    requests.forEach(request -> command.addRanges(request.range()));
+    replica.submitCommand(
+        Command.newBuilder().setCommitRecord(command), outcome -> handleOutcome(requests, outcome));
+  }
+
+  private void handleOutcome(List<AdmittedRequest> requests, Outcome outcome) {
+    for (int index = 0; index < requests.size(); index++) {
+      AdmittedRequest request = requests.get(index);
+      if (outcome instanceof Outcome.Judged judged) {
+        answerRequest(request, judged.responses().get(index));
+      } else {
+        uncommittedBytes -= request.chargedBytes();
+        request.call().failCall(((Outcome.Failed) outcome).status());
+      }
+    }
+  }
+
+  private void answerRequest(AdmittedRequest request, ProduceResponse response) {
+    uncommittedBytes -= request.chargedBytes();
+    if (response.getStatus() == ProduceResponse.Status.STATUS_COMMITTED) {
+      committedCounter.increment(request.range().getEventCount());
+      commitTimer.record(environment.getNanoTime() - request.arrivalNanos(), TimeUnit.NANOSECONDS);
+    } else {
+      refusedCounter.increment(request.range().getEventCount());
+    }
+    request.call().answerRequest(response);
+  }
+}
