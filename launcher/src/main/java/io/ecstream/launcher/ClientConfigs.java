@@ -1,0 +1,44 @@
+package io.ecstream.launcher;
+
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.TlsFiles;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.security.Identity;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+
+/** Derives the configuration of a client from that of its cluster. */
+public final class ClientConfigs {
+  private ClientConfigs() {}
+
+  /** Returns a configuration for producing and consuming, with the {@code client} certificate. */
+  public static ClientConfig create(ClusterConfig config) {
+    return createWithIdentity(config, Identity.CLIENT);
+  }
+
+  /** Returns a configuration for administrative calls, with the {@code admin} certificate. */
+  public static ClientConfig createAdmin(ClusterConfig config) {
+    return createWithIdentity(config, Identity.ADMIN);
+  }
+
+  private static ClientConfig createWithIdentity(ClusterConfig config, Identity identity) {
+    ClientConfig plaintext =
+        new ClientConfig(
+            getApiAddresses(config, NodeRole.SOURCE), getApiAddresses(config, NodeRole.SINK));
+    Path tlsDirectory = config.tlsDirectory();
+    if (tlsDirectory == null) {
+      return plaintext;
+    }
+    var files = io.ecstream.server.security.TlsFiles.locate(tlsDirectory, identity.name());
+    return plaintext.withTls(
+        new TlsFiles(files.authorityFile(), files.certificateFile(), files.keyFile()));
+  }
+
+  private static List<String> getApiAddresses(ClusterConfig config, NodeRole role) {
+    return config.getNodes(role).stream()
+        .map(node -> Objects.requireNonNull(node.apiAddress()))
+        .toList();
+  }
+}
