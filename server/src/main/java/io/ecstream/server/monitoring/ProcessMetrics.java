@@ -23,7 +23,7 @@ public final class ProcessMetrics {
 
   public static void registerMeters(MeterRegistry registry) {
     Runtime runtime = Runtime.getRuntime();
-    FunctionCounter.builder("process.cpu", runtime, unused -> readCpuSeconds())
+    FunctionCounter.builder("process.cpu", runtime, _ -> readCpuSeconds())
         .description("User and system CPU time")
         .baseUnit("seconds")
         .register(registry);

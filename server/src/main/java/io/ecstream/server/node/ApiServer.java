@@ -1,0 +1,69 @@
+package io.ecstream.server.node;
+
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.security.AuthorizationInterceptor;
+import io.ecstream.server.security.TlsContexts;
+import io.ecstream.server.security.TlsFiles;
+import io.ecstream.server.transport.EventLoops;
+import io.grpc.BindableService;
+import io.grpc.Server;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The public gRPC server of a source or sink. Services run on its I/O threads. */
+final class ApiServer {
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+  private static final int MAX_INBOUND_MESSAGE_BYTES = 8 << 20;
+  private static final int MAX_CALLS_PER_CONNECTION = 1024;
+
+  /** A dead client is disconnected after twice this time. gRPC allows no shorter interval. */
+  private static final int KEEPALIVE_SECONDS = 10;
+
+  private ApiServer() {}
+
+  /** Serves {@code services}, in plaintext if {@code tlsFiles} is null. */
+  static Server start(
+      EventLoopGroup group,
+      String address,
+      @Nullable TlsFiles tlsFiles,
+      List<BindableService> services) {
+    HostPort hostPort = HostPort.parse(address);
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(new InetSocketAddress(hostPort.host(), hostPort.port()))
+            .channelType(EventLoops.getServerChannelType())
+            .bossEventLoopGroup(group)
+            .workerEventLoopGroup(group)
+            .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
+            .directExecutor()
+            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+            .maxInboundMessageSize(MAX_INBOUND_MESSAGE_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+            .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+            .permitKeepAliveTime(1, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true);
+    if (tlsFiles != null) {
+      builder
+          .sslContext(
+              TlsContexts.buildContext(
+                  GrpcSslContexts.configure(
+                      TlsContexts.prepareServerContext(tlsFiles), SslProvider.OPENSSL)))
+          .intercept(new AuthorizationInterceptor());
+    }
+    services.forEach(builder::addService);
+    try {
+      return builder.build().start();
+    } catch (IOException e) {
+      throw EventLoops.createBindError(address, e);
+    }
+  }
+}

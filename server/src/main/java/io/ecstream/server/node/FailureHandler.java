@@ -1,0 +1,23 @@
+package io.ecstream.server.node;
+
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.runtime.FatalNodeException;
+
+/** Reports an uncaught exception and halts, because the state of the node is then unknown. */
+final class FailureHandler implements Thread.UncaughtExceptionHandler {
+  private static final int EXIT_CODE = 1;
+
+  @Override
+  public void uncaughtException(Thread thread, Throwable failure) {
+    try {
+      if (failure instanceof FatalNodeException || failure instanceof ConfigException) {
+        System.err.println("ecstream: " + failure.getMessage());
+      } else {
+        System.err.print("ecstream: thread " + thread.getName() + " failed: ");
+        failure.printStackTrace(System.err);
+      }
+    } finally {
+      Runtime.getRuntime().halt(EXIT_CODE);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.ecstream.server.node;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.monitoring.HealthEndpoint;
+import io.ecstream.server.monitoring.MetricsEndpoint;
+import io.ecstream.server.monitoring.MonitoringServer;
+import io.ecstream.server.monitoring.ProcessMetrics;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.NodeExecutors;
+import io.ecstream.server.runtime.ProcessEnvironment;
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.security.TlsContexts;
+import io.ecstream.server.security.TlsFiles;
+import io.ecstream.server.transport.EventLoops;
+import io.ecstream.server.transport.NettyNetwork;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What every role runs on: threads, network, metrics and the HTTP server. */
+final class NodeProcess {
+  private static final int MAX_IO_THREAD_COUNT = 8;
+
+  private final ClusterConfig config;
+  private final NodeConfig node;
+  private final PrometheusMeterRegistry registry;
+  private final EventLoopGroup transportGroup;
+  private final NodeExecutors executors;
+  private final NettyNetwork network;
+  private final Environment environment;
+
+  NodeProcess(
+      ClusterConfig config, NodeConfig node, Thread.UncaughtExceptionHandler failureHandler) {
+    this.config = config;
+    this.node = node;
+    registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    ProcessMetrics.registerMeters(registry);
+    transportGroup = EventLoops.createGroup("transport", getIoThreadCount(node.role()));
+    executors =
+        node.role() == NodeRole.PROCESSOR
+            ? NodeExecutors.createSingleThreaded(failureHandler, transportGroup.next())
+            : NodeExecutors.createPooled(failureHandler, registry);
+    network = new NettyNetwork(config, node.id(), transportGroup, executors.role(), registry);
+    environment = new ProcessEnvironment(node.id(), executors, network, registry);
+  }
+
+  static int getIoThreadCount(NodeRole role) {
+    return switch (role) {
+      case CONTROLLER, PROCESSOR -> 1;
+      case SOURCE, SINK ->
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_IO_THREAD_COUNT);
+    };
+  }
+
+  ClusterConfig getConfig() {
+    return config;
+  }
+
+  NodeConfig getNode() {
+    return node;
+  }
+
+  Environment getEnvironment() {
+    return environment;
+  }
+
+  /** Returns null if the cluster runs without TLS. */
+  @Nullable TlsFiles getTlsFiles() {
+    Path tlsDirectory = config.tlsDirectory();
+    return tlsDirectory == null ? null : TlsFiles.locate(tlsDirectory, node.id());
+  }
+
+  /** Connects {@code role} to the other nodes, starts polling it, and reports its health. */
+  void startRole(Role role) {
+    network.start(role::handleMessage);
+    executors.role().start(role);
+    String httpAddress = node.httpAddress();
+    if (httpAddress != null) {
+      startMonitoring(role, httpAddress);
+    }
+  }
+
+  private void startMonitoring(Role role, String httpAddress) {
+    TlsFiles tlsFiles = getTlsFiles();
+    MonitoringServer.start(
+        // A scrape may delay one processor, which the code masks, but no other node's traffic.
+        node.role() == NodeRole.PROCESSOR ? transportGroup : EventLoops.createGroup("http", 1),
+        httpAddress,
+        tlsFiles == null ? null : TlsContexts.createServerContext(tlsFiles),
+        Map.of(
+            "/health", new HealthEndpoint(role, executors.role()),
+            "/metrics", new MetricsEndpoint(registry)));
+  }
+}

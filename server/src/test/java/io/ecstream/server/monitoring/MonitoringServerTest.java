@@ -1,0 +1,135 @@
+package io.ecstream.server.monitoring;
+
+import static io.ecstream.server.transport.SocketFixtures.createConfig;
+import static io.ecstream.server.transport.SocketFixtures.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.security.CertificateGenerator;
+import io.ecstream.server.security.TlsContexts;
+import io.ecstream.server.security.TlsFiles;
+import io.ecstream.server.transport.EventLoops;
+import io.ecstream.server.transport.SocketFixtures;
+import io.ecstream.server.wire.NodeMessage;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MonitoringServerTest {
+  private final EventLoopGroup group = EventLoops.createGroup("test", 1);
+  private final String address = SocketFixtures.allocateAddress();
+  private final HttpClient client = HttpClient.newHttpClient();
+  private volatile boolean isHealthy = true;
+
+  @AfterEach
+  void stopServer() {
+    client.close();
+    group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void healthFollowsTheRole() throws Exception {
+    startServer(Runnable::run, null);
+    assertThat(sendGet(client, "http", "/health").statusCode()).isEqualTo(200);
+    isHealthy = false;
+    assertThat(sendGet(client, "http", "/health").statusCode()).isEqualTo(503);
+    assertThat(sendGet(client, "http", "/other").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void aStalledRoleThreadIsUnhealthy() throws Exception {
+    startServer(task -> {}, null);
+    HttpResponse<String> response = sendGet(client, "http", "/health");
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.body()).contains("did not respond");
+  }
+
+  @Test
+  void metricsReportCpuAndMemory() throws Exception {
+    startServer(Runnable::run, null);
+    assertThat(sendGet(client, "http", "/metrics").body())
+        .containsPattern("\nprocess_cpu_seconds_total [0-9]")
+        .contains("\nprocess_resident_memory_bytes ")
+        .containsPattern("\njvm_heap_used_bytes [1-9]")
+        .containsPattern("\nnetty_direct_memory_bytes [0-9]");
+  }
+
+  @Test
+  void tlsRequiresACertificate(@TempDir Path directory) throws Exception {
+    CertificateGenerator.writeCertificates(createConfig(directory, createNode("sink-0", address)));
+    startServer(
+        Runnable::run, TlsContexts.createServerContext(TlsFiles.locate(directory, "sink-0")));
+    TlsFiles files = TlsFiles.locate(directory, "client");
+    SslContextBuilder tls =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(files.authorityFile().toFile());
+    try (HttpClient anonymous = createTlsClient(tls);
+        HttpClient authenticated =
+            createTlsClient(
+                tls.keyManager(files.certificateFile().toFile(), files.keyFile().toFile()))) {
+      assertThat(sendGet(authenticated, "https", "/health").statusCode()).isEqualTo(200);
+      assertThatThrownBy(() -> sendGet(anonymous, "https", "/health"))
+          .isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> sendGet(client, "http", "/health")).isInstanceOf(IOException.class);
+    }
+  }
+
+  private static HttpClient createTlsClient(SslContextBuilder tls) throws IOException {
+    return HttpClient.newBuilder().sslContext(((JdkSslContext) tls.build()).context()).build();
+  }
+
+  private void startServer(Executor roleExecutor, @Nullable SslContext tls) {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    ProcessMetrics.registerMeters(registry);
+    MonitoringServer.start(
+        group,
+        address,
+        tls,
+        Map.of(
+            "/health", new HealthEndpoint(new IdleRole(), roleExecutor),
+            "/metrics", new MetricsEndpoint(registry)));
+  }
+
+  private HttpResponse<String> sendGet(HttpClient client, String scheme, String path)
+      throws IOException, InterruptedException {
+    return client.send(
+        HttpRequest.newBuilder(URI.create(scheme + "://" + address + path))
+            .timeout(SocketFixtures.TIMEOUT)
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  private final class IdleRole implements Role {
+    @Override
+    public void handleMessage(String senderId, NodeMessage message) {}
+
+    @Override
+    public long poll() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isHealthy() {
+      return isHealthy;
+    }
+  }
+}

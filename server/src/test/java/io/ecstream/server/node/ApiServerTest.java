@@ -1,0 +1,109 @@
+package io.ecstream.server.node;
+
+import static io.ecstream.server.transport.SocketFixtures.createConfig;
+import static io.ecstream.server.transport.SocketFixtures.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Empty;
+import io.ecstream.protocol.v1.AdminGrpc;
+import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.server.security.CertificateGenerator;
+import io.ecstream.server.security.TlsFiles;
+import io.ecstream.server.transport.EventLoops;
+import io.ecstream.server.transport.SocketFixtures;
+import io.grpc.BindableService;
+import io.grpc.CallOptions;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.ServerCalls;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ApiServerTest {
+  @ParameterizedTest
+  @CsvSource({
+    "admin, OK, OK",
+    "client, OK, PERMISSION_DENIED",
+    "sink-0, PERMISSION_DENIED, PERMISSION_DENIED",
+    "'', UNAVAILABLE, UNAVAILABLE"
+  })
+  void theCertificateDecidesWhichServicesAnswer(
+      String name, Status.Code resultsCode, Status.Code adminCode, @TempDir Path directory)
+      throws IOException {
+    String address = SocketFixtures.allocateAddress();
+    CertificateGenerator.writeCertificates(createConfig(directory, createNode("sink-0", address)));
+    EventLoopGroup group = EventLoops.createGroup("test", 1);
+    Server server =
+        ApiServer.start(
+            group,
+            address,
+            TlsFiles.locate(directory, "sink-0"),
+            List.of(
+                createEchoService(ResultsGrpc.SERVICE_NAME),
+                createEchoService(AdminGrpc.SERVICE_NAME)));
+    TlsFiles files = TlsFiles.locate(directory, name);
+    TlsChannelCredentials.Builder credentials =
+        TlsChannelCredentials.newBuilder().trustManager(files.authorityFile().toFile());
+    if (!name.isEmpty()) {
+      credentials.keyManager(files.certificateFile().toFile(), files.keyFile().toFile());
+    }
+    ManagedChannel channel = Grpc.newChannelBuilder(address, credentials.build()).build();
+    try {
+      assertThat(callEcho(channel, ResultsGrpc.SERVICE_NAME)).isEqualTo(resultsCode);
+      assertThat(callEcho(channel, AdminGrpc.SERVICE_NAME)).isEqualTo(adminCode);
+    } finally {
+      channel.shutdownNow();
+      server.shutdownNow();
+      group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+
+  private static Status.Code callEcho(ManagedChannel channel, String serviceName) {
+    try {
+      ClientCalls.blockingUnaryCall(
+          channel,
+          createEchoMethod(serviceName),
+          CallOptions.DEFAULT.withDeadlineAfter(SocketFixtures.TIMEOUT),
+          Empty.getDefaultInstance());
+      return Status.Code.OK;
+    } catch (StatusRuntimeException e) {
+      return e.getStatus().getCode();
+    }
+  }
+
+  private static BindableService createEchoService(String serviceName) {
+    return () ->
+        ServerServiceDefinition.builder(serviceName)
+            .addMethod(
+                createEchoMethod(serviceName),
+                ServerCalls.asyncUnaryCall(
+                    (request, response) -> {
+                      response.onNext(request);
+                      response.onCompleted();
+                    }))
+            .build();
+  }
+
+  private static MethodDescriptor<Empty, Empty> createEchoMethod(String serviceName) {
+    MethodDescriptor.Marshaller<Empty> marshaller =
+        ProtoUtils.marshaller(Empty.getDefaultInstance());
+    return MethodDescriptor.newBuilder(marshaller, marshaller)
+        .setType(MethodDescriptor.MethodType.UNARY)
+        .setFullMethodName(MethodDescriptor.generateFullMethodName(serviceName, "Echo"))
+        .build();
+  }
+}

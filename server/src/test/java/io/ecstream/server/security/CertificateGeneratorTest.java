@@ -1,0 +1,84 @@
+package io.ecstream.server.security;
+
+import static io.ecstream.server.transport.SocketFixtures.createConfig;
+import static io.ecstream.server.transport.SocketFixtures.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.NodeConfig;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CertificateGeneratorTest {
+  private static final NodeConfig SOURCE = createNode("source-0", "source.example:7000");
+  private static final NodeConfig SINK = createNode("sink-0", "192.0.2.7:7000");
+
+  @TempDir Path directory;
+
+  @Test
+  void certificatesCarryTheirIdentityAndHosts() throws Exception {
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE, SINK));
+    for (Identity identity : List.of(Identity.CLIENT, Identity.ADMIN, Identity.forNode("sink-0"))) {
+      assertThat(Identity.fromCertificate(readCertificate(identity.name()))).contains(identity);
+    }
+    assertThat(Identity.fromCertificate(readCertificate("ca"))).isEmpty();
+    assertThat(readCertificate("source-0").getSubjectAlternativeNames())
+        .containsExactly(List.of(2, "source.example"));
+    assertThat(readCertificate("sink-0").getSubjectAlternativeNames())
+        .containsExactly(List.of(7, "192.0.2.7"));
+  }
+
+  @Test
+  void keysArePkcs8AndReadableByTheOwnerOnly() throws Exception {
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
+    for (String name : List.of("ca", "client", "admin", "source-0")) {
+      Path keyFile = directory.resolve(name + ".key");
+      assertThat(keyFile).content().startsWith("-----BEGIN PRIVATE KEY-----");
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(keyFile)))
+          .isEqualTo("rw-------");
+    }
+  }
+
+  @Test
+  void addsOnlyMissingIdentitiesUnderTheSameAuthority() throws Exception {
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
+    X509Certificate authority = readCertificate("ca");
+    X509Certificate source = readCertificate("source-0");
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE, SINK));
+    assertThat(readCertificate("ca")).isEqualTo(authority);
+    assertThat(readCertificate("source-0")).isEqualTo(source);
+    readCertificate("sink-0").verify(authority.getPublicKey());
+  }
+
+  @Test
+  void needsTheKeyOfTheAuthorityOnlyForANewIdentity() throws Exception {
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
+    Files.delete(directory.resolve("ca.key"));
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
+    assertThatThrownBy(
+            () -> CertificateGenerator.writeCertificates(createConfig(directory, SOURCE, SINK)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("ca.key");
+  }
+
+  @Test
+  void aMissingFileIsNamed() {
+    assertThatThrownBy(() -> TlsContexts.createServerContext(TlsFiles.locate(directory, "sink-0")))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("ca.pem is missing");
+  }
+
+  private X509Certificate readCertificate(String name) throws Exception {
+    try (InputStream input = Files.newInputStream(directory.resolve(name + ".pem"))) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.ecstream.server.transport;
+
+import static io.ecstream.server.transport.NetworkNode.createMessage;
+import static io.ecstream.server.transport.SocketFixtures.JOB;
+import static io.ecstream.server.transport.SocketFixtures.createConfig;
+import static io.ecstream.server.transport.SocketFixtures.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.security.CertificateGenerator;
+import io.ecstream.server.wire.Handshake;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HandshakeTest {
+  private static final Handshake SINK_HANDSHAKE =
+      Handshake.newBuilder()
+          .setProtocolVersion(HandshakeHandler.PROTOCOL_VERSION)
+          .setClusterId("test")
+          .setJobFingerprint(JOB.computeFingerprint())
+          .setSenderId("sink-0")
+          .build();
+
+  private final NodeConfig sourceNode = createNode("source-0");
+  private final NodeConfig processorNode = createNode("processor-0");
+  private final ClusterConfig plaintextConfig = createConfig(null, sourceNode, processorNode);
+
+  @TempDir Path directory;
+
+  @Test
+  void refusesAnotherCluster() {
+    assertRefused(createConfig("other", JOB, null, sourceNode, processorNode), plaintextConfig);
+  }
+
+  @Test
+  void refusesAnotherJob() {
+    Job otherJob = Job.withDefaults(List.of(new Feature("distance_km", 0, 2)));
+    assertRefused(createConfig("test", otherJob, null, sourceNode, processorNode), plaintextConfig);
+  }
+
+  @Test
+  void refusesAnotherNodeAtTheDialedAddress() {
+    ClusterConfig config =
+        createConfig(null, sourceNode, createNode("processor-1", processorNode.address()));
+    try (NetworkNode source = new NetworkNode(config, "source-0");
+        NetworkNode _ = new NetworkNode(plaintextConfig, "processor-0")) {
+      source.waitForErrors(2);
+      assertThat(source.network.isConnected("processor-1")).isFalse();
+    }
+  }
+
+  @Test
+  void refusesPlaintextWhenItUsesTls() {
+    assertRefused(plaintextConfig, createTlsConfig("tls"));
+  }
+
+  @Test
+  void refusesACertificateOfAnotherAuthority() throws IOException {
+    ClusterConfig sourceConfig = createTlsConfig("other");
+    ClusterConfig processorConfig = createTlsConfig("tls");
+    copyFile("tls/ca.pem", "other/ca.pem");
+    assertRefused(sourceConfig, processorConfig);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"client", "admin", "processor-0"})
+  void refusesANodeWithTheCertificateOf(String name) throws IOException {
+    ClusterConfig config = createTlsConfig("tls");
+    copyFile("tls/" + name + ".pem", "tls/source-0.pem");
+    copyFile("tls/" + name + ".key", "tls/source-0.key");
+    try (NetworkNode _ = new NetworkNode(config, "source-0");
+        NetworkNode processor = new NetworkNode(config, "processor-0")) {
+      processor.waitForErrors(2);
+      assertThat(processor.network.isConnected("source-0")).isFalse();
+    }
+  }
+
+  @Test
+  void invalidFramesCloseOnlyTheirConnection() throws Exception {
+    byte[] handshake = encodeFrame(SINK_HANDSHAKE.toByteArray());
+    byte[] malformed = encodeFrame(new byte[] {-1, -1, -1});
+    List<List<byte[]>> inputs =
+        List.of(
+            List.of(encodeLength(HandshakeHandler.MAX_HANDSHAKE_BYTES + 1)),
+            List.of(malformed),
+            List.of(
+                encodeFrame(
+                    SINK_HANDSHAKE.toBuilder().setProtocolVersion(0).build().toByteArray())),
+            List.of(handshake, encodeLength(Integer.MAX_VALUE)),
+            List.of(handshake, encodeLength(-1)),
+            List.of(handshake, malformed));
+    try (NetworkNode source = new NetworkNode(plaintextConfig, "source-0");
+        NetworkNode processor = new NetworkNode(plaintextConfig, "processor-0")) {
+      source.waitForConnection("processor-0");
+      for (List<byte[]> input : inputs) {
+        try (Socket socket = connectTo(processorNode)) {
+          for (byte[] bytes : input) {
+            socket.getOutputStream().write(bytes);
+          }
+          assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+      }
+      assertThat(processor.getCount("errors")).isEqualTo(inputs.size());
+      assertThat(source.network.send("processor-0", createMessage(1, 10))).isTrue();
+      assertThat(processor.receive().message()).isEqualTo(createMessage(1, 10));
+    }
+  }
+
+  @Test
+  void aSourceRefusesANodeThatItsConfigurationLacks() throws Exception {
+    try (NetworkNode source = new NetworkNode(plaintextConfig, "source-0");
+        Socket socket = connectTo(sourceNode)) {
+      socket.getOutputStream().write(encodeFrame(SINK_HANDSHAKE.toByteArray()));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      assertThat(source.network.isConnected("sink-0")).isFalse();
+    }
+  }
+
+  @Test
+  void aNewConnectionReplacesTheOldOneOfTheSamePeer() throws Exception {
+    try (NetworkNode processor = new NetworkNode(plaintextConfig, "processor-0");
+        Socket oldSocket = connectTo(processorNode);
+        Socket newSocket = connectTo(processorNode)) {
+      oldSocket.getOutputStream().write(encodeFrame(SINK_HANDSHAKE.toByteArray()));
+      processor.waitForConnection("sink-0");
+      newSocket.getOutputStream().write(encodeFrame(SINK_HANDSHAKE.toByteArray()));
+      assertThat(oldSocket.getInputStream().read()).isEqualTo(-1);
+      assertThat(processor.network.send("sink-0", createMessage(1, 10))).isTrue();
+      assertThat(readFrame(newSocket)).isEqualTo(createMessage(1, 10).toByteArray());
+    }
+  }
+
+  private static void assertRefused(ClusterConfig sourceConfig, ClusterConfig processorConfig) {
+    try (NetworkNode source = new NetworkNode(sourceConfig, "source-0");
+        NetworkNode processor = new NetworkNode(processorConfig, "processor-0")) {
+      processor.waitForErrors(2);
+      assertThat(processor.network.isConnected("source-0")).isFalse();
+      assertThat(source.network.isConnected("processor-0")).isFalse();
+    }
+  }
+
+  private ClusterConfig createTlsConfig(String directoryName) {
+    ClusterConfig config =
+        createConfig(directory.resolve(directoryName), sourceNode, processorNode);
+    CertificateGenerator.writeCertificates(config);
+    return config;
+  }
+
+  private void copyFile(String sourceName, String targetName) throws IOException {
+    Files.copy(
+        directory.resolve(sourceName),
+        directory.resolve(targetName),
+        StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  /** Connects and reads the handshake of {@code node}. */
+  private static Socket connectTo(NodeConfig node) throws IOException {
+    HostPort address = HostPort.parse(node.address());
+    Socket socket = new Socket(address.host(), address.port());
+    socket.setSoTimeout((int) SocketFixtures.TIMEOUT.toMillis());
+    assertThat(Handshake.parseFrom(readFrame(socket)).getSenderId()).isEqualTo(node.id());
+    return socket;
+  }
+
+  private static byte[] readFrame(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    return input.readNBytes(input.readInt());
+  }
+
+  private static byte[] encodeLength(int length) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(length).array();
+  }
+
+  private static byte[] encodeFrame(byte[] body) {
+    return ByteBuffer.allocate(Integer.BYTES + body.length).putInt(body.length).put(body).array();
+  }
+}

@@ -1,0 +1,71 @@
+package io.ecstream.server.transport;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.StoreRecord;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** A started {@link NettyNetwork} whose role thread is the thread that calls {@link #receive}. */
+final class NetworkNode implements AutoCloseable {
+  record Delivery(String senderId, NodeMessage message) {}
+
+  final NettyNetwork network;
+
+  private final EventLoopGroup group = EventLoops.createGroup("test", 2);
+  private final MeterRegistry registry = new SimpleMeterRegistry();
+  private final BlockingQueue<Runnable> roleTasks = new LinkedBlockingQueue<>();
+  private final Queue<Delivery> deliveries = new ArrayDeque<>();
+
+  NetworkNode(ClusterConfig config, String nodeId) {
+    network = new NettyNetwork(config, nodeId, group, roleTasks::add, registry);
+    network.start((senderId, message) -> deliveries.add(new Delivery(senderId, message)));
+  }
+
+  static NodeMessage createMessage(int index, int payloadBytes) {
+    byte[] payload = new byte[payloadBytes];
+    new Random(index).nextBytes(payload);
+    return NodeMessage.newBuilder()
+        .setStoreRecord(
+            StoreRecord.newBuilder().setChecksum(index).setPayload(ByteString.copyFrom(payload)))
+        .build();
+  }
+
+  Delivery receive() throws InterruptedException {
+    Objects.requireNonNull(
+            roleTasks.poll(SocketFixtures.TIMEOUT.toSeconds(), TimeUnit.SECONDS),
+            "no message arrived")
+        .run();
+    return deliveries.remove();
+  }
+
+  void waitForConnection(String peerId) {
+    SocketFixtures.waitUntil(peerId + " is connected", () -> network.isConnected(peerId));
+  }
+
+  void waitForDisconnection(String peerId) {
+    SocketFixtures.waitUntil(peerId + " is disconnected", () -> !network.isConnected(peerId));
+  }
+
+  void waitForErrors(int errorCount) {
+    SocketFixtures.waitUntil("connections fail", () -> getCount("errors") >= errorCount);
+  }
+
+  double getCount(String name) {
+    return registry.get("ecstream.transport." + name).functionCounter().count();
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

@@ -1,0 +1,67 @@
+package io.ecstream.server.transport;
+
+import io.ecstream.server.config.HostPort;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A TCP proxy whose connections can go silent without closing, as in a network partition. */
+final class PartitionProxy implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final HostPort target;
+  private volatile int silencedSocketCount;
+
+  PartitionProxy(String targetAddress) throws IOException {
+    target = HostPort.parse(targetAddress);
+    Thread.ofPlatform().daemon().start(this::acceptConnections);
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  /** Existing connections forward nothing from now on; new ones work. */
+  void silenceConnections() {
+    silencedSocketCount = sockets.size();
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        Socket server = new Socket(target.host(), target.port());
+        int socketIndex = sockets.size();
+        sockets.addAll(List.of(client, server));
+        Thread.ofPlatform().daemon().start(() -> forwardBytes(client, server, socketIndex));
+        Thread.ofPlatform().daemon().start(() -> forwardBytes(server, client, socketIndex));
+      }
+    } catch (IOException closed) {
+      // close() ends the proxy.
+    }
+  }
+
+  private void forwardBytes(Socket input, Socket output, int socketIndex) {
+    byte[] buffer = new byte[8192];
+    try {
+      int byteCount;
+      while ((byteCount = input.getInputStream().read(buffer)) > 0
+          && socketIndex >= silencedSocketCount) {
+        output.getOutputStream().write(buffer, 0, byteCount);
+      }
+    } catch (IOException closed) {
+      // The other side stays open, which is the half-open connection under test.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+}
