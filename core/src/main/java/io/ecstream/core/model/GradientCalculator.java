@@ -138,9 +138,8 @@ final class GradientCalculator {
       maxLevel = Math.max(maxLevel, levels[row]);
     }
     for (int level = 0; level <= maxLevel; level++) {
-      double scale = Float64.computePowerOfTwo(-level * Kernels.GRADIENT_DIGIT_BITS);
       for (int row = 0; row < rowCount; row++) {
-        levelResiduals[row] = levels[row] == level ? residuals[row] * scale : 0;
+        levelResiduals[row] = levels[row] == level ? residuals[row] : 0;
       }
       accumulateLevel(level, levelResiduals);
     }
@@ -148,12 +147,29 @@ final class GradientCalculator {
 
   private void accumulateLevel(int level, double[] factors) {
     int rowCount = block.getRowCount();
+    double gridScale = Float64.computePowerOfTwo(level * Kernels.GRADIENT_DIGIT_BITS);
     long[] high = digits[level + 1];
     long[] low = digits[level];
     KERNELS.accumulateGradient(
-        block.values, rowCount, block.featureCount, factors, high, low, 0, interceptIndex);
+        block.values,
+        rowCount,
+        block.featureCount,
+        factors,
+        gridScale,
+        high,
+        low,
+        0,
+        interceptIndex);
     KERNELS.accumulateGradient(
-        INTERCEPT_ROW, rowCount, 0, factors, high, low, interceptIndex, Kernels.ALIGNMENT);
+        INTERCEPT_ROW,
+        rowCount,
+        0,
+        factors,
+        gridScale,
+        high,
+        low,
+        interceptIndex,
+        Kernels.ALIGNMENT);
   }
 
   private static int computeLevel(double maxTerm) {

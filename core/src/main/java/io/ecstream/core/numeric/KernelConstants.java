@@ -7,8 +7,6 @@ final class KernelConstants {
   static final double LOW_GRID_SHIFTER =
       Math.scalb(Float64.INTEGER_SHIFTER, Kernels.GRADIENT_GRID_EXPONENT);
   static final double HIGH_GRID_SHIFTER = Math.scalb(LOW_GRID_SHIFTER, Kernels.GRADIENT_DIGIT_BITS);
-  static final long LOW_GRID_SHIFTER_BITS = Double.doubleToRawLongBits(LOW_GRID_SHIFTER);
-  static final long HIGH_GRID_SHIFTER_BITS = Double.doubleToRawLongBits(HIGH_GRID_SHIFTER);
 
   /** exp of this, and of anything smaller, rounds to zero. */
   static final double MIN_EXP_ARGUMENT = -750;

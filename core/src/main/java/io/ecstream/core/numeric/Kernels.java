@@ -16,7 +16,7 @@ public interface Kernels {
 
   int GRADIENT_DIGIT_BITS = 48;
 
-  /** {@link #accumulateGradient} takes terms below 2^12. */
+  /** {@link #accumulateGradient} takes terms below 2^12 times its {@code gridScale}. */
   int GRADIENT_TERM_EXPONENT = 12;
 
   /** Returns the fastest implementation for this JVM and processor. */
@@ -63,14 +63,16 @@ public interface Kernels {
   void computeSigmoids(double[] margins, int length);
 
   /**
-   * Rounds each term {@code residuals[row] * value} to the two gradient grids and adds the integers
-   * to the {@code length} digits of each array that start at {@code digitOffset}.
+   * Rounds each term {@code residuals[row] * value} to the two gradient grids, both multiplied by
+   * the power of two {@code gridScale}, and adds the integers to the {@code length} digits of each
+   * array that start at {@code digitOffset}.
    */
   void accumulateGradient(
       double[] rows,
       int rowCount,
       int stride,
       double[] residuals,
+      double gridScale,
       long[] highDigits,
       long[] lowDigits,
       int digitOffset,

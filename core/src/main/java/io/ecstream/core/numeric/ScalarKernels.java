@@ -5,13 +5,11 @@ import static io.ecstream.core.numeric.KernelConstants.EXP_COEFFICIENTS;
 import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_BIAS;
 import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_CORRECTION;
 import static io.ecstream.core.numeric.KernelConstants.HIGH_GRID_SHIFTER;
-import static io.ecstream.core.numeric.KernelConstants.HIGH_GRID_SHIFTER_BITS;
 import static io.ecstream.core.numeric.KernelConstants.INTEGER_SHIFTER_BITS;
 import static io.ecstream.core.numeric.KernelConstants.LN2_HIGH;
 import static io.ecstream.core.numeric.KernelConstants.LN2_LOW;
 import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
 import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER;
-import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER_BITS;
 import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
 
 /** The kernels in plain Java. They define the bits that {@link VectorKernels} reproduces. */
@@ -103,17 +101,20 @@ final class ScalarKernels implements Kernels {
       int rowCount,
       int stride,
       double[] residuals,
+      double gridScale,
       long[] highDigits,
       long[] lowDigits,
       int digitOffset,
       int length) {
+    double highShifter = HIGH_GRID_SHIFTER * gridScale;
+    double lowShifter = LOW_GRID_SHIFTER * gridScale;
     for (int column = 0; column < length; column++) {
-      long highSum = -rowCount * HIGH_GRID_SHIFTER_BITS;
-      long lowSum = -rowCount * LOW_GRID_SHIFTER_BITS;
+      long highSum = -rowCount * Double.doubleToRawLongBits(highShifter);
+      long lowSum = -rowCount * Double.doubleToRawLongBits(lowShifter);
       for (int row = 0; row < rowCount; row++) {
         double value = rows[row * stride + column];
-        double high = Math.fma(value, residuals[row], HIGH_GRID_SHIFTER);
-        double low = Math.fma(value, residuals[row], HIGH_GRID_SHIFTER - high) + LOW_GRID_SHIFTER;
+        double high = Math.fma(value, residuals[row], highShifter);
+        double low = Math.fma(value, residuals[row], highShifter - high) + lowShifter;
         highSum += Double.doubleToRawLongBits(high);
         lowSum += Double.doubleToRawLongBits(low);
       }

@@ -5,13 +5,11 @@ import static io.ecstream.core.numeric.KernelConstants.EXP_COEFFICIENTS;
 import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_BIAS;
 import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_CORRECTION;
 import static io.ecstream.core.numeric.KernelConstants.HIGH_GRID_SHIFTER;
-import static io.ecstream.core.numeric.KernelConstants.HIGH_GRID_SHIFTER_BITS;
 import static io.ecstream.core.numeric.KernelConstants.INTEGER_SHIFTER_BITS;
 import static io.ecstream.core.numeric.KernelConstants.LN2_HIGH;
 import static io.ecstream.core.numeric.KernelConstants.LN2_LOW;
 import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
 import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER;
-import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER_BITS;
 import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
 
 import jdk.incubator.vector.DoubleVector;
@@ -146,11 +144,14 @@ final class VectorKernels implements Kernels {
       int rowCount,
       int stride,
       double[] residuals,
+      double gridScale,
       long[] highDigits,
       long[] lowDigits,
       int digitOffset,
       int length) {
-    DoubleVector highShifters = DoubleVector.broadcast(DOUBLES, HIGH_GRID_SHIFTER);
+    double highShifter = HIGH_GRID_SHIFTER * gridScale;
+    double lowShifter = LOW_GRID_SHIFTER * gridScale;
+    DoubleVector highShifters = DoubleVector.broadcast(DOUBLES, highShifter);
     for (int column = 0; column < length; column += LANE_COUNT) {
       LongVector highSum = LongVector.fromArray(LONGS, highDigits, digitOffset + column);
       LongVector lowSum = LongVector.fromArray(LONGS, lowDigits, digitOffset + column);
@@ -158,12 +159,16 @@ final class VectorKernels implements Kernels {
         DoubleVector value = DoubleVector.fromArray(DOUBLES, rows, row * stride + column);
         DoubleVector residual = DoubleVector.broadcast(DOUBLES, residuals[row]);
         DoubleVector high = value.fma(residual, highShifters);
-        DoubleVector low = value.fma(residual, highShifters.sub(high)).add(LOW_GRID_SHIFTER);
+        DoubleVector low = value.fma(residual, highShifters.sub(high)).add(lowShifter);
         highSum = highSum.add(high.reinterpretAsLongs());
         lowSum = lowSum.add(low.reinterpretAsLongs());
       }
-      highSum.sub(rowCount * HIGH_GRID_SHIFTER_BITS).intoArray(highDigits, digitOffset + column);
-      lowSum.sub(rowCount * LOW_GRID_SHIFTER_BITS).intoArray(lowDigits, digitOffset + column);
+      highSum
+          .sub(rowCount * Double.doubleToRawLongBits(highShifter))
+          .intoArray(highDigits, digitOffset + column);
+      lowSum
+          .sub(rowCount * Double.doubleToRawLongBits(lowShifter))
+          .intoArray(lowDigits, digitOffset + column);
     }
   }
 }

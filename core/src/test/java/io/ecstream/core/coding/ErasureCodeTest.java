@@ -1,0 +1,177 @@
+package io.ecstream.core.coding;
+
+import static io.ecstream.core.Fixtures.createView;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.ecstream.core.ExactOracle;
+import io.ecstream.core.RowDistribution;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ErasureCodeTest {
+  private static final ErasureCode CODE = ErasureCode.of(8, 2);
+
+  @ParameterizedTest
+  @EnumSource(RowDistribution.class)
+  void decodesExactMarginsUnderEveryErasurePattern(RowDistribution distribution) {
+    long seed = 0;
+    for (int featureCount : new int[] {1, 2, 7, 40, 64, 65}) {
+      for (int rowCount : new int[] {0, 1, 7, 8, 9, 37}) {
+        verifyEveryPattern(CODE, distribution, rowCount, featureCount, seed++);
+      }
+    }
+    verifyEveryPattern(CODE, distribution, 500, 40, seed);
+  }
+
+  /** A pattern decodes only if its minor is nonzero, and 16+4 has a pattern for every minor. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
+  void decodesEveryPatternOfEveryCode(int dataPieceCount) {
+    for (int parityCount = 0; parityCount <= ErasureCode.MAX_PARITY_PIECES; parityCount++) {
+      ErasureCode code = ErasureCode.of(dataPieceCount, parityCount);
+      int seed = dataPieceCount + parityCount;
+      for (RowDistribution distribution : RowDistribution.values()) {
+        int[] rowCounts = {1, dataPieceCount - 1, dataPieceCount + 1};
+        seed++;
+        verifyEveryPattern(code, distribution, rowCounts[seed % rowCounts.length], 5, seed);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(RowDistribution.class)
+  void decodesWideRows(RowDistribution distribution) {
+    verifyEveryPattern(ErasureCode.of(3, 2), distribution, 4, 4096, 1);
+  }
+
+  @Test
+  void keepsEveryBitWhenAllTermsOfAParityRowHaveOneSign() {
+    for (int dataCount = 2; dataCount <= ErasureCode.MAX_DATA_PIECES; dataCount++) {
+      for (int parityIndex = 0; parityIndex < ErasureCode.MAX_PARITY_PIECES; parityIndex++) {
+        double[] rows = new double[dataCount];
+        for (int row = 0; row < dataCount; row++) {
+          rows[row] =
+              Math.copySign(Math.nextDown(2.0), ParityMatrix.getCoefficient(parityIndex, row));
+        }
+        ErasureCode code = ErasureCode.of(dataCount, parityIndex + 1);
+        @Nullable ByteBuffer[] replies = computeReplies(code, rows, new double[] {1, 0});
+        Arrays.fill(replies, dataCount, dataCount + parityIndex, null);
+        replies[0] = null;
+        assertThat(code.decodeMargins(replies, dataCount, 0)).containsExactly(rows);
+      }
+    }
+  }
+
+  @Test
+  void partitionsRowsEvenly() {
+    assertThat(IntStream.rangeClosed(0, 8).map(piece -> CODE.getFirstRow(piece, 500)))
+        .containsExactly(0, 62, 125, 187, 250, 312, 375, 437, 500);
+  }
+
+  @Test
+  void omitsParityAboveTheSizeLimitAndThenEncodesAgain() {
+    SplittableRandom random = new SplittableRandom(1);
+    ByteBuffer hostileRows = createView(RowDistribution.RANDOM_BITS.drawRows(random, 500, 40));
+    ByteBuffer normalRows = createView(RowDistribution.NORMAL.drawRows(random, 500, 40));
+    List<Optional<ByteBuffer>> expected = CODE.encodeParity(normalRows, 40, Integer.MAX_VALUE);
+    int pieceBytes = expected.getFirst().orElseThrow().remaining();
+
+    assertThat(pieceBytes).isLessThan(normalRows.remaining() / 8 * 16 / 10);
+    assertThat(CODE.encodeParity(hostileRows, 40, pieceBytes))
+        .containsExactly(Optional.empty(), Optional.empty());
+    assertThat(CODE.encodeParity(normalRows, 40, pieceBytes - 1))
+        .containsExactly(Optional.empty(), Optional.empty());
+    assertThat(CODE.encodeParity(normalRows, 40, pieceBytes)).isEqualTo(expected);
+    assertThat(ErasureCode.of(1, 1).encodeParity(normalRows, 40, 100))
+        .containsExactly(Optional.empty());
+  }
+
+  @Test
+  void replicatesRowsWithoutExpansion() {
+    ByteBuffer rows =
+        createView(RowDistribution.RANDOM_BITS.drawRows(new SplittableRandom(1), 50, 40));
+    assertThat(ErasureCode.of(1, 2).encodeParity(rows, 40, rows.remaining() + 16))
+        .hasSize(2)
+        .allMatch(Optional::isPresent);
+  }
+
+  @Test
+  void refusesInvalidArguments() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ErasureCode.of(17, 2))
+        .withMessageContaining("17+2");
+    assertThatIllegalArgumentException().isThrownBy(() -> ErasureCode.of(8, 5));
+    assertThatIllegalArgumentException().isThrownBy(() -> ErasureCode.of(0, 1));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> CODE.encodeParity(createView(1, 2, 3), 2, 1000));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> CODE.encodeParity(createView(1, Double.NaN), 2, 1000))
+        .withMessageContaining("NaN");
+    ByteBuffer parity = CODE.encodeParity(createView(1, 2), 2, 1000).getFirst().orElseThrow();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> PieceProducts.computeParityProducts(parity, new double[4]));
+    @Nullable ByteBuffer[] replies = computeReplies(CODE, new double[8], new double[2]);
+    assertThatIllegalArgumentException().isThrownBy(() -> CODE.decodeMargins(replies, 16, 0));
+    Arrays.fill(replies, 0, 3, null);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> CODE.decodeMargins(replies, 8, 0))
+        .withMessageContaining("7 replies");
+  }
+
+  private static void verifyEveryPattern(
+      ErasureCode code, RowDistribution distribution, int rowCount, int featureCount, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    double[] rows = distribution.drawRows(random, rowCount, featureCount);
+    double[] coefficients = distribution.drawCoefficients(random, featureCount);
+    double[] expected = ExactOracle.computeMargins(rows, coefficients);
+    @Nullable ByteBuffer[] replies = computeReplies(code, rows, coefficients);
+    for (int lostMask = 0; lostMask < 1 << replies.length; lostMask++) {
+      if (Integer.bitCount(lostMask) > code.getParityPieceCount()) {
+        continue;
+      }
+      @Nullable ByteBuffer[] received = replies.clone();
+      for (int piece = 0; piece < received.length; piece++) {
+        received[piece] = (lostMask >> piece & 1) == 0 ? replies[piece] : null;
+      }
+      double[] margins = code.decodeMargins(received, rowCount, coefficients[featureCount]);
+      if (!Arrays.equals(margins, expected)) {
+        assertThat(margins)
+            .as(
+                "%s, %s, %d x %d, seed %d, lost mask %x",
+                code, distribution, rowCount, featureCount, seed, lostMask)
+            .isEqualTo(expected);
+      }
+    }
+  }
+
+  private static @Nullable ByteBuffer[] computeReplies(
+      ErasureCode code, double[] rows, double[] coefficients) {
+    int featureCount = coefficients.length - 1;
+    int rowCount = rows.length / featureCount;
+    ByteBuffer[] replies = new ByteBuffer[code.getPieceCount()];
+    int piece = 0;
+    for (; piece < code.getDataPieceCount(); piece++) {
+      int start = code.getFirstRow(piece, rowCount) * featureCount;
+      int end = code.getFirstRow(piece + 1, rowCount) * featureCount;
+      ByteBuffer pieceRows = createView(Arrays.copyOfRange(rows, start, end));
+      replies[piece] = createView(PieceProducts.computeDataProducts(pieceRows, coefficients));
+    }
+    for (Optional<ByteBuffer> parity :
+        code.encodeParity(createView(rows), featureCount, Integer.MAX_VALUE)) {
+      replies[piece++] =
+          createView(
+              PieceProducts.computeParityProducts(createView(parity.orElseThrow()), coefficients));
+    }
+    return replies;
+  }
+}

@@ -1,0 +1,131 @@
+package io.ecstream.core.numeric;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.ecstream.core.ExactOracle;
+import io.ecstream.core.RowDistribution;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class KernelsTest {
+  private static final int ROW_COUNT = 8;
+  private static final int STRIDE = 13;
+  private static final int LENGTH = ROW_COUNT * STRIDE;
+  private static final int ROW_LENGTH = Kernels.alignLength(STRIDE);
+  private static final Kernels SCALAR = new ScalarKernels();
+  private static final Kernels VECTOR = new VectorKernels();
+
+  /** The iterations are enough for the JIT to compile the kernels during the test. */
+  @ParameterizedTest
+  @EnumSource(RowDistribution.class)
+  void vectorKernelsGiveTheScalarBits(RowDistribution distribution) {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int iteration = 0; iteration < 1000; iteration++) {
+      double[] rows = distribution.drawRows(random, ROW_COUNT + 1, STRIDE);
+      double[] residuals = random.doubles(ROW_COUNT, -1, 1).toArray();
+      assertSameBits(kernels -> standardizeValues(kernels, rows));
+      assertSameBits(kernels -> encodeLimbs(kernels, rows));
+      assertSameBits(kernels -> computeSigmoids(kernels, Arrays.copyOf(rows, LENGTH)));
+      assertSameBits(kernels -> accumulateGradient(kernels, rows, residuals));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NORMAL", "OUTLIERS", "WIDE_RANGE", "FULL_SIGNIFICANDS", "CANCELLATION"})
+  void estimatesStayWithinTheirErrorBound(RowDistribution distribution) {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int iteration = 0; iteration < 200; iteration++) {
+      Kernels kernels = iteration % 2 == 0 ? SCALAR : VECTOR;
+      double[] rows = distribution.drawRows(random, 2, STRIDE);
+      double[] weights =
+          Arrays.copyOf(distribution.drawCoefficients(random, STRIDE - 1), ROW_LENGTH);
+      BigDecimal exact = BigDecimal.ZERO;
+      double magnitude = 0;
+      for (int column = 0; column < STRIDE; column++) {
+        exact = exact.add(new BigDecimal(rows[column]).multiply(new BigDecimal(weights[column])));
+        magnitude += Math.abs(rows[column] * weights[column]);
+      }
+      double shifter = Math.scalb(1.5, Math.getExponent(magnitude) + 3);
+      double[] high = new double[1];
+      double[] low = new double[1];
+      kernels.estimateDotProducts(rows, 1, STRIDE, weights, shifter, high, low);
+
+      BigDecimal error = exact.subtract(new BigDecimal(high[0])).subtract(new BigDecimal(low[0]));
+      assertThat(error.abs().doubleValue())
+          .isLessThanOrEqualTo(ROW_LENGTH * ROW_LENGTH * 0x1p-54 * Math.ulp(shifter));
+    }
+  }
+
+  @Test
+  void sigmoidIsWithinFourUlps() {
+    SplittableRandom random = new SplittableRandom(1);
+    double[] margins = new double[8000];
+    Arrays.setAll(margins, index -> Math.scalb(random.nextDouble(-760, 760), -random.nextInt(12)));
+    double[] probabilities = computeSigmoids(SCALAR, margins.clone());
+    for (int index = 0; index < margins.length; index++) {
+      double expected = ExactOracle.computeSigmoid(margins[index]);
+      assertThat(probabilities[index])
+          .as("margin %s", margins[index])
+          .isCloseTo(expected, within(4 * Math.ulp(expected)));
+    }
+  }
+
+  @Test
+  void sigmoidSaturatesWithoutClamping() {
+    for (Kernels kernels : List.of(SCALAR, VECTOR)) {
+      double[] margins = {
+        Double.NEGATIVE_INFINITY, -1e6, -745, -0.0, 0, 710, 1e6, Double.POSITIVE_INFINITY
+      };
+      assertThat(computeSigmoids(kernels, margins))
+          .containsExactly(0, 0, Double.MIN_VALUE, 0.5, 0.5, 1, 1, 1);
+    }
+  }
+
+  private static void assertSameBits(Function<Kernels, Object> operation) {
+    assertThat(operation.apply(VECTOR)).isEqualTo(operation.apply(SCALAR));
+  }
+
+  private static double[] standardizeValues(Kernels kernels, double[] rows) {
+    double[] values = rows.clone();
+    values[3] = Double.NaN;
+    kernels.standardizeValues(
+        values,
+        Arrays.copyOfRange(rows, 1, LENGTH + 1),
+        Arrays.copyOfRange(rows, 2, LENGTH + 2),
+        LENGTH);
+    return values;
+  }
+
+  private static Object[] encodeLimbs(Kernels kernels, double[] rows) {
+    double[] residuals = rows.clone();
+    double[] limbs = new double[rows.length];
+    long[] sums = new long[ROW_LENGTH];
+    double maxMagnitude = kernels.findMaxMagnitude(rows, LENGTH);
+    double maxResidual =
+        kernels.extractLimbs(residuals, limbs, LENGTH, Math.getExponent(maxMagnitude) - 41);
+    kernels.combineLimbs(
+        limbs, STRIDE, new double[] {1, -1, 2, -2, 3, -3, 4, -4}, sums, ROW_LENGTH);
+    return new Object[] {maxMagnitude, maxResidual, residuals, limbs, sums};
+  }
+
+  private static double[] computeSigmoids(Kernels kernels, double[] margins) {
+    kernels.computeSigmoids(margins, margins.length);
+    return margins;
+  }
+
+  private static long[][] accumulateGradient(Kernels kernels, double[] rows, double[] residuals) {
+    double scale = 4000 / Math.max(kernels.findMaxMagnitude(rows, LENGTH + Kernels.ALIGNMENT), 1);
+    double[] factors = Arrays.stream(residuals).map(residual -> residual * scale).toArray();
+    long[][] digits = new long[2][ROW_LENGTH];
+    kernels.accumulateGradient(
+        rows, ROW_COUNT, STRIDE, factors, 1, digits[1], digits[0], 0, ROW_LENGTH);
+    return digits;
+  }
+}
