@@ -1,0 +1,54 @@
+package io.ecstream.server.consensus;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File operations that survive power loss. Ratis itself never syncs a directory. */
+final class DurableFiles {
+  private static final String TEMPORARY_FILE_NAME = "replacement.tmp";
+
+  /** Writes the content of a file. */
+  interface ContentWriter {
+    void writeContent(OutputStream output) throws IOException;
+  }
+
+  private DurableFiles() {}
+
+  /** Syncs a file or a directory. */
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(/* metaData= */ true);
+    }
+  }
+
+  /** Creates or replaces {@code file} atomically. One call at a time per directory. */
+  static void replaceFile(Path file, ContentWriter writer) throws IOException {
+    Path temporaryFile = file.resolveSibling(TEMPORARY_FILE_NAME);
+    try {
+      try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+        writer.writeContent(output);
+      }
+      syncPath(temporaryFile);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    syncPath(file.resolveSibling(""));
+  }
+
+  /** Returns the entries of {@code directory} in name order; none if it does not exist. */
+  static List<Path> listDirectory(Path directory) throws IOException {
+    if (Files.notExists(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.sorted().toList();
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.ecstream.server.consensus;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The files of one controller's Raft log, which it verifies before Ratis opens them. */
+final class RaftDirectory {
+  static final String DAMAGED_DIRECTORY_NAME = "damaged";
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftDirectory.class);
+
+  private final Path storageDirectory;
+  private final Path groupDirectory;
+
+  RaftDirectory(Path storageDirectory, RaftGroupId groupId) {
+    this.storageDirectory = storageDirectory;
+    groupDirectory = storageDirectory.resolve(groupId.getUuid().toString());
+  }
+
+  Path getLogDirectory() {
+    return groupDirectory.resolve("current");
+  }
+
+  /**
+   * Leaves a log that is intact and synced. A damaged one is set aside, so that the controller
+   * starts empty and the leader refills it.
+   */
+  void prepareLog() throws IOException {
+    refuseOtherClusters();
+    try {
+      verifySegments(verifySnapshots());
+    } catch (CorruptedFileException damage) {
+      Path damagedDirectory = storageDirectory.resolve(DAMAGED_DIRECTORY_NAME);
+      LOGGER.error(
+          "The Raft log is damaged; moving it to {} and copying it from the other controllers: {}",
+          damagedDirectory,
+          damage.getMessage());
+      FileUtils.deleteFully(damagedDirectory);
+      Files.move(groupDirectory, damagedDirectory);
+    }
+    // After a crash or a failed sync, the open segment may have entries only in the page cache.
+    // Syncing again does not write them if the kernel has already reported their loss.
+    for (LogSegmentPath segment : listSegments()) {
+      if (isOpen(segment)) {
+        Path file = segment.getPath();
+        DurableFiles.replaceFile(file, output -> Files.copy(file, output));
+      }
+    }
+  }
+
+  /** Makes the directories durable that Ratis creates at start and at a snapshot installation. */
+  void syncDirectories() throws IOException {
+    DurableFiles.syncPath(getLogDirectory());
+    DurableFiles.syncPath(getSnapshotDirectory());
+    DurableFiles.syncPath(groupDirectory);
+    DurableFiles.syncPath(storageDirectory);
+  }
+
+  private Path getSnapshotDirectory() {
+    return groupDirectory.resolve("sm");
+  }
+
+  private void refuseOtherClusters() throws IOException {
+    for (Path path : DurableFiles.listDirectory(storageDirectory)) {
+      if (Files.isDirectory(path)
+          && !path.equals(groupDirectory)
+          && !path.endsWith(DAMAGED_DIRECTORY_NAME)) {
+        throw new IOException(
+            path + " belongs to another cluster_id; restore that id or use another data_directory");
+      }
+    }
+  }
+
+  /** Returns the last log index that a snapshot includes, or -1. */
+  private long verifySnapshots() throws IOException {
+    if (Files.exists(groupDirectory)) {
+      // A crash in the middle of a snapshot installation leaves none.
+      Files.createDirectories(getSnapshotDirectory());
+    }
+    long lastIndex = -1;
+    for (Path file : DurableFiles.listDirectory(getSnapshotDirectory())) {
+      if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches()) {
+        SnapshotStore.readSnapshot(file);
+        long index =
+            SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()).getIndex();
+        lastIndex = Math.max(lastIndex, index);
+      }
+    }
+    return lastIndex;
+  }
+
+  private void verifySegments(long snapshotIndex) throws IOException {
+    List<LogSegmentPath> segments = listSegments();
+    if (segments.isEmpty()) {
+      return;
+    }
+    long nextIndex = Math.min(getStartIndex(segments.getFirst()), snapshotIndex + 1);
+    for (LogSegmentPath segment : segments) {
+      if (getStartIndex(segment) != nextIndex) {
+        throw new CorruptedFileException(
+            segment.getPath().toFile(), "expected a segment that starts at index " + nextIndex);
+      }
+      nextIndex = isOpen(segment) ? -1 : verifyClosedSegment(segment);
+    }
+  }
+
+  /** Returns the index after the segment's last entry. */
+  private static long verifyClosedSegment(LogSegmentPath segment) throws IOException {
+    int entryCount =
+        LogSegment.readSegmentFile(
+            segment.getPath().toFile(),
+            segment.getStartEnd(),
+            RaftSettings.MAX_LOG_ENTRY_SIZE,
+            CorruptionPolicy.WARN_AND_RETURN,
+            null,
+            null);
+    long nextIndex = getStartIndex(segment) + entryCount;
+    if (!segment.getPath().toString().endsWith("-" + (nextIndex - 1))) {
+      throw new CorruptedFileException(
+          segment.getPath().toFile(), "the entry at index " + nextIndex + " is unreadable");
+    }
+    return nextIndex;
+  }
+
+  private List<LogSegmentPath> listSegments() throws IOException {
+    return DurableFiles.listDirectory(getLogDirectory()).stream()
+        .map(LogSegmentPath::matchLogSegment)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+        .toList();
+  }
+
+  /** Files are named log_START-END or log_inprogress_START. */
+  private static long getStartIndex(LogSegmentPath segment) {
+    return Long.parseLong(segment.getPath().toFile().getName().replaceAll("^.*_|-.*$", ""));
+  }
+
+  private static boolean isOpen(LogSegmentPath segment) {
+    return segment.getPath().toFile().getName().startsWith("log_inprogress_");
+  }
+}

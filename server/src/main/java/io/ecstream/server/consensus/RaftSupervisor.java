@@ -1,0 +1,81 @@
+package io.ecstream.server.consensus;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches the {@link RaftMember} on a thread of its own, and replaces it when it fails. After a
+ * failed write Ratis refuses all later ones, so a controller whose disk was full must start again.
+ */
+final class RaftSupervisor implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
+  private static final long CHECK_PERIOD_MILLIS = 5;
+  private static final long RESTART_DELAY_MILLIS = 1000;
+
+  private final RaftSettings settings;
+  private final EntryDelivery delivery;
+  private final Thread thread;
+  private volatile RaftMember member;
+  private volatile boolean isClosed;
+
+  /** Starts the first member, and throws if that fails. */
+  RaftSupervisor(RaftSettings settings, EntryDelivery delivery) throws IOException {
+    this.settings = settings;
+    this.delivery = delivery;
+    member = new RaftMember(settings, delivery);
+    thread = Thread.ofPlatform().name("raft-supervisor").daemon().start(this::superviseMembers);
+  }
+
+  /** Returns the latest member, which may have failed. */
+  RaftMember getMember() {
+    return member;
+  }
+
+  @Override
+  public void close() throws IOException {
+    // No interrupt: it would close the file channels of a member that is starting.
+    isClosed = true;
+    try {
+      thread.join();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+    member.close();
+  }
+
+  private void superviseMembers() {
+    try {
+      while (!isClosed) {
+        Optional<String> failure = member.findFailure();
+        if (failure.isPresent()) {
+          LOGGER.error("Leaving the quorum until the Raft log can be reopened: {}", failure.get());
+          replaceMember();
+        } else {
+          member.refreshContact();
+          Thread.sleep(CHECK_PERIOD_MILLIS);
+        }
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void replaceMember() throws InterruptedException {
+    while (!isClosed) {
+      try {
+        member.close();
+        Thread.sleep(RESTART_DELAY_MILLIS);
+        member = new RaftMember(settings, delivery);
+        return;
+      } catch (IOException | RuntimeException exception) {
+        LOGGER.warn(
+            "Cannot reopen the Raft log in {}; check the disk's free space: {}",
+            settings.getStorageDirectory(),
+            exception.toString());
+      }
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.ecstream.server.consensus;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.storage.FileDisk;
+import io.ecstream.server.wire.ConsensusControl;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** {@link Consensus} on an embedded Apache Ratis server. */
+public final class RatisConsensus implements Consensus, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisConsensus.class);
+
+  /** An entry over Ratis's limit would make each leader in turn step down. */
+  static final int MAX_ENTRY_BYTES = RaftSettings.MAX_LOG_ENTRY_SIZE.getSizeInt() - 1024;
+
+  private final Environment environment;
+  private final ClusterConfig config;
+  private final FileDisk directoryLock;
+  private final EntryDelivery delivery;
+  private final RaftSupervisor supervisor;
+  private AdmissionExchange admission;
+
+  /**
+   * Opens the log and listens on {@code raft_address}. Blocks on the disk, but needs no peer.
+   *
+   * @throws FatalNodeException if the data directory or the address cannot be used
+   */
+  public static RatisConsensus create(Environment environment, ClusterConfig config) {
+    return new RatisConsensus(environment, new RaftSettings(config, environment.getNodeId()));
+  }
+
+  RatisConsensus(Environment environment, RaftSettings settings) {
+    this.environment = environment;
+    config = settings.config();
+    delivery = new EntryDelivery(environment::execute);
+    directoryLock = new FileDisk(settings.getStorageDirectory());
+    try {
+      supervisor = new RaftSupervisor(settings, delivery);
+    } catch (IOException | RuntimeException exception) {
+      FatalNodeException failure =
+          new FatalNodeException(
+              "cannot start Raft on raft_address %s with the log in %s: %s"
+                  .formatted(
+                      settings.getListenAddress(),
+                      settings.getStorageDirectory(),
+                      findRootCause(exception)));
+      failure.initCause(exception);
+      try (directoryLock) {
+        throw failure;
+      } catch (IOException closeFailure) {
+        throw new UncheckedIOException(closeFailure);
+      }
+    }
+    admission = new AdmissionExchange(environment, config, supervisor.getMember());
+  }
+
+  @Override
+  public void start(StateMachine stateMachine) {
+    delivery.startDelivery(stateMachine);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return supervisor.getMember().isLeader();
+  }
+
+  @Override
+  public boolean isInQuorum() {
+    return admission.isAdmitted() && admission.getMember().isInContact();
+  }
+
+  @Override
+  public void submit(ByteString entry) {
+    if (entry.size() > MAX_ENTRY_BYTES) {
+      LOGGER.error(
+          "Dropped a proposal of {} bytes; the limit is {}", entry.size(), MAX_ENTRY_BYTES);
+    } else {
+      admission.getMember().submitEntry(entry);
+    }
+  }
+
+  @Override
+  public void handleControlMessage(String senderId, ByteString message) {
+    admission.handleMessage(senderId, Protobufs.parseMessage(ConsensusControl.parser(), message));
+  }
+
+  @Override
+  public void recordWitness(String nodeId, long appliedCount) {
+    admission.recordWitness(nodeId, appliedCount);
+  }
+
+  @Override
+  public void poll() {
+    RaftMember member = supervisor.getMember();
+    if (member != admission.getMember()) {
+      admission = new AdmissionExchange(environment, config, member);
+    }
+    admission.poll();
+  }
+
+  /** Stops the Raft server and unlocks the log. Blocks. A process may exit without calling it. */
+  @Override
+  public void close() {
+    try (directoryLock) {
+      supervisor.close();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static Throwable findRootCause(Throwable exception) {
+    Throwable cause = exception.getCause();
+    return cause == null ? exception : findRootCause(cause);
+  }
+}

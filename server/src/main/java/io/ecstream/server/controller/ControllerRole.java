@@ -1,0 +1,113 @@
+package io.ecstream.server.controller;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.consensus.Consensus;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.wire.FollowMetadata;
+import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.NodeMessage;
+import io.micrometer.core.instrument.Gauge;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Orders the proposals of sources and sinks through consensus, and sends them the order. */
+public final class ControllerRole implements Role {
+  private static final long POLL_PERIOD_NANOS = 10_000_000;
+  private static final long MAX_TAIL_BYTES = 8 << 20;
+
+  private final Environment environment;
+  private final Consensus consensus;
+  private final String jobFingerprint;
+  private final List<String> peerIds;
+  private final ProposalRouter router;
+  private final ProposalTail tail = new ProposalTail(MAX_TAIL_BYTES);
+  private final Map<String, MetadataFollower> followers = new LinkedHashMap<>();
+  private MetadataState state = new MetadataState();
+
+  /** Creates the role and starts {@code consensus}. */
+  public ControllerRole(Environment environment, ClusterConfig config, Consensus consensus) {
+    this.environment = environment;
+    this.consensus = consensus;
+    jobFingerprint = config.job().computeFingerprint();
+    peerIds =
+        config.getNodeIds(NodeRole.CONTROLLER).stream()
+            .filter(nodeId -> !nodeId.equals(environment.getNodeId()))
+            .toList();
+    router = new ProposalRouter(consensus, environment.getNetwork(), peerIds);
+    for (NodeRole role : List.of(NodeRole.SOURCE, NodeRole.SINK)) {
+      for (String nodeId : config.getNodeIds(role)) {
+        followers.put(
+            nodeId,
+            new MetadataFollower(nodeId, environment.getNetwork(), tail, () -> state.toSnapshot()));
+      }
+    }
+    Gauge.builder("ecstream.controller.applied.proposals", tail::getEndCount)
+        .description("Committed proposals that this controller has applied")
+        .register(environment.getMeterRegistry());
+    Gauge.builder("ecstream.controller.leader", () -> consensus.isLeader() ? 1 : 0)
+        .description("1 while this controller leads")
+        .register(environment.getMeterRegistry());
+    consensus.start(new MetadataStateMachine());
+  }
+
+  @Override
+  public void handleMessage(String senderId, NodeMessage message) {
+    boolean isPeer = peerIds.contains(senderId);
+    MetadataFollower follower = followers.get(senderId);
+    if (message.hasPropose() && (isPeer || follower != null)) {
+      router.routeProposal(message.getPropose(), environment.getNanoTime());
+    } else if (message.hasFollowMetadata() && follower != null) {
+      FollowMetadata request = message.getFollowMetadata();
+      // A restarted node's recorded count may be below what it has acted on, so it is no witness.
+      if (!request.getNeedsSnapshot()) {
+        consensus.recordWitness(senderId, request.getAppliedCount());
+      }
+      if (consensus.isInQuorum()) {
+        follower.answerRequest(request, environment.getNanoTime());
+      }
+    } else if (message.hasConsensusControl() && isPeer) {
+      consensus.handleControlMessage(senderId, message.getConsensusControl());
+    }
+  }
+
+  @Override
+  public long poll() {
+    consensus.poll();
+    long nowNanos = environment.getNanoTime();
+    followers.values().forEach(follower -> follower.pushEntries(nowNanos));
+    return POLL_PERIOD_NANOS;
+  }
+
+  @Override
+  public boolean isHealthy() {
+    return consensus.isInQuorum();
+  }
+
+  private final class MetadataStateMachine implements Consensus.StateMachine {
+    @Override
+    public void applyEntry(ByteString entry) {
+      state.applyProposal(entry);
+      state.verifyDefinition(jobFingerprint);
+      tail.appendProposal(entry, state.getHistoryHash());
+    }
+
+    @Override
+    public ByteString createSnapshot() {
+      return state.toSnapshot().toByteString();
+    }
+
+    @Override
+    public void restoreSnapshot(ByteString snapshot) {
+      state =
+          MetadataState.fromSnapshot(Protobufs.parseMessage(MetadataSnapshot.parser(), snapshot));
+      state.verifyDefinition(jobFingerprint);
+      tail.restartAt(state.getAppliedCount(), state.getHistoryHash());
+    }
+  }
+}

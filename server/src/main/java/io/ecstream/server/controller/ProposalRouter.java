@@ -1,0 +1,51 @@
+package io.ecstream.server.controller;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.consensus.Consensus;
+import io.ecstream.server.runtime.Network;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.Propose;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/** Submits proposals on the leader, without their repeats, and forwards retries elsewhere. */
+final class ProposalRouter {
+  /** Consensus reports no loss, so the repeats of a proposal are dropped for this long only. */
+  private static final long REPEAT_TIMEOUT_NANOS = 90_000_000;
+
+  private final Consensus consensus;
+  private final Network network;
+  private final List<String> peerIds;
+
+  /** The submit time of each recent proposal, oldest first. */
+  private final LinkedHashMap<ByteString, Long> submitNanos = new LinkedHashMap<>();
+
+  ProposalRouter(Consensus consensus, Network network, List<String> peerIds) {
+    this.consensus = consensus;
+    this.network = network;
+    this.peerIds = peerIds;
+  }
+
+  void routeProposal(Propose propose, long nowNanos) {
+    if (consensus.isLeader()) {
+      submitOnce(propose.getProposal(), nowNanos);
+      return;
+    }
+    submitNanos.clear();
+    if (propose.getIsRetry()) {
+      NodeMessage forwarded =
+          NodeMessage.newBuilder().setPropose(propose.toBuilder().clearIsRetry()).build();
+      peerIds.forEach(peerId -> network.send(peerId, forwarded));
+    }
+  }
+
+  private void submitOnce(ByteString proposal, long nowNanos) {
+    while (!submitNanos.isEmpty()
+        && nowNanos - submitNanos.firstEntry().getValue() >= REPEAT_TIMEOUT_NANOS) {
+      submitNanos.pollFirstEntry();
+    }
+    if (submitNanos.putIfAbsent(proposal, nowNanos) == null) {
+      consensus.submit(proposal);
+    }
+  }
+}

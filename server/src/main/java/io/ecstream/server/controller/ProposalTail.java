@@ -1,0 +1,73 @@
+package io.ecstream.server.controller;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.wire.MetadataEntries;
+import java.util.TreeMap;
+
+/** The most recently applied proposals, bounded in bytes, with the history hash before each. */
+final class ProposalTail {
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+  private record Entry(long precedingHash, ByteString proposal) {}
+
+  private final long maxBytes;
+
+  /** Keyed by the applied count before the proposal. */
+  private final TreeMap<Long, Entry> entries = new TreeMap<>();
+
+  private long chargedBytes;
+  private long endCount;
+  private long endHash;
+
+  ProposalTail(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Discards all proposals and continues from a snapshot's count and hash. */
+  void restartAt(long appliedCount, long historyHash) {
+    entries.clear();
+    chargedBytes = 0;
+    endCount = appliedCount;
+    endHash = historyHash;
+  }
+
+  /** Appends the next proposal; {@code historyHash} is the hash after applying it. */
+  void appendProposal(ByteString proposal, long historyHash) {
+    entries.put(endCount++, new Entry(endHash, proposal));
+    endHash = historyHash;
+    chargedBytes += proposal.size() + ENTRY_OVERHEAD_BYTES;
+    while (chargedBytes > maxBytes && entries.size() > 1) {
+      chargedBytes -= entries.pollFirstEntry().getValue().proposal().size() + ENTRY_OVERHEAD_BYTES;
+    }
+  }
+
+  long getStartCount() {
+    return endCount - entries.size();
+  }
+
+  long getEndCount() {
+    return endCount;
+  }
+
+  /**
+   * Returns the proposals after {@code appliedCount}, which is clamped to the tail, until their
+   * size reaches {@code targetBytes}. A target of 0 returns only the position.
+   */
+  MetadataEntries readEntries(long appliedCount, int targetBytes) {
+    long firstCount = Math.clamp(appliedCount, getStartCount(), endCount);
+    Entry first = entries.get(firstCount);
+    MetadataEntries.Builder result =
+        MetadataEntries.newBuilder()
+            .setAppliedCount(firstCount)
+            .setHistoryHash(first == null ? endHash : first.precedingHash());
+    long resultBytes = 0;
+    for (Entry entry : entries.tailMap(firstCount).values()) {
+      if (resultBytes >= targetBytes) {
+        break;
+      }
+      result.addProposals(entry.proposal());
+      resultBytes += entry.proposal().size();
+    }
+    return result.build();
+  }
+}
