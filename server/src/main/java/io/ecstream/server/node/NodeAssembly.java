@@ -1,0 +1,102 @@
+package io.ecstream.server.node;
+
+import io.ecstream.core.KernelWarmUp;
+import io.ecstream.core.coding.ErasureCode;
+import io.ecstream.server.api.AdminService;
+import io.ecstream.server.api.IngestService;
+import io.ecstream.server.api.ResultsService;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.consensus.RatisConsensus;
+import io.ecstream.server.controller.ControllerRole;
+import io.ecstream.server.processor.ProcessorRole;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.sink.SinkRole;
+import io.ecstream.server.source.SourceRole;
+import io.ecstream.server.storage.FileDisk;
+import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.transport.EventLoops;
+import io.grpc.BindableService;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Builds and starts the role of a node. Kernels are warmed up before the node listens, because they
+ * are many times slower until they are compiled.
+ */
+final class NodeAssembly {
+  private final NodeProcess process;
+  private final ClusterConfig config;
+  private final NodeConfig node;
+  private final Environment environment;
+
+  private NodeAssembly(NodeProcess process) {
+    this.process = process;
+    this.config = process.getConfig();
+    this.node = process.getNode();
+    this.environment = process.getEnvironment();
+  }
+
+  static void startNode(NodeProcess process) {
+    NodeAssembly assembly = new NodeAssembly(process);
+    switch (process.getNode().role()) {
+      case CONTROLLER -> assembly.startController();
+      case SOURCE -> assembly.startSource();
+      case PROCESSOR -> assembly.startProcessor();
+      case SINK -> assembly.startSink();
+    }
+  }
+
+  private void startController() {
+    process.startRole(
+        new ControllerRole(environment, config, RatisConsensus.create(environment, config)));
+  }
+
+  private void startSource() {
+    NodeStorage storage = openStorageDuring(this::warmUpEncoder);
+    SourceRole source = new SourceRole(environment, config, storage);
+    startApi(List.of(new IngestService(environment, config, source)));
+    process.startRole(source);
+  }
+
+  private void startProcessor() {
+    KernelWarmUp.warmUpProcessor(config.job(), getCode());
+    process.startRole(new ProcessorRole(environment, config));
+  }
+
+  private void startSink() {
+    NodeStorage storage =
+        openStorageDuring(
+            () -> {
+              warmUpEncoder();
+              KernelWarmUp.warmUpDecoder(config.job(), getCode());
+            });
+    SinkRole sink = new SinkRole(environment, config, storage);
+    startApi(List.of(new ResultsService(environment, sink), new AdminService(environment, sink)));
+    process.startRole(sink);
+  }
+
+  private NodeStorage openStorageDuring(Runnable warmUp) {
+    CompletableFuture<Void> warmUpCompletion = CompletableFuture.runAsync(warmUp);
+    NodeStorage storage = NodeStorage.open(environment, new FileDisk(node.dataDirectory()));
+    warmUpCompletion.join();
+    return storage;
+  }
+
+  private void warmUpEncoder() {
+    KernelWarmUp.warmUpEncoder(config.job(), getCode());
+  }
+
+  private ErasureCode getCode() {
+    return ErasureCode.of(config.dataPieceCount(), config.parityPieceCount());
+  }
+
+  private void startApi(List<BindableService> services) {
+    ApiServer.start(
+        EventLoops.createGroup("api", NodeProcess.getIoThreadCount(node.role())),
+        Objects.requireNonNull(node.apiAddress()),
+        process.getTlsFiles(),
+        services);
+  }
+}

@@ -1,0 +1,42 @@
+package io.ecstream.server.node;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ClusterConfigFile;
+import io.ecstream.server.config.NodeConfig;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one node as a process. There is no orderly shutdown: a node has synced all that it has
+ * acknowledged, so SIGTERM ends it at once, and every start is a crash recovery.
+ */
+public final class NodeMain {
+  private static final int USAGE_EXIT_CODE = 2;
+
+  private NodeMain() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length != 2) {
+      System.err.println("usage: NodeMain CONFIG_FILE NODE_ID");
+      System.exit(USAGE_EXIT_CODE);
+    }
+    run(Path.of(arguments[0]), arguments[1]);
+  }
+
+  /** Starts the node and never returns. An uncaught exception on any thread halts the process. */
+  public static void run(Path configFile, String nodeId) {
+    FailureHandler failureHandler = new FailureHandler();
+    Thread.setDefaultUncaughtExceptionHandler(failureHandler);
+    ClusterConfig config = ClusterConfigFile.read(configFile);
+    NodeConfig node = config.getNode(nodeId);
+    NodeAssembly.startNode(new NodeProcess(config, node, failureHandler));
+    LoggerFactory.getLogger(NodeMain.class)
+        .info(
+            "{} of cluster {} listens on {}",
+            nodeId,
+            config.clusterId(),
+            node.getListenAddresses());
+    new Semaphore(0).acquireUninterruptibly();
+  }
+}
