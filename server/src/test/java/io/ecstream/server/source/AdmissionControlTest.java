@@ -1,0 +1,33 @@
+package io.ecstream.server.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class AdmissionControlTest {
+  private static final long BOUND_BYTES = 1_000_000;
+
+  private final AdmissionControl admission = new AdmissionControl(BOUND_BYTES);
+
+  @Test
+  void refusesAFloodingProducerBeforeAQuietOne() {
+    long backlogBytes = 0;
+    while (admission.findRefusalReason("flood", 50_000, backlogBytes, 0).isEmpty()) {
+      backlogBytes += 50_000;
+    }
+    assertThat(backlogBytes).isEqualTo(750_000);
+    assertThat(admission.findRefusalReason("quiet", 10_000, backlogBytes, 0)).isEmpty();
+    assertThat(admission.findRefusalReason("quiet", 10_000, BOUND_BYTES, 0))
+        .hasValueSatisfying(reason -> assertThat(reason).contains("backlog.max_bytes"));
+  }
+
+  @Test
+  void admitsAProducerAgainAfterItHasSlowedDown() {
+    assertThat(admission.findRefusalReason("flood", 700_000, 0, 0)).isEmpty();
+    assertThat(admission.findRefusalReason("flood", 10_000, 800_000, 0)).isPresent();
+    for (long seconds = 0; seconds < 5; seconds++) {
+      admission.poll(seconds * 1_000_000_000);
+    }
+    assertThat(admission.findRefusalReason("flood", 10_000, 800_000, 0)).isEmpty();
+  }
+}
