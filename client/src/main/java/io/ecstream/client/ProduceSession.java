@@ -25,7 +25,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
   private static final Logger LOGGER = LoggerFactory.getLogger(ProduceSession.class);
   private static final long LINGER_MILLIS = 1;
   private static final long STALL_TIMEOUT_MILLIS = 400;
-  private static final int MAX_STALL_DOUBLINGS = 2;
+  private static final int MAX_STALL_DOUBLINGS = 5;
   private static final long MIN_REFUSAL_BACKOFF_MILLIS = 10;
   private static final long MAX_REFUSAL_BACKOFF_MILLIS = 100;
   private static final long RETURN_DELAY_MILLIS = 3_000;
@@ -234,7 +234,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
           problem);
       status = status.withFailover(problem);
     }
-    if (fruitlessFailoverCount++ > 0) {
+    if (!pipeline.isEmpty() && fruitlessFailoverCount++ > 0) {
       pipeline.startProbing();
     }
     activeStream.cancelCall();

@@ -96,7 +96,7 @@ final class SendWindow {
     CompletableFuture<Long> future = new CompletableFuture<>();
     for (int index = 0; index < slices.size(); index++) {
       cursor = Objects.requireNonNullElse(cursors.get(index), cursor);
-      long byteCount = slices.get(index).getSerializedSize() + cursor.size();
+      long byteCount = (long) slices.get(index).getSerializedSize() + cursor.size();
       usedBytes += byteCount;
       sealRequest(
           slices.get(index), byteCount, index == slices.size() - 1 ? List.of(future) : List.of());

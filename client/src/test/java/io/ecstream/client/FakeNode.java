@@ -1,0 +1,67 @@
+package io.ecstream.client;
+
+import io.grpc.BindableService;
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A restartable gRPC server on a loopback port, with a timer for heartbeats. */
+abstract class FakeNode implements AutoCloseable {
+  volatile boolean isSilent;
+  volatile boolean isHealthy = true;
+
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private @Nullable Server server;
+  private int port;
+
+  abstract List<BindableService> createServices();
+
+  void start() throws IOException {
+    var builder =
+        NettyServerBuilder.forAddress(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    createServices().forEach(builder::addService);
+    server = builder.build().start();
+    port = server.getPort();
+  }
+
+  void kill() throws InterruptedException {
+    Objects.requireNonNull(server).shutdownNow().awaitTermination();
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + port;
+  }
+
+  /** Runs {@code task} every {@code periodMillis} until the call is cancelled, unless silent. */
+  void repeatDuringCall(StreamObserver<?> responses, long periodMillis, Runnable task) {
+    ScheduledFuture<?> repetition =
+        timer.scheduleWithFixedDelay(
+            () -> {
+              if (!isSilent) {
+                task.run();
+              }
+            },
+            0,
+            periodMillis,
+            TimeUnit.MILLISECONDS);
+    ((ServerCallStreamObserver<?>) responses).setOnCancelHandler(() -> repetition.cancel(false));
+  }
+
+  @Override
+  public void close() {
+    Objects.requireNonNull(server).shutdownNow();
+    timer.shutdownNow();
+  }
+}

@@ -1,0 +1,144 @@
+package io.ecstream.client;
+
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.AdminGrpc;
+import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ImportModelRequest;
+import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.ListSubscriptionsRequest;
+import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.protocol.v1.Subscription;
+import io.grpc.BindableService;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+
+/** Serves subscription "default" of a result sequence in which each event id equals its offset. */
+final class FakeSink extends FakeNode {
+  static final int BATCH_EVENTS = 100;
+
+  final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
+  final List<Long> importTokens = new CopyOnWriteArrayList<>();
+  final AtomicLong sentEventCount = new AtomicLong();
+  volatile long endOffset;
+  volatile long position;
+  volatile long retainedOffset;
+  volatile long skippedOffset = -1;
+  volatile String stream = "Köln";
+
+  @Override
+  List<BindableService> createServices() {
+    return List.of(new ResultsService(), new AdminService());
+  }
+
+  private ResultBatch createBatch(long firstOffset) {
+    long batch = firstOffset / BATCH_EVENTS;
+    long end = Math.min(endOffset, (batch + 1) * BATCH_EVENTS);
+    EventColumnsBuilder builder = new EventColumnsBuilder();
+    LongStream.range(firstOffset, end)
+        .forEach(
+            id -> builder.addEvent(Event.createLabelled(stream, id, 1, new double[] {id / 2.0})));
+    EventColumns events = builder.takeColumns();
+    return ResultBatch.newBuilder()
+        .setBatch(batch)
+        .setModelVersion(batch + 7)
+        .setFirstOffset(firstOffset)
+        .setEvents(events.toBuilder().clearFeatures())
+        .setPredictions(events.getFeatures())
+        .build();
+  }
+
+  private void sendResults(
+      ServerCallStreamObserver<SubscribeResponse> responses, AtomicLong offset) {
+    var response = SubscribeResponse.newBuilder().setIsHealthy(isHealthy);
+    if (responses.isReady() && isHealthy && offset.get() < endOffset) {
+      offset.compareAndSet(skippedOffset, skippedOffset + 1);
+      ResultBatch batch = createBatch(offset.get());
+      sentEventCount.addAndGet(Columns.countEvents(batch.getEvents()));
+      offset.addAndGet(Columns.countEvents(batch.getEvents()));
+      response.addBatches(batch);
+    }
+    if (responses.isReady()) {
+      responses.onNext(response.setNextOffset(offset.get()).build());
+    }
+  }
+
+  private <R> void respond(StreamObserver<R> observer, R response) {
+    if (!isSilent) {
+      observer.onNext(response);
+      observer.onCompleted();
+    }
+  }
+
+  private final class ResultsService extends ResultsGrpc.ResultsImplBase {
+    @Override
+    public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> responses) {
+      AtomicLong offset =
+          new AtomicLong(request.hasFirstOffset() ? request.getFirstOffset() : position);
+      if (!request.getSubscription().equals("default")) {
+        responses.onError(Status.NOT_FOUND.asException());
+      } else if (offset.get() < retainedOffset) {
+        responses.onError(
+            Status.OUT_OF_RANGE
+                .withDescription("first retained offset is " + retainedOffset)
+                .asException());
+      } else {
+        repeatDuringCall(
+            responses,
+            1,
+            () -> sendResults((ServerCallStreamObserver<SubscribeResponse>) responses, offset));
+      }
+    }
+
+    @Override
+    public void commitPosition(
+        CommitPositionRequest request, StreamObserver<Subscription> response) {
+      committedOffsets.add(request.getNextOffset());
+      respond(response, Subscription.getDefaultInstance());
+    }
+
+    @Override
+    public void listSubscriptions(
+        ListSubscriptionsRequest request, StreamObserver<ListSubscriptionsResponse> response) {
+      respond(
+          response,
+          ListSubscriptionsResponse.newBuilder()
+              .addSubscriptions(Subscription.newBuilder().setName("default"))
+              .build());
+    }
+  }
+
+  private final class AdminService extends AdminGrpc.AdminImplBase {
+    /** Answers as after an earlier attempt whose response was lost. */
+    @Override
+    public void deleteSubscription(
+        DeleteSubscriptionRequest request, StreamObserver<Subscription> response) {
+      response.onError(Status.NOT_FOUND.asException());
+    }
+
+    @Override
+    public void createSubscription(
+        CreateSubscriptionRequest request, StreamObserver<Subscription> response) {
+      response.onError(
+          Status.PERMISSION_DENIED.withDescription("not an administrator").asException());
+    }
+
+    @Override
+    public void importModel(
+        ImportModelRequest request, StreamObserver<ImportModelResponse> response) {
+      importTokens.add(request.getImportToken());
+      respond(response, ImportModelResponse.newBuilder().setBatch(3).build());
+    }
+  }
+}

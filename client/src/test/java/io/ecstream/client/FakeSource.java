@@ -1,0 +1,108 @@
+package io.ecstream.client;
+
+import io.ecstream.protocol.v1.GetJobRequest;
+import io.ecstream.protocol.v1.IngestGrpc;
+import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.protocol.v1.OpenProducerRequest;
+import io.ecstream.protocol.v1.OpenProducerResponse;
+import io.ecstream.protocol.v1.ProduceRequest;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.grpc.BindableService;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Serves Ingest from a {@link FakeOrder}, with switchable faults. */
+final class FakeSource extends FakeNode {
+  static final int MAX_REQUEST_EVENTS = 10;
+
+  final AtomicInteger requestCount = new AtomicInteger();
+
+  /** Requests from this sequence on are refused. */
+  volatile long refusedSequence = Long.MAX_VALUE;
+
+  /** Requests from this sequence on are ignored. */
+  volatile long ignoredSequence = Long.MAX_VALUE;
+
+  /** Requests are committed, but not answered. */
+  volatile boolean losesResponses;
+
+  private final FakeOrder order;
+
+  FakeSource(FakeOrder order) {
+    this.order = order;
+  }
+
+  @Override
+  List<BindableService> createServices() {
+    return List.of(new Service());
+  }
+
+  private void handleRequest(ProduceRequest request, StreamObserver<ProduceResponse> responses) {
+    requestCount.incrementAndGet();
+    if (isSilent || !isHealthy || request.getFirstSequence() >= ignoredSequence) {
+      return;
+    }
+    ProduceResponse response =
+        request.getFirstSequence() < refusedSequence
+            ? order.applyRequest(request)
+            : ProduceResponse.newBuilder()
+                .setStatus(ProduceResponse.Status.STATUS_REFUSED)
+                .setFirstSequence(request.getFirstSequence())
+                .setMessage("backlog is full")
+                .build();
+    if (!losesResponses) {
+      sendResponse(responses, response);
+    }
+  }
+
+  private synchronized void sendResponse(
+      StreamObserver<ProduceResponse> responses, ProduceResponse response) {
+    responses.onNext(response);
+  }
+
+  private final class Service extends IngestGrpc.IngestImplBase {
+    @Override
+    public void getJob(GetJobRequest request, StreamObserver<JobDescription> response) {
+      if (!isSilent) {
+        response.onNext(
+            JobDescription.newBuilder()
+                .addFeatures(JobDescription.Feature.newBuilder().setName("x").setScale(1))
+                .setMaxRequestEvents(MAX_REQUEST_EVENTS)
+                .build());
+        response.onCompleted();
+      }
+    }
+
+    @Override
+    public void openProducer(
+        OpenProducerRequest request, StreamObserver<OpenProducerResponse> response) {
+      if (!isSilent) {
+        response.onNext(order.openProducer(request));
+        response.onCompleted();
+      }
+    }
+
+    @Override
+    public StreamObserver<ProduceRequest> produce(StreamObserver<ProduceResponse> responses) {
+      repeatDuringCall(
+          responses,
+          25,
+          () ->
+              sendResponse(
+                  responses, ProduceResponse.newBuilder().setIsHealthy(isHealthy).build()));
+      return new StreamObserver<>() {
+        @Override
+        public void onNext(ProduceRequest request) {
+          handleRequest(request, responses);
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {}
+      };
+    }
+  }
+}

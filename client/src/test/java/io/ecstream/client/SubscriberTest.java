@@ -1,0 +1,138 @@
+package io.ecstream.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class SubscriberTest {
+  private final FakeSink first = new FakeSink();
+  private final FakeSink second = new FakeSink();
+  private final List<FakeSink> sinks = List.of(first, second);
+  private final ClientConfig config;
+
+  SubscriberTest() throws IOException {
+    first.start();
+    second.start();
+    config = new ClientConfig(List.of(), List.of(first.getAddress(), second.getAddress()));
+  }
+
+  @AfterEach
+  void stopSinks() {
+    sinks.forEach(FakeSink::close);
+  }
+
+  @Test
+  void startsAtTheCommittedPosition() throws Exception {
+    sinks.forEach(sink -> sink.position = 198);
+    setEndOffset(200);
+    try (Subscriber subscriber = Subscriber.open(config, "default")) {
+      assertThat(subscriber.getNextOffset()).isEqualTo(198);
+      assertThat(subscriber.poll(Duration.ofMinutes(1)).get(0))
+          .containsExactly(
+              new Result(198, 1, 8, "Köln", 198, 1, 99),
+              new Result(199, 1, 8, "Köln", 199, 1, 99.5));
+      assertThat(subscriber.poll(Duration.ofMillis(20))).isEmpty();
+    }
+  }
+
+  @Test
+  void continuesAtItsOffsetThroughEveryKindOfFault() throws Exception {
+    try (Subscriber subscriber = Subscriber.open(config, "default", 0)) {
+      readUntil(subscriber, 250);
+      first.isSilent = true;
+      readUntil(subscriber, 520);
+      first.isSilent = false;
+      second.isHealthy = false;
+      readUntil(subscriber, 777);
+      second.isHealthy = true;
+      first.kill();
+      readUntil(subscriber, 1_000);
+      second.kill();
+      first.start();
+      readUntil(subscriber, 1_234);
+      assertThat(subscriber.getFailoverCount()).isPositive();
+    }
+  }
+
+  @Test
+  void aSlowReaderHoldsBackTheSink() throws Exception {
+    sinks.forEach(sink -> sink.stream = "s".repeat(1_000));
+    setEndOffset(60_000);
+    try (Subscriber subscriber = Subscriber.open(config, "default")) {
+      await()
+          .during(Duration.ofSeconds(2))
+          .until(() -> first.sentEventCount.get() + second.sentEventCount.get() < 40_000);
+      readUntil(subscriber, 60_000);
+    }
+  }
+
+  @Test
+  void reportsAGapAfterTheResultsBeforeIt() throws Exception {
+    sinks.forEach(sink -> sink.skippedOffset = 100);
+    try (Subscriber subscriber = Subscriber.open(config, "default")) {
+      readUntil(subscriber, 100);
+      setEndOffset(200);
+
+      assertThatThrownBy(() -> subscriber.poll(Duration.ofMinutes(1)))
+          .hasMessageContaining("sent offset 101, expected 100");
+    }
+  }
+
+  @Test
+  void reportsAnUnknownSubscription() {
+    assertThatThrownBy(() -> Subscriber.open(config, "other"))
+        .isInstanceOf(UnknownSubscriptionException.class)
+        .hasMessageContaining("'other'");
+  }
+
+  @Test
+  void reportsAnOffsetOnlyWhenNoSinkRetainsIt() throws Exception {
+    first.retainedOffset = 50;
+    Subscriber.open(config, "default", 10).close();
+    second.retainedOffset = 50;
+
+    assertThatThrownBy(() -> Subscriber.open(config, "default", 10))
+        .isInstanceOf(OffsetReleasedException.class)
+        .hasMessageContaining("first retained offset is 50");
+  }
+
+  @Test
+  void coalescesCommitsAndRetriesThemOnAnotherSink() throws Exception {
+    try (Subscriber subscriber = Subscriber.open(config, "default")) {
+      readUntil(subscriber, 100);
+      first.isSilent = true;
+      var futures = LongStream.range(1, 100).mapToObj(subscriber::commitAsync).toList();
+      subscriber.commit(100);
+
+      await().until(() -> futures.stream().allMatch(CompletableFuture::isDone));
+      assertThat(second.committedOffsets).endsWith(100L).hasSizeLessThan(50);
+      assertThatThrownBy(() -> subscriber.commit(101)).isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  private void setEndOffset(long endOffset) {
+    sinks.forEach(sink -> sink.endOffset = endOffset);
+  }
+
+  private void readUntil(Subscriber subscriber, long endOffset) throws InterruptedException {
+    setEndOffset(endOffset);
+    long expectedId = subscriber.getNextOffset();
+    while (expectedId < endOffset) {
+      for (ResultColumns batch : subscriber.poll(Duration.ofSeconds(1))) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          assertThat(batch.getEventId(row)).isEqualTo(expectedId++);
+        }
+      }
+    }
+  }
+}
