@@ -1,8 +1,8 @@
 package io.ecstream.server.consensus;
 
+import io.ecstream.server.security.Identity;
 import java.nio.file.Path;
 import java.util.List;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.security.TlsConf.CertificatesConf;
@@ -26,11 +26,9 @@ final class RaftTls {
   /** Returns whether the caller's verified certificate names one of {@code nodeIds}. */
   static boolean isCallerAmong(Attributes call, List<String> nodeIds) {
     SSLSession session = call.get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
-    try {
-      String subject = session == null ? "" : session.getPeerPrincipal().getName();
-      return nodeIds.stream().anyMatch(nodeId -> subject.equals("CN=" + nodeId));
-    } catch (SSLPeerUnverifiedException exception) {
-      return false;
-    }
+    return session != null
+        && Identity.fromSession(session)
+            .filter(caller -> nodeIds.stream().map(Identity::forNode).anyMatch(caller::equals))
+            .isPresent();
   }
 }
