@@ -1,0 +1,153 @@
+package io.ecstream.cli.model;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
+import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.server.config.EnumNames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Formats and reads the JSON form of a model, which docs/files.md describes. */
+public final class ModelFile {
+  private static final List<String> MODEL_KEYS =
+      List.of("loss", "version", "next_batch", "features", "weights", "intercept");
+  private static final List<String> FEATURE_KEYS = List.of("name", "offset", "scale");
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private ModelFile() {}
+
+  public static String formatModel(Job job, ExportModelResponse model) {
+    ObjectNode document =
+        MAPPER
+            .createObjectNode()
+            .put("loss", EnumNames.format(job.loss()))
+            .put("version", model.getModelVersion())
+            .put("next_batch", model.getNextBatch());
+    ArrayNode features = document.putArray("features");
+    for (Feature feature : job.features()) {
+      features
+          .addObject()
+          .put("name", feature.name())
+          .put("offset", feature.offset())
+          .put("scale", feature.scale());
+    }
+    model.getCoefficients().getWeightsList().forEach(document.putArray("weights")::add);
+    document.put("intercept", model.getCoefficients().getIntercept());
+    return document.toPrettyString() + "\n";
+  }
+
+  /**
+   * Returns the weights in the order of the job's features, followed by the intercept.
+   *
+   * @throws IllegalArgumentException if the file is not a model of {@code job}
+   */
+  public static double[] readCoefficients(Path file, Job job) throws IOException {
+    try {
+      double[] coefficients = parseCoefficients(MAPPER.readTree(Files.readAllBytes(file)), job);
+      new Learner(job).validateCoefficients(coefficients);
+      return coefficients;
+    } catch (JsonProcessingException e) {
+      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+      throw new IllegalArgumentException(
+          "%s%s: invalid JSON: %s".formatted(file, line, e.getOriginalMessage()), e);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static double[] parseCoefficients(JsonNode model, Job job) {
+    checkKeys(model, "the model", MODEL_KEYS);
+    String loss = EnumNames.format(job.loss());
+    if (model.has("loss") && !model.get("loss").asText().equals(loss)) {
+      throw new IllegalArgumentException(
+          "loss is %s, but the job's is \"%s\"".formatted(model.get("loss"), loss));
+    }
+    Map<String, Integer> indexes = indexFeatures(model);
+    double[] coefficients = new double[job.getFeatureCount() + 1];
+    for (int jobIndex = 0; jobIndex < job.getFeatureCount(); jobIndex++) {
+      Feature feature = job.features().get(jobIndex);
+      Integer index = indexes.remove(feature.name());
+      if (index == null) {
+        throw new IllegalArgumentException(
+            "features lacks the job's feature '%s'; add it, with weight 0 to ignore it"
+                .formatted(feature.name()));
+      }
+      checkScaling(model.get("features").get(index), feature);
+      coefficients[jobIndex] = getNumber(model.get("weights").get(index), "weights[" + index + "]");
+    }
+    if (!indexes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the job does not have the features " + String.join(", ", indexes.keySet()));
+    }
+    coefficients[job.getFeatureCount()] = getNumber(model.path("intercept"), "intercept");
+    return coefficients;
+  }
+
+  private static Map<String, Integer> indexFeatures(JsonNode model) {
+    JsonNode features = model.path("features");
+    JsonNode weights = model.path("weights");
+    if (!features.isArray() || !weights.isArray() || features.size() != weights.size()) {
+      throw new IllegalArgumentException(
+          "features and weights must be lists of equal length; found %d features and %d weights"
+              .formatted(features.size(), weights.size()));
+    }
+    Map<String, Integer> indexes = new LinkedHashMap<>();
+    for (int index = 0; index < features.size(); index++) {
+      checkKeys(features.get(index), "features[" + index + "]", FEATURE_KEYS);
+      String name = features.get(index).path("name").asText();
+      if (indexes.put(name, index) != null) {
+        throw new IllegalArgumentException("features has the name '%s' twice".formatted(name));
+      }
+    }
+    return indexes;
+  }
+
+  private static void checkScaling(JsonNode entry, Feature expected) {
+    String suffix = " of feature '" + expected.name() + "'";
+    double offset = entry.has("offset") ? getNumber(entry.get("offset"), "offset" + suffix) : 0;
+    double scale = entry.has("scale") ? getNumber(entry.get("scale"), "scale" + suffix) : 1;
+    if (offset != expected.offset() || scale != expected.scale()) {
+      throw new IllegalArgumentException(
+          "feature '%s' has offset %s and scale %s, but the job's has %s and %s; train on features standardized as in 'ecstream model export'"
+              .formatted(expected.name(), offset, scale, expected.offset(), expected.scale()));
+    }
+  }
+
+  private static void checkKeys(JsonNode node, String description, List<String> knownKeys) {
+    if (!node.isObject()) {
+      throw new IllegalArgumentException(
+          "%s must be an object with the keys %s".formatted(description, knownKeys));
+    }
+    for (Map.Entry<String, JsonNode> property : node.properties()) {
+      if (!knownKeys.contains(property.getKey())) {
+        throw new IllegalArgumentException(
+            "%s has the unknown key '%s'; the keys are %s"
+                .formatted(description, property.getKey(), knownKeys));
+      }
+    }
+  }
+
+  private static double getNumber(JsonNode node, String description) {
+    if (!node.isNumber()) {
+      throw new IllegalArgumentException(
+          "%s is %s, expected a number"
+              .formatted(description, node.isMissingNode() ? "missing" : node));
+    }
+    return node.doubleValue();
+  }
+}

@@ -1,0 +1,113 @@
+package io.ecstream.cli.run;
+
+import io.ecstream.core.model.Loss;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.ResultBatch;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/** Compares the predictions of labelled events with those of the best constant. Unweighted. */
+final class QualityReport {
+  /** Bounds the log loss of a prediction of exactly 0 or 1. */
+  private static final double MIN_LIKELIHOOD = 1e-15;
+
+  private static final String ROW_FORMAT = "%-10s%12.4f%12.4f%n";
+
+  private final DoubleStream.Builder labelBuilder = DoubleStream.builder();
+  private final DoubleStream.Builder predictionBuilder = DoubleStream.builder();
+  private long eventCount;
+
+  void addResults(ResultBatch batch) {
+    ByteBuffer labels = Columns.viewColumn(batch.getEvents().getLabels());
+    ByteBuffer predictions = Columns.viewColumn(batch.getPredictions());
+    while (labels.hasRemaining()) {
+      double label = labels.getDouble();
+      double prediction = predictions.getDouble();
+      if (!Double.isNaN(label)) {
+        labelBuilder.add(label);
+        predictionBuilder.add(prediction);
+      }
+      eventCount++;
+    }
+  }
+
+  /** Returns the table of figures. Call this once, after the last result. */
+  String formatReport(Loss loss) {
+    double[] labels = labelBuilder.build().toArray();
+    double[] predictions = predictionBuilder.build().toArray();
+    String counts = formatText("%,d events, %,d labelled%n", eventCount, labels.length);
+    if (labels.length == 0) {
+      return counts;
+    }
+    double[] constant = new double[labels.length];
+    Arrays.fill(constant, Arrays.stream(labels).average().orElseThrow());
+    return counts
+        + switch (loss) {
+          case LOGISTIC ->
+              formatText("%22s%12s%n", "model", "base rate")
+                  + formatText(
+                      ROW_FORMAT,
+                      "log loss",
+                      computeLogLoss(labels, predictions),
+                      computeLogLoss(labels, constant))
+                  + formatText(ROW_FORMAT, "AUC", computeAuc(labels, predictions), 0.5);
+          case SQUARED ->
+              formatText("%22s%12s%n", "model", "label mean")
+                  + formatText(
+                      ROW_FORMAT,
+                      "RMSE",
+                      computeRmse(labels, predictions),
+                      computeRmse(labels, constant));
+        };
+  }
+
+  static double computeLogLoss(double[] labels, double[] predictions) {
+    return IntStream.range(0, labels.length)
+        .mapToDouble(row -> labels[row] == 1 ? predictions[row] : 1 - predictions[row])
+        .map(likelihood -> -Math.log(Math.max(likelihood, MIN_LIKELIHOOD)))
+        .average()
+        .orElseThrow();
+  }
+
+  static double computeRmse(double[] labels, double[] predictions) {
+    return Math.sqrt(
+        IntStream.range(0, labels.length)
+            .mapToDouble(row -> Math.pow(predictions[row] - labels[row], 2))
+            .average()
+            .orElseThrow());
+  }
+
+  /** Returns the share of correctly ordered pairs, in which a tie counts half; NaN for one class. */
+  static double computeAuc(double[] labels, double[] predictions) {
+    double[] positives = sortPredictions(labels, predictions, 1);
+    double[] negatives = sortPredictions(labels, predictions, 0);
+    double pairCount = 0;
+    int lowerCount = 0;
+    int lowerOrEqualCount = 0;
+    for (double positive : positives) {
+      while (lowerCount < negatives.length && negatives[lowerCount] < positive) {
+        lowerCount++;
+      }
+      while (lowerOrEqualCount < negatives.length && negatives[lowerOrEqualCount] <= positive) {
+        lowerOrEqualCount++;
+      }
+      pairCount += lowerCount / 2.0 + lowerOrEqualCount / 2.0;
+    }
+    return pairCount / positives.length / negatives.length;
+  }
+
+  private static double[] sortPredictions(double[] labels, double[] predictions, int label) {
+    return IntStream.range(0, labels.length)
+        .filter(row -> labels[row] == label)
+        .mapToDouble(row -> predictions[row])
+        .sorted()
+        .toArray();
+  }
+
+  private static String formatText(String format, Object... values) {
+    return String.format(Locale.ROOT, format, values);
+  }
+}
