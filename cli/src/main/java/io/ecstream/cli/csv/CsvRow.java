@@ -104,9 +104,13 @@ public final class CsvRow {
     return !hasSurplusValue && skipLeadingSpace(text, 0, end) == end;
   }
 
-  /** Requires a field for every named column, and only empty fields beyond the header. */
+  /**
+   * Requires a field for every named column and none beyond the header. Even an empty surplus field
+   * can mean that an unquoted delimiter has shifted the values.
+   */
   void checkFieldCount() {
-    boolean isValid = !hasSurplusValue;
+    boolean hasSurplusField = fieldCount > header.names().size();
+    boolean isValid = !hasSurplusField;
     for (int column = fieldCount; column < boundaries.length - 1; column++) {
       isValid &= header.names().get(column).isEmpty();
       boundaries[column + 1] = boundaries[column];
@@ -121,7 +125,7 @@ public final class CsvRow {
                   fieldCount == 1 ? "" : "s",
                   header.line(),
                   header.names().size(),
-                  hasSurplusValue ? "; quote any value that contains the delimiter" : ""));
+                  hasSurplusField ? "; quote any value that contains the delimiter" : ""));
     }
   }
 

@@ -1,0 +1,88 @@
+package io.ecstream.cli.consume;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.protocol.v1.Subscription;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ResultFileTest {
+  private static final List<String> ROWS =
+      List.of(
+          "0,0,0,a,10,1,0.5\n",
+          "1,0,0,\"b\n2,0,0,c,12,,0.5\n\"\"\",11,,0.5\n",
+          "2,1,1,c\0,12,0,0.25\n",
+          "3,1,1,d,13,0,0.125\n");
+
+  @TempDir Path directory;
+
+  @Test
+  void continuesAfterAKillAtEveryByte() throws IOException {
+    String complete = joinRows(ROWS.size());
+    for (int position = 0; position <= ROWS.size(); position++) {
+      int syncedLength = position == 0 ? 0 : joinRows(position).length();
+      for (int length = syncedLength; length <= complete.length(); length++) {
+        assertThat(continueFile(complete.substring(0, length), position)).isEqualTo(complete);
+      }
+    }
+  }
+
+  @Test
+  void rewritesUnsyncedRowsThatAPowerLossZeroed() throws IOException {
+    String damaged = joinRows(1) + "1,0,0,\"" + "\0".repeat(30) + ",0.25\n" + ROWS.get(3);
+
+    assertThat(continueFile(damaged, 1)).isEqualTo(joinRows(4));
+    assertThat(continueFile("\0".repeat(4096), 0)).isEqualTo(joinRows(4));
+  }
+
+  @Test
+  void dropsATornLineEvenIfNothingFollows() throws IOException {
+    assertThat(continueFile(joinRows(4) + "4,2,2,\"e", 4)).isEqualTo(joinRows(4));
+  }
+
+  @Test
+  void startsANewFileAtThePosition() throws IOException {
+    assertThat(continueFile("", 3)).isEqualTo(joinRows(0) + ROWS.get(3));
+  }
+
+  @Test
+  void refusesAFileThatDoesNotFitAndLeavesItUnchanged() {
+    assertRefusal("my notes", 0, "not the header");
+    assertRefusal(joinRows(1) + "1,0", 3, "offsets 0 to 0, but the subscription continues at offset 3");
+    assertRefusal(joinRows(0) + ROWS.get(3), 1, "offsets 3 to 3");
+    assertRefusal(joinRows(1) + ROWS.get(3), 0, "does not have offset 1");
+    assertRefusal(joinRows(4) + "4,1,1,e,14,0,0.5\n", 0, "the cluster has only 4 results");
+    assertRefusal(joinRows(2).replace("0.5", "0.6") + "2,1", 0, "differs from the cluster's");
+  }
+
+  private void assertRefusal(String content, int position, String expectedMessage) {
+    assertThatThrownBy(() -> continueFile(content, position))
+        .hasMessageContainingAll("does not fit subscription 'default'", expectedMessage);
+    assertThat(directory.resolve("results.csv")).hasBinaryContent(content.getBytes(UTF_8));
+  }
+
+  private String continueFile(String content, int position) throws IOException {
+    Path file = Files.writeString(directory.resolve("results.csv"), content);
+    Subscription subscription =
+        Subscription.newBuilder()
+            .setName("default")
+            .setPosition(position)
+            .setLag(ROWS.size() - position)
+            .build();
+    try (ResultFile output = ResultFile.open(file, subscription)) {
+      output.write(String.join("", ROWS.subList(position, ROWS.size())).getBytes(UTF_8));
+    }
+    return Files.readString(file);
+  }
+
+  private static String joinRows(int rowCount) {
+    return ResultCsvWriter.HEADER_LINE + String.join("", ROWS.subList(0, rowCount));
+  }
+}

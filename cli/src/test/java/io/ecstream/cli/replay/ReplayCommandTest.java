@@ -1,0 +1,105 @@
+package io.ecstream.cli.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.cli.CommandResult;
+import io.ecstream.cli.csv.ResultCsvWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplayCommandTest {
+  private static final String JOB =
+      """
+      features: [{name: x, offset: 1, scale: 2}]
+      loss: squared
+      optimizer: {learning_rate: 0.25}
+      batch: {max_events: 2}
+      """;
+  private static final String HEADER = "stream,event_id,label,x\n";
+
+  // The first micro-batch has the error -2 at x = 2, which gives w = 1 and b = 0.5.
+  private static final String RESULTS =
+      """
+      0,0,0,b,1,2,0.0
+      1,0,0,a,1,,0.0
+      2,1,1,a,2,,1.5
+      3,3,1,b,2,,0.5
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void acceptsResultsThatInterleaveTheInputs() throws IOException {
+    CommandResult result = runReplay(RESULTS);
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+    assertThat(result.output()).contains("4 results in 3 micro-batches agree");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1.5 | 1.5000000000000002 | offset 2: probability is 1.5000000000000002, expected 1.5
+          3,3,1,b,2 | 3,3,2,b,2 | offset 3: model_version is 2, expected 1
+          3,3,1,b,2 | 4,3,1,b,2 | expected offset 3
+          3,3,1,b,2 | 3,0,1,b,2 | the batch number decreases
+          3,3,1,b,2 | 3,3,1,a,2 | is a duplicate or has no input event
+          2,1,1,a,2, | 2,1,1,a,2,7 | is a duplicate or has no input event
+          2,1,1,a | 2,0,0,a | has more than 2 events
+          """)
+  void namesTheFirstDisagreement(String original, String replacement, String expectedMessage)
+      throws IOException {
+    CommandResult result = runReplay(RESULTS.replace(original, replacement));
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errors()).contains(expectedMessage);
+  }
+
+  @Test
+  void refusesMissingResultsUnlessPartial() throws IOException {
+    String prefix = RESULTS.replace("3,3,1,b,2,,0.5\n", "");
+
+    assertThat(runReplay(prefix).errors()).contains("has no result (stream 'b', event_id 2");
+    assertThat(runReplay(prefix, "--partial").exitCode()).isZero();
+  }
+
+  @Test
+  void appliesAnImportAtItsBatch() throws IOException {
+    Path model =
+        writeFile(
+            "model.json",
+            """
+            {"features": [{"name": "x", "offset": 1, "scale": 2}], "weights": [0], "intercept": 9}
+            """);
+    String results = RESULTS.replace("3,3,1,b,2,,0.5", "3,3,2,b,2,,9.0");
+
+    assertThat(runReplay(results, "--import=2=" + model).exitCode()).isZero();
+    assertThat(runReplay(results).errors()).contains("--import");
+  }
+
+  private CommandResult runReplay(String results, String... extraArguments) throws IOException {
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "replay",
+                "--job=" + writeFile("job.yaml", JOB),
+                "--input=" + writeFile("a.csv", HEADER + "a,1,,7\na,2,,3\n"),
+                "--input=" + writeFile("b.csv", HEADER + "b,1,2,5\nb,2,,\n"),
+                "--results=" + writeFile("results.csv", ResultCsvWriter.HEADER_LINE + results)));
+    arguments.addAll(List.of(extraArguments));
+    return CommandResult.runCommand(arguments.toArray());
+  }
+
+  private Path writeFile(String name, String content) throws IOException {
+    return Files.writeString(directory.resolve(name), content);
+  }
+}
