@@ -4,6 +4,12 @@ import io.ecstream.cli.cluster.ClusterCommand;
 import io.ecstream.cli.cluster.NodeCommand;
 import io.ecstream.cli.job.JobCommand;
 import io.ecstream.launcher.CodeParameters;
+import io.ecstream.cli.run.RunCommand;
+import io.ecstream.cli.produce.ProduceCommand;
+import io.ecstream.cli.consume.ConsumeCommand;
+import io.ecstream.cli.subscription.SubscriptionCommand;
+import io.ecstream.cli.model.ModelCommand;
+import io.ecstream.cli.replay.ReplayCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -21,9 +27,15 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       // One per line, in the order of the help text.
+      RunCommand.class,
       JobCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      ProduceCommand.class,
+      ConsumeCommand.class,
+      SubscriptionCommand.class,
+      ModelCommand.class,
+      ReplayCommand.class,
     })
 public final class Main {
   @Option(

@@ -7,8 +7,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
-/** Prints a count and its rate at intervals in which it changed. Thread-safe. */
+/** Prints, at intervals, a count and its rate, or else why it has not changed. Thread-safe. */
 public final class ProgressReporter implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
@@ -19,6 +20,7 @@ public final class ProgressReporter implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("progress").factory());
+  private volatile Supplier<String> getProblem = () -> "";
   private long printedCount;
 
   /** Starts to print lines such as "1,000 {@code subject} (500/s)". */
@@ -28,6 +30,11 @@ public final class ProgressReporter implements AutoCloseable {
     this.subject = subject;
     timer.scheduleAtFixedRate(
         this::printProgress, INTERVAL.toMillis(), INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** {@code getProblem} returns what delays the work, or the empty string. */
+  public void setProblemSupplier(Supplier<String> getProblem) {
+    this.getProblem = getProblem;
   }
 
   public void addCount(long increment) {
@@ -56,6 +63,11 @@ public final class ProgressReporter implements AutoCloseable {
       long rate = (currentCount - printedCount) / INTERVAL.toSeconds();
       errors.printf(Locale.ROOT, "%,d %s (%,d/s)%n", currentCount, subject, rate);
       printedCount = currentCount;
+      return;
+    }
+    String problem = getProblem.get();
+    if (!problem.isEmpty()) {
+      errors.printf(Locale.ROOT, "%,d %s; retrying: %s%n", currentCount, subject, problem);
     }
   }
 

@@ -97,7 +97,7 @@ public record CsvHeader(
 
   /** Fails if the name of {@code column} could not be decoded. */
   public void checkEncoding(int column) {
-    if (!StandardCharsets.UTF_8.newEncoder().canEncode(names.get(column))) {
+    if (TextInput.hasUndecodableBytes(names.get(column))) {
       throw new CsvException(
           inputName, line, "the name of column %d %s".formatted(column + 1, CsvRow.ENCODING_FAULT));
     }

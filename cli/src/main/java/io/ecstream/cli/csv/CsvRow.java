@@ -15,7 +15,6 @@ public final class CsvRow {
 
   private final CsvHeader header;
   private final NumberParser numberParser;
-  private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
 
   /** Field i is {@code text[boundaries[i], boundaries[i + 1])}. */
   private char[] text = new char[1024];
@@ -40,17 +39,13 @@ public final class CsvRow {
     return new String(text, boundaries[column], boundaries[column + 1] - boundaries[column]);
   }
 
-  /** Returns the field as UTF-8. */
-  public byte[] getUtf8(int column) {
+  /** Like {@link #getText}, but fails if the field had undecodable bytes. */
+  public String getDecodedText(int column) {
     String field = getText(column);
-    byte[] bytes = field.getBytes(StandardCharsets.UTF_8);
-    // String.getBytes encodes the marker of undecodable input as a question mark.
-    for (byte value : bytes) {
-      if (value == '?' && !encoder.canEncode(field)) {
-        throw createException(column, ENCODING_FAULT);
-      }
+    if (TextInput.hasUndecodableBytes(field)) {
+      throw createException(column, ENCODING_FAULT);
     }
-    return bytes;
+    return field;
   }
 
   /** Returns the field as a number; NaN if the value is missing. */

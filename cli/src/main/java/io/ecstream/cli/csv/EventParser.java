@@ -2,7 +2,8 @@ package io.ecstream.cli.csv;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.ecstream.protocol.Columns;
+import io.ecstream.client.Event;
+import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
@@ -59,67 +60,45 @@ final class EventParser {
   }
 
   ParsedBlock parseBlock(RowBlock block) {
-    ColumnBuffers buffers = new ColumnBuffers(block.getMaxRowCount());
+    EventCollector collector = new EventCollector();
     CsvException failure = null;
     try {
-      block.forEachRow(buffers::addRow);
+      block.forEachRow(collector::addRow);
     } catch (CsvException e) {
       failure = e;
     }
-    // The validator checks column by column, so the rows before an invalid one are checked again.
-    EventColumns events = buffers.toEvents();
-    while (true) {
-      try {
-        validator.validateColumns(events);
-        return new ParsedBlock(events, failure, buffers.zeroLabelLine, buffers.negativeLabelLine);
-      } catch (InvalidEventException e) {
-        failure = new CsvException(inputName, buffers.lines[e.getEventIndex()], e.getReason());
-        events = Columns.sliceEvents(events, 0, e.getEventIndex());
-      }
-    }
+    return new ParsedBlock(
+        collector.events.takeColumns(),
+        failure,
+        collector.zeroLabelLine,
+        collector.negativeLabelLine);
   }
 
-  private final class ColumnBuffers {
-    private final ByteArrayOutputStream streamNames = new ByteArrayOutputStream();
-    private final ByteBuffer streamLengths;
-    private final ByteBuffer eventIds;
-    private final ByteBuffer labels;
-    private final ByteBuffer sampleWeights;
-    private final ByteBuffer features;
-    private final long[] lines;
-    private int rowCount;
+  private final class EventCollector {
+    private final EventColumnsBuilder events = new EventColumnsBuilder();
+    private final double[] features = new double[featureColumns.length];
     private long zeroLabelLine;
     private long negativeLabelLine;
 
-    ColumnBuffers(int capacity) {
-      streamLengths = allocateColumn(capacity * Character.BYTES);
-      eventIds = allocateColumn(capacity * Long.BYTES);
-      labels = allocateColumn(capacity * Double.BYTES);
-      sampleWeights = allocateColumn(sampleWeightColumn < 0 ? 0 : capacity * Double.BYTES);
-      features = allocateColumn(capacity * featureColumns.length * Double.BYTES);
-      lines = new long[capacity];
+    void addRow(CsvRow row) {
+      String stream = row.getDecodedText(streamColumn);
+      long eventId = row.getInteger(eventIdColumn);
+      double label = parseLabel(row);
+      double sampleWeight = parseSampleWeight(row);
+      for (int index = 0; index < features.length; index++) {
+        features[index] = row.getNumber(featureColumns[index]);
+      }
+      try {
+        validator.validateEvent(stream, eventId, label, sampleWeight, features);
+      } catch (InvalidEventException e) {
+        throw new CsvException(inputName, row.getLine(), e.getReason());
+      }
+      events.addEvent(new Event(stream, eventId, label, sampleWeight, features));
     }
 
-    void addRow(CsvRow row) {
-      byte[] stream = row.getUtf8(streamColumn);
-      if (stream.length > EventValidator.MAX_STREAM_BYTES) {
-        throw row.createException(
-            streamColumn,
-            "has %d bytes, the limit is %d"
-                .formatted(stream.length, EventValidator.MAX_STREAM_BYTES));
-      }
-      streamLengths.putChar((char) stream.length);
-      eventIds.putLong(row.getInteger(eventIdColumn));
-      labels.putDouble(parseLabel(row));
-      if (sampleWeightColumn >= 0) {
-        double weight = row.getNumber(sampleWeightColumn);
-        sampleWeights.putDouble(Double.isNaN(weight) ? 1 : weight);
-      }
-      for (int column : featureColumns) {
-        features.putDouble(row.getNumber(column));
-      }
-      streamNames.writeBytes(stream);
-      lines[rowCount++] = row.getLine();
+    private double parseSampleWeight(CsvRow row) {
+      double weight = sampleWeightColumn < 0 ? 1 : row.getNumber(sampleWeightColumn);
+      return Double.isNaN(weight) ? 1 : weight;
     }
 
     private double parseLabel(CsvRow row) {
@@ -133,28 +112,6 @@ final class EventParser {
         negativeLabelLine = row.getLine();
       }
       return 0;
-    }
-
-    /** Returns the complete rows. */
-    EventColumns toEvents() {
-      return EventColumns.newBuilder()
-          .setStreamLengths(wrapColumn(streamLengths))
-          .setStreamNames(UnsafeByteOperations.unsafeWrap(streamNames.toByteArray()))
-          .setEventIds(wrapColumn(eventIds))
-          .setLabels(wrapColumn(labels))
-          .setSampleWeights(wrapColumn(sampleWeights))
-          .setFeatures(wrapColumn(features))
-          .build();
-    }
-
-    private static ByteBuffer allocateColumn(int byteCount) {
-      return ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
-    }
-
-    @SuppressWarnings("ByteBufferBackingArray")
-    private ByteString wrapColumn(ByteBuffer column) {
-      int rowBytes = column.capacity() / lines.length;
-      return UnsafeByteOperations.unsafeWrap(column.array(), 0, rowCount * rowBytes);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.cli.csv;
 
+import io.ecstream.client.Result;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,8 +15,8 @@ public final class ResultCsvReader implements Closeable {
   private static final int BLOCK_ROW_COUNT = 2048;
 
   private final CsvInput input;
-  private final BlockPipeline<List<ResultRow>> blocks;
-  private Iterator<ResultRow> rows = Collections.emptyIterator();
+  private final BlockPipeline<List<Result>> blocks;
+  private Iterator<Result> rows = Collections.emptyIterator();
 
   public ResultCsvReader(Path file) throws IOException {
     input = CsvInput.open(file, new CsvOptions(), ResultCsvWriter.COLUMNS);
@@ -25,9 +26,9 @@ public final class ResultCsvReader implements Closeable {
   }
 
   /** Returns the next row, or null at the end. */
-  public @Nullable ResultRow readRow() throws InterruptedException {
+  public @Nullable Result readResult() throws InterruptedException {
     while (!rows.hasNext()) {
-      List<ResultRow> block = blocks.takeBlock();
+      List<Result> block = blocks.takeBlock();
       if (block == null) {
         return null;
       }
@@ -36,12 +37,12 @@ public final class ResultCsvReader implements Closeable {
     return rows.next();
   }
 
-  private static List<ResultRow> parseRows(RowBlock block, int[] columns) {
-    List<ResultRow> parsedRows = new ArrayList<>(block.getMaxRowCount());
+  private static List<Result> parseRows(RowBlock block, int[] columns) {
+    List<Result> parsedRows = new ArrayList<>(block.getMaxRowCount());
     block.forEachRow(
         row ->
             parsedRows.add(
-                new ResultRow(
+                new Result(
                     row.getInteger(columns[0]),
                     row.getInteger(columns[1]),
                     row.getInteger(columns[2]),

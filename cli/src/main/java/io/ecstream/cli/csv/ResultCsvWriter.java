@@ -3,7 +3,7 @@ package io.ecstream.cli.csv;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
-import io.ecstream.protocol.Columns;
+import io.ecstream.client.ResultColumns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.io.IOException;
@@ -46,28 +46,19 @@ public final class ResultCsvWriter {
   }
 
   /** Writes the first {@code rowCount} results of {@code batch}. */
-  public void writeResults(ResultBatch batch, int rowCount) {
-    EventColumns events = batch.getEvents();
-    ByteBuffer streamLengths = Columns.viewColumn(events.getStreamLengths());
-    byte[] streamNames = events.getStreamNames().toByteArray();
-    ByteBuffer eventIds = Columns.viewColumn(events.getEventIds());
-    ByteBuffer labels = Columns.viewColumn(events.getLabels());
-    ByteBuffer predictions = Columns.viewColumn(batch.getPredictions());
+  public void writeResults(ResultColumns batch, int rowCount) {
     String batchNumber = Long.toString(batch.getBatch());
     String modelVersion = Long.toString(batch.getModelVersion());
-    int namePosition = 0;
     for (int row = 0; row < rowCount; row++) {
-      int nameLength = streamLengths.getChar();
       writer.writeRecord(
           Long.toString(batch.getFirstOffset() + row),
           batchNumber,
           modelVersion,
-          new String(streamNames, namePosition, nameLength, StandardCharsets.UTF_8),
-          Long.toString(eventIds.getLong()),
-          formatLabel(labels.getDouble()),
+          batch.getStream(row),
+          Long.toString(batch.getEventId(row)),
+          formatLabel(batch.getLabel(row)),
           // Since Java 19, this is the shortest decimal that parses to the same bits.
-          Double.toString(predictions.getDouble()));
-      namePosition += nameLength;
+          Double.toString(batch.getPrediction(row)));
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
@@ -42,6 +43,12 @@ record TextInput(String name, BufferedReader reader, boolean isRegularFile) impl
       bytes.close();
       throw new IOException("%s cannot be read: %s".formatted(file, e), e);
     }
+  }
+
+  static boolean hasUndecodableBytes(String text) {
+    // The marker can also be the second half of a valid surrogate pair.
+    return text.contains(MALFORMED_INPUT_MARKER)
+        && !StandardCharsets.UTF_8.newEncoder().canEncode(text);
   }
 
   private static InputStream decompressBytes(InputStream bytes) throws IOException {

@@ -24,6 +24,10 @@ public final class JobInferenceOptions {
       description = "A column that is not a feature. Repeatable.")
   private List<String> excludedNames = new ArrayList<>();
 
+  public boolean isDefault() {
+    return loss == Loss.LOGISTIC && excludedNames.isEmpty();
+  }
+
   /** Returns the job for {@code file}, and prints progress and notes to {@code errors}. */
   public Job inferJob(Path file, CsvOptions csvOptions, PrintWriter errors)
       throws IOException, InterruptedException {

@@ -6,22 +6,16 @@ import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A running hash of the events read so far. Each column has its own digest, so the value depends
- * neither on request boundaries nor on the spelling of the CSV. The cursor is, big-endian:
- *
- * <pre>
- * int8      format version, 1
- * int64     event count
- * byte[32]  SHA-256 of the SHA-256 digests of the six columns
- * </pre>
+ * A running SHA-256 hash of events. Each column has its own digest, so the hash depends neither on
+ * request boundaries nor on the spelling of the CSV.
  */
 final class PrefixDigest {
-  private static final byte FORMAT_VERSION = 1;
-  private static final int CURSOR_BYTES = 1 + Long.BYTES + 32;
+  private static final int HASH_BYTES = 16;
   private static final int COLUMN_COUNT = 6;
 
   private final List<MessageDigest> columnDigests =
@@ -29,16 +23,16 @@ final class PrefixDigest {
   private long eventCount;
 
   void addEvents(EventColumns events) {
-    List<ByteString> columns =
+    List<ByteBuffer> columns =
         List.of(
-            events.getStreamLengths(),
-            events.getStreamNames(),
-            events.getEventIds(),
-            events.getLabels(),
-            events.getSampleWeights(),
-            events.getFeatures());
+            events.getStreamLengths().asReadOnlyByteBuffer(),
+            events.getStreamNames().asReadOnlyByteBuffer(),
+            events.getEventIds().asReadOnlyByteBuffer(),
+            events.getLabels().asReadOnlyByteBuffer(),
+            listExplicitWeights(events),
+            events.getFeatures().asReadOnlyByteBuffer());
     for (int index = 0; index < COLUMN_COUNT; index++) {
-      columnDigests.get(index).update(columns.get(index).asReadOnlyByteBuffer());
+      columnDigests.get(index).update(columns.get(index));
     }
     eventCount += Columns.countEvents(events);
   }
@@ -47,7 +41,7 @@ final class PrefixDigest {
     return eventCount;
   }
 
-  byte[] computeHash() {
+  ByteString computeHash() {
     MessageDigest combined = createDigest();
     try {
       for (MessageDigest digest : columnDigests) {
@@ -56,16 +50,20 @@ final class PrefixDigest {
     } catch (CloneNotSupportedException e) {
       throw new AssertionError("the JDK's SHA-256 is cloneable", e);
     }
-    return combined.digest();
+    return ByteString.copyFrom(Arrays.copyOf(combined.digest(), HASH_BYTES));
   }
 
-  ByteString toCursor() {
-    return ByteString.copyFrom(
-        ByteBuffer.allocate(CURSOR_BYTES)
-            .put(FORMAT_VERSION)
-            .putLong(eventCount)
-            .put(computeHash())
-            .flip());
+  /** Returns index and value of each weight other than 1, since a column of ones can be absent. */
+  private ByteBuffer listExplicitWeights(EventColumns events) {
+    ByteBuffer weights = Columns.viewColumn(events.getSampleWeights());
+    ByteBuffer entries = ByteBuffer.allocate(2 * weights.remaining());
+    for (long eventIndex = eventCount; weights.hasRemaining(); eventIndex++) {
+      double weight = weights.getDouble();
+      if (weight != 1) {
+        entries.putLong(eventIndex).putDouble(weight);
+      }
+    }
+    return entries.flip();
   }
 
   private static MessageDigest createDigest() {

@@ -1,10 +1,10 @@
 package io.ecstream.cli.replay;
 
-import io.ecstream.cli.csv.ResultRow;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.ReferenceRun;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.client.Result;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ final class ReplayChecker {
   private final NavigableMap<Long, double[]> pendingImports;
 
   // The current micro-batch.
-  private final List<ResultRow> results = new ArrayList<>();
+  private final List<Result> results = new ArrayList<>();
   private final ByteBuffer features;
   private final ByteBuffer labels;
   private final ByteBuffer sampleWeights;
@@ -45,7 +45,7 @@ final class ReplayChecker {
     sampleWeights = LittleEndian.allocateBytes(columnBytes);
   }
 
-  void addResult(ResultRow result) throws InterruptedException {
+  void addResult(Result result) throws InterruptedException {
     if (result.offset() != nextOffset) {
       throw createMismatch(
           result, "expected offset %d; the results must be complete from 0".formatted(nextOffset));
@@ -97,7 +97,7 @@ final class ReplayChecker {
     return batchCount;
   }
 
-  private static void checkResult(ResultRow result, long version, double prediction) {
+  private static void checkResult(Result result, long version, double prediction) {
     if (result.modelVersion() != version) {
       throw createMismatch(
           result,
@@ -110,7 +110,7 @@ final class ReplayChecker {
     }
   }
 
-  private static IllegalArgumentException createMismatch(ResultRow result, String reason) {
+  private static IllegalArgumentException createMismatch(Result result, String reason) {
     return new IllegalArgumentException(
         "mismatch at offset %d: %s".formatted(result.offset(), reason));
   }

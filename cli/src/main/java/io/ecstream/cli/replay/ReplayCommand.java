@@ -5,11 +5,11 @@ import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.ResultCsvReader;
-import io.ecstream.cli.csv.ResultRow;
 import io.ecstream.cli.model.ModelFile;
 import io.ecstream.core.model.Job;
 import io.ecstream.server.config.JobFile;
 import io.ecstream.server.source.RequestPreparer;
+import io.ecstream.client.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,7 +88,7 @@ public final class ReplayCommand implements Callable<Integer> {
     try (ResultCsvReader results = new ResultCsvReader(resultFile);
         ProgressReporter progress =
             new ProgressReporter(spec.commandLine().getErr(), "results checked")) {
-      for (ResultRow result = results.readRow(); result != null; result = results.readRow()) {
+      for (Result result = results.readResult(); result != null; result = results.readResult()) {
         checker.addResult(result);
         progress.addCount(1);
       }

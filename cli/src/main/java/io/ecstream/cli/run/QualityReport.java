@@ -1,7 +1,7 @@
 package io.ecstream.cli.run;
 
 import io.ecstream.core.model.Loss;
-import io.ecstream.protocol.Columns;
+import io.ecstream.client.ResultColumns;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -20,18 +20,14 @@ final class QualityReport {
   private final DoubleStream.Builder predictionBuilder = DoubleStream.builder();
   private long eventCount;
 
-  void addResults(ResultBatch batch) {
-    ByteBuffer labels = Columns.viewColumn(batch.getEvents().getLabels());
-    ByteBuffer predictions = Columns.viewColumn(batch.getPredictions());
-    while (labels.hasRemaining()) {
-      double label = labels.getDouble();
-      double prediction = predictions.getDouble();
-      if (!Double.isNaN(label)) {
-        labelBuilder.add(label);
-        predictionBuilder.add(prediction);
+  void addResults(ResultColumns batch) {
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      if (!Double.isNaN(batch.getLabel(row))) {
+        labelBuilder.add(batch.getLabel(row));
+        predictionBuilder.add(batch.getPrediction(row));
       }
-      eventCount++;
     }
+    eventCount += batch.getRowCount();
   }
 
   /** Returns the table of figures. Call this once, after the last result. */

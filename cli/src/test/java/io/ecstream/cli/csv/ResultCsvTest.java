@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.client.Result;
+import io.ecstream.client.ResultColumns;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -24,9 +26,9 @@ class ResultCsvTest {
     Path file =
         writeRows(
             List.of(
-                new ResultRow(0, 3, 2, "UA", -5, 1, 0.25),
-                new ResultRow(1, 3, 2, "007", 6, Double.NaN, 1e-260),
-                new ResultRow(2, 4, 3, "a \"b\"", 7, -2.5, 1)));
+                new Result(0, 3, 2, "UA", -5, 1, 0.25),
+                new Result(1, 3, 2, "007", 6, Double.NaN, 1e-260),
+                new Result(2, 4, 3, "a \"b\"", 7, -2.5, 1)));
 
     assertThat(Files.readString(file))
         .isEqualTo(
@@ -42,33 +44,33 @@ class ResultCsvTest {
   void roundTripsEveryNameAndEveryBit() throws Exception {
     List<String> names = List.of("", " a ", "a,b", "a\r\nb", "a\rb", "\"", "=1+1", "NA", "東京\0");
     Random random = new Random(2);
-    List<ResultRow> rows = new ArrayList<>();
+    List<Result> rows = new ArrayList<>();
     for (int offset = 0; offset < 20_000; offset++) {
       double prediction = Double.longBitsToDouble(random.nextLong(Double.doubleToLongBits(1)));
       String name = names.get(offset % names.size());
-      rows.add(new ResultRow(offset, 1, 2, name, random.nextLong(), offset % 2, prediction));
+      rows.add(new Result(offset, 1, 2, name, random.nextLong(), offset % 2, prediction));
     }
 
     try (ResultCsvReader reader = new ResultCsvReader(writeRows(rows))) {
-      for (ResultRow row : rows) {
-        assertThat(reader.readRow()).isEqualTo(row);
+      for (Result row : rows) {
+        assertThat(reader.readResult()).isEqualTo(row);
       }
-      assertThat(reader.readRow()).isNull();
+      assertThat(reader.readResult()).isNull();
     }
   }
 
-  private Path writeRows(List<ResultRow> rows) throws IOException {
+  private Path writeRows(List<Result> rows) throws IOException {
     Path file = directory.resolve("results.csv");
     try (OutputStream output = Files.newOutputStream(file)) {
       ResultCsvWriter writer = new ResultCsvWriter(output);
       writer.writeHeader();
-      rows.forEach(row -> writer.writeResults(createBatch(row), 1));
+      rows.forEach(row -> writer.writeResults(new ResultColumns(createBatch(row)), 1));
       writer.flush();
     }
     return file;
   }
 
-  private static ResultBatch createBatch(ResultRow row) {
+  private static ResultBatch createBatch(Result row) {
     ByteString name = ByteString.copyFromUtf8(row.stream());
     return ResultBatch.newBuilder()
         .setFirstOffset(row.offset())

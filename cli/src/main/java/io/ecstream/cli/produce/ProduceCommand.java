@@ -1,0 +1,52 @@
+package io.ecstream.cli.produce;
+
+import io.ecstream.cli.ConfigOption;
+import io.ecstream.cli.csv.CsvOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "produce",
+    description = {
+      "Send the events of a CSV, exactly once.",
+      "Retries refusals and failovers, and exits 0 once every event is acknowledged. Run again on"
+          + " the same input, it resumes after the committed events."
+    })
+public final class ProduceCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ConfigOption configOption;
+  @Mixin private CsvOptions csvOptions;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Events per second. Default: no limit.")
+  private double eventsPerSecond = Double.POSITIVE_INFINITY;
+
+  @Option(
+      names = "--producer-id",
+      paramLabel = "ID",
+      description = "The name of this input in the cluster. Default: derived from its content.")
+  private @Nullable String producerId;
+
+  @Parameters(paramLabel = "INPUT", description = "A CSV, plain or gzip; - is standard input.")
+  private Path inputFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!(eventsPerSecond > 0)) {
+      throw new ParameterException(
+          spec.commandLine(), "--rate must be positive, found " + eventsPerSecond);
+    }
+    new CsvSender(
+            configOption.readConfig(), csvOptions, eventsPerSecond, spec.commandLine().getErr())
+        .sendFile(inputFile, producerId);
+    return 0;
+  }
+}

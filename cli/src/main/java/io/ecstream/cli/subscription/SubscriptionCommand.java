@@ -1,0 +1,106 @@
+package io.ecstream.cli.subscription;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.ecstream.cli.ConfigOption;
+import io.ecstream.cli.StandardOutput;
+import io.ecstream.client.AdminClient;
+import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.Subscription;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code ecstream subscription}. */
+@Command(
+    name = "subscription",
+    description = "List, create and delete subscriptions.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class SubscriptionCommand {
+  @Spec private CommandSpec spec;
+
+  @Command(name = "list", description = "Print each subscription's position and lag.")
+  void listSubscriptions(
+      @Mixin ConfigOption configOption,
+      @Option(names = "--json", description = "Print JSON.") boolean printsJson)
+      throws IOException, InterruptedException {
+    try (AdminClient admin = new AdminClient(ClientConfigs.create(configOption.readConfig()))) {
+      ListSubscriptionsResponse response = admin.listSubscriptions();
+      StandardOutput.writeText(
+          printsJson ? formatJson(response) : formatTable(response.getSubscriptionsList()));
+    }
+  }
+
+  @Command(
+      name = "create",
+      description = {
+        "Create a subscription, unless it exists.",
+        "It retains every result until it has consumed it, which counts toward the backlog."
+      })
+  void createSubscription(
+      @Mixin ConfigOption configOption,
+      @Option(
+              names = "--at-end",
+              description = "Start after the last event. Default: at the first retained offset.")
+          boolean startsAtEnd,
+      @Parameters(paramLabel = "NAME", description = "The name, of 1 to 256 bytes.") String name)
+      throws IOException, InterruptedException {
+    try (AdminClient admin = openAdminClient(configOption)) {
+      StandardOutput.writeText(formatTable(List.of(admin.createSubscription(name, startsAtEnd))));
+    }
+  }
+
+  @Command(
+      name = "delete",
+      description = "Delete a subscription, and release the results that only it retained.")
+  void deleteSubscription(
+      @Mixin ConfigOption configOption,
+      @Parameters(paramLabel = "NAME", description = "The subscription.") String name)
+      throws InterruptedException {
+    try (AdminClient admin = openAdminClient(configOption)) {
+      admin.deleteSubscription(name);
+    }
+    spec.commandLine().getErr().println("Deleted subscription '" + name + "'.");
+  }
+
+  private static AdminClient openAdminClient(ConfigOption configOption) {
+    return new AdminClient(ClientConfigs.createAdmin(configOption.readConfig()));
+  }
+
+  private static String formatTable(List<Subscription> subscriptions) {
+    int nameWidth = subscriptions.stream().mapToInt(s -> s.getName().length()).reduce(4, Math::max);
+    String rowFormat = "%-" + nameWidth + "s  %14s  %14s\n";
+    StringBuilder table = new StringBuilder(rowFormat.formatted("NAME", "POSITION", "LAG"));
+    for (Subscription subscription : subscriptions) {
+      table.append(
+          rowFormat.formatted(
+              subscription.getName(), subscription.getPosition(), subscription.getLag()));
+    }
+    return table.toString();
+  }
+
+  private static String formatJson(ListSubscriptionsResponse response) {
+    ObjectNode document =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("retained_offset", response.getRetainedOffset())
+            .put("next_offset", response.getNextOffset())
+            .put("backlog_bytes", response.getBacklogBytes());
+    ArrayNode entries = document.putArray("subscriptions");
+    for (Subscription subscription : response.getSubscriptionsList()) {
+      entries
+          .addObject()
+          .put("name", subscription.getName())
+          .put("position", subscription.getPosition())
+          .put("lag", subscription.getLag());
+    }
+    return document.toPrettyString() + "\n";
+  }
+}
