@@ -2,8 +2,6 @@ package io.ecstream.cli.csv;
 
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import java.nio.CharBuffer;
-import java.nio.charset.CharsetEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** The fields of the current row of a {@link RowBlock}. The instance is reused for every row. */

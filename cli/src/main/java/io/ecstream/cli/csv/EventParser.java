@@ -1,16 +1,11 @@
 package io.ecstream.cli.csv;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

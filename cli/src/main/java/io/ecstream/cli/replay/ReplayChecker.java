@@ -1,10 +1,10 @@
 package io.ecstream.cli.replay;
 
+import io.ecstream.client.Result;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.ReferenceRun;
 import io.ecstream.core.numeric.LittleEndian;
-import io.ecstream.client.Result;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,8 @@
 package io.ecstream.cli.run;
 
-import io.ecstream.core.model.Loss;
+import com.google.errorprone.annotations.FormatMethod;
 import io.ecstream.client.ResultColumns;
-import io.ecstream.protocol.v1.ResultBatch;
-import java.nio.ByteBuffer;
+import io.ecstream.core.model.Loss;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.DoubleStream;
@@ -76,7 +75,9 @@ final class QualityReport {
             .orElseThrow());
   }
 
-  /** Returns the share of correctly ordered pairs, in which a tie counts half; NaN for one class. */
+  /**
+   * Returns the share of correctly ordered pairs, in which a tie counts half; NaN for one class.
+   */
   static double computeAuc(double[] labels, double[] predictions) {
     double[] positives = sortPredictions(labels, predictions, 1);
     double[] negatives = sortPredictions(labels, predictions, 0);
@@ -103,6 +104,7 @@ final class QualityReport {
         .toArray();
   }
 
+  @FormatMethod
   private static String formatText(String format, Object... values) {
     return String.format(Locale.ROOT, format, values);
   }

@@ -1,10 +1,9 @@
 package io.ecstream.cli.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;
-import java.nio.file.attribute.BasicFileAttributes;
-import io.ecstream.cli.csv.CsvInput;
+
 import io.ecstream.cli.StandardOutput;
+import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.ResultCsvWriter;
 import io.ecstream.cli.job.JobInferenceOptions;
@@ -24,7 +23,9 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -80,7 +81,8 @@ public final class RunCommand implements Callable<Integer> {
             : inferenceOptions.inferJob(inputFile, csvOptions, errors);
     ClusterSpec clusterSpec =
         new ClusterSpec(job, Objects.requireNonNullElse(processorCount, code.getGroupSize()), code);
-    errors.printf("Starting a temporary cluster with %s processors.%n", clusterSpec.processorCount());
+    errors.printf(
+        "Starting a temporary cluster with %s processors.%n", clusterSpec.processorCount());
     try (OutputStream output = openOutput(outputFile);
         OutputStream modelOutput = openOutput(modelFile);
         TemporaryCluster temporary = TemporaryCluster.start(clusterSpec)) {
@@ -101,7 +103,8 @@ public final class RunCommand implements Callable<Integer> {
     }
     boolean isReadOnce =
         CsvInput.isStandardInput(inputFile)
-            || (Files.exists(inputFile) && Files.readAttributes(inputFile, BasicFileAttributes.class).isOther());
+            || (Files.exists(inputFile)
+                && Files.readAttributes(inputFile, BasicFileAttributes.class).isOther());
     if (jobFile == null && isReadOnce) {
       throw new ParameterException(
           spec.commandLine(), "a pipe cannot be read twice; save it to a file, or pass --job");

@@ -3,11 +3,11 @@ package io.ecstream.cli.csv;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.client.Result;
+import io.ecstream.client.ResultColumns;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.client.Result;
-import io.ecstream.client.ResultColumns;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -42,7 +42,10 @@ class JobCommandTest {
                     new Feature("empty", 0, 1))));
     assertThat(result.errors())
         .contains(
-            "column 1 has no name", "'constant' is constant", "'empty' is empty", "'city' holds text");
+            "column 1 has no name",
+            "'constant' is constant",
+            "'empty' is empty",
+            "'city' holds text");
   }
 
   @Test

@@ -32,10 +32,14 @@ class ModelFileTest {
     ExportModelResponse model =
         ExportModelResponse.newBuilder()
             .setCoefficients(
-                Coefficients.newBuilder().addWeights(1.0 / 3).addWeights(-0.0).setIntercept(5e-324))
+                Coefficients.newBuilder()
+                    .addWeights(1.0 / 3)
+                    .addWeights(-0.0)
+                    .setIntercept(Double.MIN_VALUE))
             .build();
 
-    assertThat(readModel(ModelFile.formatModel(JOB, model))).containsExactly(1.0 / 3, -0.0, 5e-324);
+    assertThat(readModel(ModelFile.formatModel(JOB, model)))
+        .containsExactly(1.0 / 3, -0.0, Double.MIN_VALUE);
   }
 
   @Test
