@@ -68,8 +68,8 @@ public final class SimulatedProcess implements Environment {
     readyTasks.clear();
   }
 
-  boolean isAlive() {
-    return isAlive;
+  boolean isRunning() {
+    return isAlive && !isPaused;
   }
 
   void setPaused(boolean isPaused) {

@@ -1,0 +1,76 @@
+package io.ecstream.server.simulation;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Loss;
+import io.ecstream.protocol.v1.EventColumns;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+import java.util.random.RandomGenerator;
+
+/** Creates random events with unique ids, and a few extreme and missing values. */
+final class EventGenerator {
+  private static final List<Double> SPECIAL_VALUES =
+      List.of(Double.NaN, 0.0, Double.MIN_VALUE, 1e-200, 1e12, -1e200);
+
+  private final RandomGenerator random;
+  private final Job job;
+  private final double labelShare;
+  private long nextEventId;
+
+  EventGenerator(RandomGenerator random, Job job) {
+    this.random = random;
+    this.job = job;
+    labelShare = Scenario.pickElement(random, List.of(0.02, 0.3, 1.0));
+  }
+
+  /** Returns the events of one request. */
+  EventColumns createEvents() {
+    int eventCount = random.nextInt(1, job.getBatchEventLimit() + 1);
+    ByteBuffer streamLengths = allocateColumn(eventCount * Short.BYTES);
+    ByteBuffer eventIds = allocateColumn(eventCount * Long.BYTES);
+    StringBuilder streamNames = new StringBuilder();
+    for (int row = 0; row < eventCount; row++) {
+      String stream = "s" + random.nextInt(200);
+      streamNames.append(stream);
+      streamLengths.putShort((short) stream.length());
+      eventIds.putLong(nextEventId++);
+    }
+    int weightCount = random.nextInt(4) == 0 ? eventCount : 0;
+    return EventColumns.newBuilder()
+        .setStreamLengths(ByteString.copyFrom(streamLengths.flip()))
+        .setStreamNames(ByteString.copyFromUtf8(streamNames.toString()))
+        .setEventIds(ByteString.copyFrom(eventIds.flip()))
+        .setLabels(createColumn(eventCount, this::drawLabel))
+        .setSampleWeights(createColumn(weightCount, () -> random.nextDouble(3)))
+        .setFeatures(createColumn(eventCount * job.getFeatureCount(), this::drawFeature))
+        .build();
+  }
+
+  private double drawLabel() {
+    if (random.nextDouble() >= labelShare) {
+      return Double.NaN;
+    }
+    return job.loss() == Loss.LOGISTIC ? random.nextInt(2) : random.nextGaussian();
+  }
+
+  private double drawFeature() {
+    return random.nextInt(100) == 0
+        ? Scenario.pickElement(random, SPECIAL_VALUES)
+        : random.nextGaussian();
+  }
+
+  private static ByteString createColumn(int valueCount, DoubleSupplier values) {
+    ByteBuffer column = allocateColumn(valueCount * Double.BYTES);
+    while (column.hasRemaining()) {
+      column.putDouble(values.getAsDouble());
+    }
+    return ByteString.copyFrom(column.flip());
+  }
+
+  private static ByteBuffer allocateColumn(int byteCount) {
+    return ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

@@ -1,0 +1,132 @@
+package io.ecstream.server.simulation;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.Model;
+import io.ecstream.core.model.ReferenceRun;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.Coefficients;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.ResultBatch;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.DoubleStream;
+
+/** The results and models of the {@link ReferenceRun} over the committed order. */
+final class ExpectedResults {
+  private final Learner learner;
+  private final ReferenceRun run;
+  private final NavigableMap<Long, ResultBatch> resultsByOffset = new TreeMap<>();
+
+  /** The model that scores each position, and then the latest model. */
+  private final List<Model> models = new ArrayList<>();
+
+  private long endOffset;
+
+  ExpectedResults(Job job) {
+    learner = new Learner(job);
+    run = new ReferenceRun(job);
+    models.add(run.getModel());
+  }
+
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Returns the micro-batches that hold {@code offset} or a later one. */
+  Collection<ResultBatch> getResultsFrom(long offset) {
+    return offset >= endOffset
+        ? List.of()
+        : resultsByOffset.tailMap(getBatchAt(offset).getFirstOffset()).values();
+  }
+
+  ResultBatch getBatchAt(long offset) {
+    Invariant.P2_EXACTLY_ONCE.require(
+        offset < endOffset, () -> "offset " + offset + " has a result but no event");
+    return resultsByOffset.floorEntry(offset).getValue();
+  }
+
+  void appendImport(Coefficients coefficients) {
+    run.importCoefficients(toArray(coefficients));
+    models.add(run.getModel());
+  }
+
+  void appendMicroBatch(List<EventColumns> parts) {
+    EventColumns events = Columns.concatenateEvents(parts);
+    ByteBuffer rows = ByteBuffer.wrap(events.getFeatures().toByteArray());
+    learner.standardizeRows(rows);
+    double[] predictions =
+        run.processBatch(
+            rows,
+            Columns.viewColumn(events.getLabels()),
+            Columns.viewColumn(events.getSampleWeights()));
+    ByteBuffer column = ByteBuffer.allocate(predictions.length * Double.BYTES);
+    column.order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer().put(predictions);
+    resultsByOffset.put(
+        endOffset,
+        ResultBatch.newBuilder()
+            .setBatch(models.size() - 1L)
+            .setFirstOffset(endOffset)
+            .setModelVersion(models.getLast().getVersion())
+            .setEvents(events.toBuilder().clearFeatures().clearSampleWeights())
+            .setPredictions(ByteString.copyFrom(column))
+            .build());
+    endOffset += predictions.length;
+    models.add(run.getModel());
+  }
+
+  void verifyResults(ResultBatch actual) {
+    long offset = actual.getFirstOffset();
+    ResultBatch expected = Columns.sliceResults(getBatchAt(offset), offset);
+    Invariant.P3_ORDER.require(
+        actual.getBatch() == expected.getBatch(),
+        () ->
+            "offset %d is in micro-batch %d, not %d"
+                .formatted(offset, actual.getBatch(), expected.getBatch()));
+    Invariant.P2_EXACTLY_ONCE.require(
+        actual.getEvents().equals(expected.getEvents()),
+        () -> "the results at offset " + offset + " are of other events");
+    Invariant.P4_EXACT_MODEL_VERSION.require(
+        actual.getModelVersion() == expected.getModelVersion(),
+        () ->
+            "offset %d has model version %d, not %d"
+                .formatted(offset, actual.getModelVersion(), expected.getModelVersion()));
+    Invariant.P6_ACCURACY.require(
+        actual.getPredictions().equals(expected.getPredictions()),
+        () -> "the predictions at offset " + offset + " differ from the reference run");
+  }
+
+  /** Checks an export that was requested when {@code committedBatchCount} positions existed. */
+  void verifyExport(ExportModelResponse export, long committedBatchCount) {
+    Model expected = models.get((int) export.getNextBatch());
+    Invariant.P4_EXACT_MODEL_VERSION.require(
+        export.getNextBatch() >= committedBatchCount
+            && export.getModelVersion() == expected.getVersion()
+            && Arrays.equals(toArray(export.getCoefficients()), expected.getCoefficients()),
+        () ->
+            "the export after %d positions is %s, not %s"
+                .formatted(committedBatchCount, export, expected));
+  }
+
+  /** Checks that {@code coefficients} took effect at position {@code batch}. */
+  void verifyImport(Coefficients coefficients, long batch) {
+    Invariant.P4_EXACT_MODEL_VERSION.require(
+        Arrays.equals(toArray(coefficients), models.get((int) batch + 1).getCoefficients()),
+        () -> "position " + batch + " is not the import that its response names");
+  }
+
+  private static double[] toArray(Coefficients coefficients) {
+    return DoubleStream.concat(
+            coefficients.getWeightsList().stream().mapToDouble(Double::doubleValue),
+            DoubleStream.of(coefficients.getIntercept()))
+        .toArray();
+  }
+}

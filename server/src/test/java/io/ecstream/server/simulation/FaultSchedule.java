@@ -1,0 +1,168 @@
+package io.ecstream.server.simulation;
+
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.simulation.Scenario.Kind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Decides which faults a scenario gets, and when they begin and end. */
+final class FaultSchedule {
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final RandomGenerator random;
+  private final NodeFaults nodeFaults;
+  private final DiskFaults diskFaults;
+  private final List<String> trace;
+  private final List<Fault> activeFaults = new ArrayList<>();
+
+  /** Each fault and repair is added to {@code trace}. */
+  FaultSchedule(
+      SimulatedCluster cluster, Workload workload, RetentionChecker retention, List<String> trace) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.trace = trace;
+    random = cluster.random;
+    nodeFaults = new NodeFaults(cluster);
+    diskFaults = new DiskFaults(cluster, retention);
+  }
+
+  /** Runs the cluster through the faults of {@code kind}; some may be active afterward. */
+  void runFaults(Kind kind) {
+    switch (kind) {
+      case CHAOS -> runChaos();
+      case PROCESSOR_FAULTS -> runProcessorFaults();
+      case BACKPRESSURE -> runStoppedSubscriber();
+      case FAILOVER -> runFailovers();
+    }
+  }
+
+  void repairAllFaults() {
+    List.copyOf(activeFaults).forEach(this::repairFault);
+  }
+
+  private void runChaos() {
+    // Each run has its own mix, in which some faults are absent and others frequent.
+    List<Supplier<Fault>> mix = new ArrayList<>(List.of(this::disableCoreNode));
+    for (Supplier<Fault> fault : listChaosFaults()) {
+      mix.addAll(Collections.nCopies(Scenario.pickElement(random, List.of(0, 0, 1, 1, 4)), fault));
+    }
+    int maxGapMillis = 60 << random.nextInt(5);
+    for (int remainingMillis = random.nextInt(2000, 6000); remainingMillis > 0; ) {
+      Fault fault = startFault(Scenario.pickElement(random, mix).get());
+      cluster.scheduler.schedule(
+          random.nextLong(10_000_000L << random.nextInt(9)), () -> repairFault(fault));
+      int gapMillis = random.nextInt(maxGapMillis);
+      cluster.scheduler.runFor(Duration.ofMillis(gapMillis));
+      remainingMillis -= gapMillis;
+    }
+  }
+
+  private List<Supplier<Fault>> listChaosFaults() {
+    return List.of(
+        () -> nodeFaults.killNode(cluster.pickNode(NodeRole.SOURCE, NodeRole.SINK)),
+        () -> nodeFaults.disableNode(cluster.pickNode(NodeRole.PROCESSOR)),
+        () -> nodeFaults.slowDownNode(pickCoreNode()),
+        () -> nodeFaults.cutPower(List.of(pickCoreNode())),
+        () -> nodeFaults.cutPower(cluster.getNodes(NodeRole.PROCESSOR)),
+        () -> nodeFaults.cutPower(cluster.getAllNodes()),
+        nodeFaults::blockRandomLinks,
+        nodeFaults::degradeNetwork,
+        diskFaults::failOperations,
+        diskFaults::fillDisk,
+        diskFaults::destroyData,
+        diskFaults::emptyControllerDisk,
+        this::deposeLeader,
+        this::startSecondProducer,
+        this::restartSubscriber,
+        this::stopSubscriber);
+  }
+
+  private void runProcessorFaults() {
+    int groupSize = cluster.config.dataPieceCount() + cluster.config.parityPieceCount();
+    List<SimulatedNode> processors = cluster.getNodes(NodeRole.PROCESSOR);
+    for (int round = 0; round < 8; round++) {
+      for (int first = 0; first < processors.size(); first += groupSize) {
+        List<SimulatedNode> group = new ArrayList<>(processors.subList(first, first + groupSize));
+        Collections.shuffle(group, random);
+        for (SimulatedNode node : group.subList(0, cluster.config.parityPieceCount())) {
+          startFault(
+              random.nextInt(4) == 0
+                  ? nodeFaults.slowDownNode(node)
+                  : nodeFaults.disableNode(node));
+        }
+      }
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(400)));
+      repairAllFaults();
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(50)));
+    }
+  }
+
+  private void runStoppedSubscriber() {
+    startFault(stopSubscriber());
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+  }
+
+  private void runFailovers() {
+    for (int round = 0; round < 3; round++) {
+      startFault(disableCoreNode());
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1100, 1600)));
+      repairAllFaults();
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(500, 1000)));
+    }
+  }
+
+  private Fault disableCoreNode() {
+    return nodeFaults.disableNode(pickCoreNode());
+  }
+
+  private SimulatedNode pickCoreNode() {
+    return cluster.pickNode(NodeRole.SOURCE, NodeRole.SINK, NodeRole.CONTROLLER);
+  }
+
+  private Fault deposeLeader() {
+    cluster.consensus.deposeLeader();
+    return Fault.createInstant("depose the leader");
+  }
+
+  private Fault startSecondProducer() {
+    ModelProducer first = Scenario.pickElement(random, workload.producers);
+    workload.producers.add(first.startSuccessor());
+    if (random.nextBoolean()) {
+      first.stop();
+    }
+    return Fault.createInstant("start another instance of a producer");
+  }
+
+  private Fault restartSubscriber() {
+    ModelSubscriber subscriber = Scenario.pickElement(random, workload.subscribers);
+    subscriber.restart();
+    return Fault.createInstant("restart " + subscriber);
+  }
+
+  private Fault stopSubscriber() {
+    ModelSubscriber subscriber = Scenario.pickElement(random, workload.subscribers);
+    subscriber.setReading(false);
+    return new Fault("stop " + subscriber, () -> subscriber.setReading(true));
+  }
+
+  private Fault startFault(Fault fault) {
+    addToTrace(fault.description());
+    activeFaults.add(fault);
+    return fault;
+  }
+
+  private void repairFault(Fault fault) {
+    if (activeFaults.remove(fault)) {
+      addToTrace("end: " + fault.description());
+      fault.repair().run();
+    }
+  }
+
+  private void addToTrace(String event) {
+    trace.add(cluster.scheduler.getNowNanos() / 1_000_000 + " ms: " + event);
+  }
+}

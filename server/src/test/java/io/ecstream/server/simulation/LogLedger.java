@@ -1,0 +1,141 @@
+package io.ecstream.server.simulation;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.storage.RecordLog;
+import io.ecstream.server.storage.RecordLog.StoredRecord;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * What one log of one node has synced, released and lost, across restarts. It watches the {@link
+ * RecordLog} interface, so it does not depend on what the role believes.
+ *
+ * @param <K> the decoded key of a record
+ */
+final class LogLedger<K> {
+  private final Function<ByteString, K> keyDecoder;
+  private final Map<K, Integer> heldCounts = new HashMap<>();
+  private final Set<K> lostKeys = new HashSet<>();
+  private Consumer<K> releaseListener = key -> {};
+
+  LogLedger(Function<ByteString, K> keyDecoder) {
+    this.keyDecoder = keyDecoder;
+  }
+
+  /** {@code listener} learns when the node releases its last intact copy of a record. */
+  void setReleaseListener(Consumer<K> listener) {
+    releaseListener = listener;
+  }
+
+  boolean isHeld(K key) {
+    return heldCounts.containsKey(key);
+  }
+
+  /** Returns whether the node synced the record and has not released it, even if a fault hit it. */
+  boolean isHeldOrLost(K key) {
+    return isHeld(key) || lostKeys.contains(key);
+  }
+
+  boolean isEmpty() {
+    return heldCounts.isEmpty();
+  }
+
+  /** Returns the records that a disk fault destroyed and that were not stored again. */
+  Set<K> getLostKeys() {
+    return lostKeys;
+  }
+
+  /** Returns a view of a freshly recovered log that keeps this ledger current. */
+  RecordLog observeLog(RecordLog log, boolean isDiskDamaged) {
+    Set<K> missingKeys = new HashSet<>(heldCounts.keySet());
+    heldCounts.clear();
+    List<StoredRecord> recoveredRecords = log.takeRecoveredRecords();
+    recoveredRecords.forEach(this::addRecord);
+    missingKeys.removeAll(heldCounts.keySet());
+    Invariant.P1_SAVED.require(
+        isDiskDamaged || missingKeys.isEmpty(),
+        () -> "recovery lost the synced records " + missingKeys);
+    lostKeys.addAll(missingKeys);
+    return new ObservedLog(log, recoveredRecords);
+  }
+
+  private void addRecord(StoredRecord record) {
+    K key = keyDecoder.apply(record.getKey());
+    heldCounts.merge(key, 1, Integer::sum);
+    lostKeys.remove(key);
+  }
+
+  private final class ObservedLog implements RecordLog {
+    private final RecordLog log;
+    private final List<StoredRecord> recoveredRecords;
+    private final Set<StoredRecord> damagedRecords =
+        Collections.newSetFromMap(new IdentityHashMap<>());
+
+    ObservedLog(RecordLog log, List<StoredRecord> recoveredRecords) {
+      this.log = log;
+      this.recoveredRecords = recoveredRecords;
+    }
+
+    @Override
+    public List<StoredRecord> takeRecoveredRecords() {
+      return recoveredRecords;
+    }
+
+    @Override
+    public void append(
+        ByteString key, ByteString value, Consumer<Optional<StoredRecord>> completion) {
+      log.append(
+          key,
+          value,
+          record -> {
+            record.ifPresent(LogLedger.this::addRecord);
+            completion.accept(record);
+          });
+    }
+
+    @Override
+    public void read(StoredRecord record, Consumer<Optional<ByteString>> completion) {
+      log.read(
+          record,
+          value -> {
+            if (value.isEmpty()) {
+              damagedRecords.add(record);
+            }
+            completion.accept(value);
+          });
+    }
+
+    @Override
+    public void release(StoredRecord record) {
+      log.release(record);
+      K key = keyDecoder.apply(record.getKey());
+      if (heldCounts.merge(key, -1, Integer::sum) > 0) {
+        return;
+      }
+      heldCounts.remove(key);
+      if (damagedRecords.contains(record)) {
+        lostKeys.add(key);
+      } else {
+        releaseListener.accept(key);
+      }
+    }
+
+    @Override
+    public boolean isWritable() {
+      return log.isWritable();
+    }
+
+    @Override
+    public void poll() {
+      log.poll();
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.ecstream.server.simulation;
+
+import io.ecstream.protocol.v1.Coefficients;
+import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.ImportModelRequest;
+import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.sink.SinkRole;
+import org.jspecify.annotations.Nullable;
+
+/** Imports and exports models on either sink, and checks the answers. */
+final class ModelAdministrator {
+  private static final long MAX_CALL_GAP_NANOS = 400_000_000;
+
+  /** Within the number of imports whose repetition the cluster recognizes. */
+  private static final int MAX_IMPORT_COUNT = 16;
+
+  private final SimulatedCluster cluster;
+  private @Nullable ImportModelRequest unansweredImport;
+  private int importCount;
+  private boolean isStopped;
+
+  ModelAdministrator(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    makeCalls();
+  }
+
+  /** Starts no further import. */
+  void stop() {
+    isStopped = true;
+  }
+
+  boolean isFinished() {
+    return unansweredImport == null;
+  }
+
+  private void makeCalls() {
+    if (!isStopped
+        && isFinished()
+        && importCount < MAX_IMPORT_COUNT
+        && cluster.random.nextInt(4) == 0) {
+      importCount++;
+      Coefficients.Builder coefficients =
+          Coefficients.newBuilder()
+              .addAllWeights(
+                  cluster.random.doubles(cluster.config.job().getFeatureCount()).boxed().toList())
+              .setIntercept(cluster.random.nextGaussian());
+      unansweredImport =
+          ImportModelRequest.newBuilder()
+              .setCoefficients(coefficients)
+              .setImportToken(importCount)
+              .build();
+    }
+    if (unansweredImport != null) {
+      importModel(unansweredImport);
+    }
+    exportModel();
+    cluster.scheduler.schedule(cluster.random.nextLong(MAX_CALL_GAP_NANOS), this::makeCalls);
+  }
+
+  private void importModel(ImportModelRequest request) {
+    ClientCall<ImportModelResponse> call =
+        new ClientCall<>(
+            cluster,
+            cluster.pickNode(NodeRole.SINK),
+            response -> {
+              cluster
+                  .history
+                  .getExpectedResults()
+                  .verifyImport(request.getCoefficients(), response.getBatch());
+              if (request.equals(unansweredImport)) {
+                unansweredImport = null;
+              }
+            },
+            status -> {});
+    call.sendToServer(SinkRole.class, role -> role.getRequests().importModel(request, call));
+  }
+
+  private void exportModel() {
+    long committedBatchCount = cluster.history.getState().getOrder().getNextBatch();
+    ClientCall<ExportModelResponse> call =
+        new ClientCall<>(
+            cluster,
+            cluster.pickNode(NodeRole.SINK),
+            response ->
+                cluster.history.getExpectedResults().verifyExport(response, committedBatchCount),
+            status -> {});
+    call.sendToServer(SinkRole.class, role -> role.getRequests().exportModel(call));
+  }
+}

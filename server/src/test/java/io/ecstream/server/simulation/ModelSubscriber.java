@@ -1,0 +1,156 @@
+package io.ecstream.server.simulation;
+
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.sink.SinkRole;
+import io.grpc.Status;
+
+/** The reader of one subscription. It checks every result, including those that it reads again. */
+final class ModelSubscriber {
+  private static final long TICK_NANOS = 20_000_000;
+  private static final long SILENCE_TIMEOUT_NANOS = 100_000_000;
+  private static final long UNKNOWN_OFFSET = -1;
+
+  private final SimulatedCluster cluster;
+  private final String subscription;
+  private final Runnable outputListener;
+  private SimulatedNode sink;
+  private ClientCall<SubscribeResponse> call;
+
+  /** The next offset of the call; unknown until a call without first_offset has answered. */
+  private long nextOffset;
+
+  private long durableOffset;
+  private long committedOffset;
+  private long lastMessageNanos;
+  private boolean isUnhealthy;
+  private boolean isReading = true;
+
+  ModelSubscriber(SimulatedCluster cluster, String subscription, Runnable outputListener) {
+    this.cluster = cluster;
+    this.subscription = subscription;
+    this.outputListener = outputListener;
+    sink = cluster.pickNode(NodeRole.SINK);
+    call = subscribe();
+    runTick();
+  }
+
+  /** Returns the end of what this subscriber has saved, below which alone it commits. */
+  long getDurableOffset() {
+    return durableOffset;
+  }
+
+  /** A subscriber that does not read does not commit either. */
+  void setReading(boolean isReading) {
+    this.isReading = isReading;
+    call.setClientReading(isReading);
+  }
+
+  /** Forgets what was not saved, and resumes at the own offset or at the committed position. */
+  void restart() {
+    nextOffset = cluster.random.nextBoolean() ? durableOffset : UNKNOWN_OFFSET;
+    switchSink();
+  }
+
+  private void runTick() {
+    if (isReading) {
+      if (isUnhealthy
+          || cluster.scheduler.getNowNanos() - lastMessageNanos > SILENCE_TIMEOUT_NANOS) {
+        switchSink();
+      }
+      durableOffset = Math.max(durableOffset, nextOffset);
+      if (durableOffset > committedOffset) {
+        commitPosition();
+      }
+    }
+    cluster.scheduler.schedule(TICK_NANOS, this::runTick);
+  }
+
+  private void switchSink() {
+    call.cancel();
+    sink = cluster.getNextNode(sink);
+    call = subscribe();
+  }
+
+  private ClientCall<SubscribeResponse> subscribe() {
+    isUnhealthy = false;
+    lastMessageNanos = cluster.scheduler.getNowNanos();
+    SubscribeRequest.Builder request = SubscribeRequest.newBuilder().setSubscription(subscription);
+    if (nextOffset != UNKNOWN_OFFSET) {
+      request.setFirstOffset(nextOffset);
+    }
+    ClientCall<SubscribeResponse> newCall =
+        new ClientCall<>(cluster, sink, this::handleResponse, this::handleClose);
+    newCall.setClientReading(isReading);
+    newCall.sendToServer(
+        SinkRole.class, role -> role.getRequests().subscribe(request.build(), newCall));
+    return newCall;
+  }
+
+  private void commitPosition() {
+    CommitPositionRequest request =
+        CommitPositionRequest.newBuilder()
+            .setSubscription(subscription)
+            .setNextOffset(durableOffset)
+            .build();
+    ClientCall<Subscription> commitCall =
+        new ClientCall<>(
+            cluster,
+            sink,
+            response -> committedOffset = Math.max(committedOffset, response.getPosition()),
+            ModelSubscriber::requireRetryable);
+    commitCall.sendToServer(
+        SinkRole.class, role -> role.getRequests().commitPosition(request, commitCall));
+  }
+
+  private void handleResponse(SubscribeResponse response) {
+    lastMessageNanos = cluster.scheduler.getNowNanos();
+    isUnhealthy |= !response.getIsHealthy();
+    if (nextOffset == UNKNOWN_OFFSET) {
+      nextOffset =
+          response.getBatchesCount() > 0
+              ? response.getBatches(0).getFirstOffset()
+              : response.getNextOffset();
+      Invariant.P2_EXACTLY_ONCE.require(
+          nextOffset <= durableOffset,
+          () -> this + " resumes at " + nextOffset + ", past what it has consumed");
+    }
+    for (ResultBatch batch : response.getBatchesList()) {
+      Invariant.P3_ORDER.require(
+          batch.getFirstOffset() == nextOffset,
+          () -> this + " got offset " + batch.getFirstOffset());
+      cluster.history.getExpectedResults().verifyResults(batch);
+      nextOffset += Columns.countEvents(batch.getEvents());
+      outputListener.run();
+    }
+    Invariant.P3_ORDER.require(
+        response.getNextOffset() == nextOffset,
+        () -> this + " got next_offset " + response.getNextOffset());
+  }
+
+  private void handleClose(Status status) {
+    isUnhealthy = true;
+    if (status.getCode() == Status.Code.OUT_OF_RANGE && nextOffset < durableOffset) {
+      // It was reading again what an earlier commit has released meanwhile.
+      nextOffset = durableOffset;
+    } else {
+      requireRetryable(status);
+    }
+  }
+
+  private static void requireRetryable(Status status) {
+    Invariant.P2_EXACTLY_ONCE.require(
+        status.getCode() == Status.Code.UNAVAILABLE,
+        () -> "a valid subscriber call failed with " + status);
+  }
+
+  @Override
+  public String toString() {
+    return "subscriber '%s' at offset %d on %s".formatted(subscription, nextOffset, sink);
+  }
+}

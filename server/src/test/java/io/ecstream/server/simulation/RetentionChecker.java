@@ -1,0 +1,137 @@
+package io.ecstream.server.simulation;
+
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.RecordId;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Compares what the disks hold with what must be retained (P1, P2) and may be retained (P7). */
+final class RetentionChecker {
+  private final SimulatedCluster cluster;
+  private final CommittedHistory history;
+  private final LongSupplier consumedOffset;
+  private final List<SimulatedNode> holders;
+  private final List<SimulatedNode> sinks;
+
+  /** {@code consumedOffset} is the offset below which every subscriber has saved the results. */
+  RetentionChecker(SimulatedCluster cluster, LongSupplier consumedOffset) {
+    this.cluster = cluster;
+    this.consumedOffset = consumedOffset;
+    history = cluster.history;
+    holders = cluster.getNodes(NodeRole.SOURCE, NodeRole.SINK);
+    sinks = cluster.getNodes(NodeRole.SINK);
+    history.addBatchListener(this::checkTwoSyncedCopies);
+    history.addBatchListener(batch -> checkBacklogBound());
+    for (SimulatedNode node : holders) {
+      node.payloadLedger.setReleaseListener(id -> checkPayloadRelease(node, id));
+      node.resultLedger.setReleaseListener(offset -> checkResultRelease(node, offset));
+    }
+  }
+
+  /** Returns whether nothing that an earlier disk fault destroyed is still needed and missing. */
+  boolean isDamageRepaired() {
+    return holders.stream()
+        .allMatch(
+            node ->
+                !node.hasUnassessedDamage()
+                    && node.payloadLedger.getLostKeys().stream()
+                        .allMatch(history.getState()::isRecordObsolete)
+                    && node.resultLedger.getLostKeys().stream().allMatch(this::isConsumed));
+  }
+
+  boolean hasTwoPayloadCopies() {
+    return streamRetainedBatches()
+        .allMatch(
+            batch ->
+                streamHolders(batch)
+                    .allMatch(node -> node.payloadLedger.isHeld(batch.getRecord().getId())));
+  }
+
+  boolean hasTwoResultCopies() {
+    return history.getExpectedResults().getResultsFrom(consumedOffset.getAsLong()).stream()
+        .allMatch(
+            batch ->
+                sinks.stream().allMatch(sink -> sink.resultLedger.isHeld(batch.getFirstOffset())));
+  }
+
+  boolean isAllSpaceReleased() {
+    return history.getState().getBacklogBytes() == 0
+        && holders.stream()
+            .allMatch(node -> node.payloadLedger.isEmpty() && node.resultLedger.isEmpty());
+  }
+
+  private void checkTwoSyncedCopies(OrderedBatch batch) {
+    RecordId id = batch.getRecord().getId();
+    long copyCount =
+        streamHolders(batch).distinct().filter(node -> node.payloadLedger.isHeldOrLost(id)).count();
+    Invariant.P1_SAVED.require(
+        copyCount >= 2,
+        () ->
+            "micro-batch "
+                + batch.getBatch()
+                + " is committed with "
+                + copyCount
+                + " synced copies");
+  }
+
+  private void checkBacklogBound() {
+    long payloadBytes =
+        streamRetainedBatches().mapToLong(batch -> batch.getRecord().getPayloadBytes()).sum();
+    long retainedOffset = history.getState().getSubscriptions().getRetainedOffset();
+    long resultBytes =
+        history.getExpectedResults().getResultsFrom(retainedOffset).stream()
+            .mapToLong(ResultBatch::getSerializedSize)
+            .sum();
+    long backlogBytes = Math.max(payloadBytes + resultBytes, history.getState().getBacklogBytes());
+    Invariant.P7_BACKPRESSURE.require(
+        backlogBytes <= cluster.config.settings().maxBacklogBytes(),
+        () -> "the backlog has " + backlogBytes + " bytes");
+  }
+
+  /** The release of a record that commits later is caught by {@link #checkTwoSyncedCopies}. */
+  private void checkPayloadRelease(SimulatedNode node, RecordId id) {
+    history
+        .findBatch(id)
+        .ifPresent(
+            batch -> {
+              long offset = batch.getFirstOffset();
+              boolean areResultsSafe =
+                  isConsumed(offset)
+                      || sinks.stream().allMatch(sink -> sink.resultLedger.isHeldOrLost(offset));
+              Invariant.P1_SAVED.require(
+                  areResultsSafe
+                      && batch.getBatch()
+                          < history.getState().getOrder().getCheckpoint().getNextBatch(),
+                  () ->
+                      "%s released the payload of micro-batch %d before its results and a checkpoint were safe"
+                          .formatted(node, batch.getBatch()));
+            });
+  }
+
+  private void checkResultRelease(SimulatedNode node, long firstOffset) {
+    Invariant.P2_EXACTLY_ONCE.require(
+        isConsumed(firstOffset),
+        () -> node + " released the unconsumed results at offset " + firstOffset);
+  }
+
+  private boolean isConsumed(long firstOffset) {
+    ResultBatch batch = history.getExpectedResults().getBatchAt(firstOffset);
+    return firstOffset + Columns.countEvents(batch.getEvents()) <= consumedOffset.getAsLong();
+  }
+
+  private Stream<OrderedBatch> streamRetainedBatches() {
+    BatchOrder order = history.getState().getOrder();
+    return LongStream.range(order.getCheckpoint().getNextBatch(), order.getNextBatch())
+        .mapToObj(order::getBatch);
+  }
+
+  private Stream<SimulatedNode> streamHolders(OrderedBatch batch) {
+    return batch.getRecord().getHolderIdsList().stream().map(cluster::getNode);
+  }
+}

@@ -1,0 +1,119 @@
+package io.ecstream.server.simulation;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Loss;
+import io.ecstream.core.model.OptimizerSettings;
+import io.ecstream.core.plan.Plan;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.config.Settings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** What a seed chooses before the run: the kind of faults, the cluster and the job. */
+record Scenario(Kind kind, ClusterConfig config) {
+  /** Safety and convergence are checked in every kind; timing only where it is promised. */
+  enum Kind {
+    /** Any faults, overlapping. */
+    CHAOS,
+    /** At most r processors of each group fail at a time (P5). */
+    PROCESSOR_FAULTS,
+    /** A subscriber stops while one producer floods (P7). */
+    BACKPRESSURE,
+    /** One source, sink or controller fails at a time (P8). */
+    FAILOVER
+  }
+
+  private static final List<Kind> WEIGHTED_KINDS =
+      List.of(
+          Kind.CHAOS,
+          Kind.CHAOS,
+          Kind.CHAOS,
+          Kind.CHAOS,
+          Kind.CHAOS,
+          Kind.CHAOS,
+          Kind.CHAOS,
+          Kind.PROCESSOR_FAULTS,
+          Kind.BACKPRESSURE,
+          Kind.FAILOVER);
+
+  static Scenario draw(RandomGenerator random) {
+    Kind kind = pickElement(random, WEIGHTED_KINDS);
+    int dataPieceCount = pickElement(random, List.of(1, 2, 2, 3, 4, 8, 8, 16));
+    int parityPieceCount = random.nextInt(kind == Kind.PROCESSOR_FAULTS ? 1 : 0, 5);
+    int groupSize = dataPieceCount + parityPieceCount;
+    List<NodeConfig> nodes = new ArrayList<>();
+    addNodes(nodes, NodeRole.CONTROLLER, 3, groupSize);
+    addNodes(nodes, NodeRole.SOURCE, pickElement(random, List.of(2, 2, 2, 3)), groupSize);
+    addNodes(nodes, NodeRole.SINK, 2, groupSize);
+    addNodes(nodes, NodeRole.PROCESSOR, groupSize * random.nextInt(1, 4), groupSize);
+    long defaultBacklogBytes = Settings.DEFAULTS.maxBacklogBytes();
+    long maxBacklogBytes =
+        switch (kind) {
+          case CHAOS ->
+              pickElement(random, List.of(64L << 10, 256L << 10, 2L << 20, defaultBacklogBytes));
+          case BACKPRESSURE -> random.nextLong(512 << 10, 2 << 20);
+          case PROCESSOR_FAULTS, FAILOVER -> defaultBacklogBytes;
+        };
+    Plan plan = pickElement(random, List.of(Plan.values()));
+    return new Scenario(
+        kind,
+        new ClusterConfig(
+            "simulation",
+            drawJob(random),
+            dataPieceCount,
+            parityPieceCount,
+            List.of("first", "second").subList(0, random.nextInt(1, 3)),
+            new Settings(maxBacklogBytes, plan, Settings.DEFAULTS.maxHedgeDelay()),
+            null,
+            nodes));
+  }
+
+  static <T> T pickElement(RandomGenerator random, List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  @Override
+  public String toString() {
+    return "%s, code %d+%d, %d processors, %d sources, %s, %s, %s loss"
+        .formatted(
+            kind,
+            config.dataPieceCount(),
+            config.parityPieceCount(),
+            config.getNodes(NodeRole.PROCESSOR).size(),
+            config.getNodes(NodeRole.SOURCE).size(),
+            config.settings(),
+            config.job().optimizer().type(),
+            config.job().loss());
+  }
+
+  private static Job drawJob(RandomGenerator random) {
+    int featureCount = random.nextInt(1, 7);
+    OptimizerSettings.Type type = pickElement(random, List.of(OptimizerSettings.Type.values()));
+    double l1 = type == OptimizerSettings.Type.FTRL ? 1e-3 : 0;
+    return new Job(
+        IntStream.range(0, featureCount)
+            .mapToObj(
+                index -> new Feature("x" + index, random.nextGaussian(), random.nextDouble(0.5, 2)))
+            .toList(),
+        random.doubles(featureCount, -1, 1).boxed().toList(),
+        random.nextGaussian(),
+        pickElement(random, List.of(Loss.values())),
+        new OptimizerSettings(type, 0.01, l1, random.nextBoolean() ? 0 : 1e-3, 100),
+        pickElement(random, List.of(1, 5, 20, 50)));
+  }
+
+  private static void addNodes(List<NodeConfig> nodes, NodeRole role, int count, int groupSize) {
+    for (int index = 0; index < count; index++) {
+      String id = role.name().toLowerCase(Locale.ROOT) + "-" + index;
+      Integer group = role == NodeRole.PROCESSOR ? Integer.valueOf(index / groupSize) : null;
+      nodes.add(new NodeConfig(id, role, id + ":1", null, null, null, Path.of(id), group));
+    }
+  }
+}

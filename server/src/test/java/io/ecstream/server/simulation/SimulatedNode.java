@@ -1,0 +1,125 @@
+package io.ecstream.server.simulation;
+
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.controller.ControllerRole;
+import io.ecstream.server.processor.ProcessorRole;
+import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.sink.SinkRole;
+import io.ecstream.server.source.SourceRole;
+import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.RecordReference;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk, and a succession of processes that run the real role. */
+final class SimulatedNode {
+  static final long DISK_BYTES = 16 << 20;
+  private static final long RESTART_DELAY_NANOS = 100_000_000;
+
+  /** A process and its role. */
+  record Instance(SimulatedProcess process, Role role) {}
+
+  final NodeConfig config;
+  final LogLedger<RecordId> payloadLedger =
+      new LogLedger<>(key -> Protobufs.parseMessage(RecordReference.parser(), key).getId());
+
+  /** By the first offset of a micro-batch. */
+  final LogLedger<Long> resultLedger = new LogLedger<>(key -> key.asReadOnlyByteBuffer().getLong());
+
+  private final SimulatedCluster cluster;
+  private SimulatedDisk disk;
+  private @Nullable Instance instance;
+
+  /** True from a disk fault until a recovery has shown what the fault destroyed. */
+  private boolean hasUnassessedDamage;
+
+  SimulatedNode(SimulatedCluster cluster, NodeConfig config) {
+    this.cluster = cluster;
+    this.config = config;
+    disk = new SimulatedDisk(cluster.random, DISK_BYTES);
+  }
+
+  Optional<Instance> findInstance() {
+    return Optional.ofNullable(instance);
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Replaces the disk of a stopped node. */
+  void replaceDisk(SimulatedDisk replacement) {
+    disk = replacement;
+    markDamaged();
+  }
+
+  void markDamaged() {
+    hasUnassessedDamage = true;
+  }
+
+  boolean hasUnassessedDamage() {
+    return hasUnassessedDamage;
+  }
+
+  /** Starts a process unless one runs, and retries if recovery fails, as a service manager does. */
+  void start() {
+    if (instance != null) {
+      return;
+    }
+    SimulatedProcess process =
+        new SimulatedProcess(
+            config.id(),
+            cluster.scheduler,
+            cluster.random,
+            cluster.network.getEndpoint(config.id()),
+            disk);
+    Role role;
+    try {
+      role = createRole(process);
+    } catch (UncheckedIOException e) {
+      cluster.scheduler.schedule(RESTART_DELAY_NANOS, this::start);
+      return;
+    }
+    instance = new Instance(process, role);
+    cluster.network.attachNode(
+        config.id(),
+        (senderId, message) -> process.execute(() -> role.handleMessage(senderId, message)));
+    process.startPolling(role::poll);
+  }
+
+  void crash() {
+    if (instance != null) {
+      instance.process().crash();
+      cluster.network.detachNode(config.id());
+      instance = null;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return config.id();
+  }
+
+  private Role createRole(SimulatedProcess process) {
+    return switch (config.role()) {
+      case CONTROLLER ->
+          new ControllerRole(process, cluster.config, cluster.consensus.createMember(process));
+      case SOURCE -> new SourceRole(process, cluster.config, openStorage(process));
+      case SINK -> new SinkRole(process, cluster.config, openStorage(process));
+      case PROCESSOR -> new ProcessorRole(process, cluster.config);
+    };
+  }
+
+  private NodeStorage openStorage(SimulatedProcess process) {
+    NodeStorage storage = NodeStorage.open(process, disk);
+    boolean isDamaged = hasUnassessedDamage;
+    hasUnassessedDamage = false;
+    return new NodeStorage(
+        payloadLedger.observeLog(storage.payloadLog(), isDamaged),
+        resultLedger.observeLog(storage.resultLog(), isDamaged),
+        storage.historyLog());
+  }
+}

@@ -1,0 +1,110 @@
+package io.ecstream.server.simulation;
+
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.simulation.Scenario.Kind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/** One run of a whole cluster, a function of its seed: start, faults, then convergence. */
+final class Simulation {
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
+
+  /** What two runs of one seed have in common. */
+  record Summary(long eventCount, long scheduledTaskCount, long historyHash) {}
+
+  private final long seed;
+  private final Scenario scenario;
+  private final SimulatedCluster cluster;
+  private final TimingChecker timing;
+  private final Workload workload;
+  private final RetentionChecker retention;
+  private final FaultSchedule faults;
+  private final List<String> trace = new ArrayList<>();
+
+  Simulation(long seed) {
+    this.seed = seed;
+    SplittableRandom random = new SplittableRandom(seed);
+    scenario = Scenario.draw(random);
+    cluster = new SimulatedCluster(random, scenario.config());
+    timing = new TimingChecker(cluster.scheduler, scenario.kind());
+    workload = new Workload(cluster, scenario.kind(), timing);
+    retention = new RetentionChecker(cluster, workload::getConsumedOffset);
+    faults = new FaultSchedule(cluster, workload, retention, trace);
+  }
+
+  /** Throws an {@link AssertionError} that names the seed if an invariant or a role fails. */
+  Summary run() {
+    try {
+      startCluster();
+      timing.startChecking();
+      faults.runFaults(scenario.kind());
+      timing.finishChecking();
+      awaitConvergence();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(
+          "seed %d (%s) failed at %d ms: %s%nRepeat it with -Dsimulation.seeds=%d. Faults:%n%s"
+              .formatted(
+                  seed,
+                  scenario,
+                  cluster.scheduler.getNowNanos() / 1_000_000,
+                  e,
+                  seed,
+                  String.join("\n", trace)),
+          e);
+    }
+    return new Summary(
+        cluster.history.getExpectedResults().getEndOffset(),
+        cluster.scheduler.getScheduledEventCount(),
+        cluster.history.getState().getHistoryHash());
+  }
+
+  /** Chaos may also hit a cluster during its first start. */
+  private void startCluster() {
+    cluster.getAllNodes().forEach(SimulatedNode::start);
+    if (scenario.kind() != Kind.CHAOS || cluster.random.nextInt(4) > 0) {
+      int clientCount = workload.producers.size() + workload.subscribers.size();
+      awaitCondition(
+          "progress of every client", () -> timing.getActiveClientCount() == clientCount);
+      cluster.scheduler.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  /** Holds back processors and then subscribers, so that a release cannot stand in for a repair. */
+  private void awaitConvergence() {
+    workload.stopInput();
+    faults.repairAllFaults();
+    workload.setSubscribersReading(false);
+    cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::crash);
+    awaitCondition("two copies of the payload", retention::hasTwoPayloadCopies);
+
+    cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::start);
+    awaitCondition("two copies of the results", retention::hasTwoResultCopies);
+    awaitCondition("a checkpoint at the end", this::isCheckpointAtEnd);
+
+    workload.setSubscribersReading(true);
+    awaitCondition("an answer to every request", workload::isInputFinished);
+    awaitCondition(
+        "the delivery of every result",
+        () -> workload.getConsumedOffset() == cluster.history.getExpectedResults().getEndOffset());
+    awaitCondition("the release of all space", retention::isAllSpaceReleased);
+  }
+
+  private boolean isCheckpointAtEnd() {
+    BatchOrder order = cluster.history.getState().getOrder();
+    return order.getCheckpoint().getNextBatch() == order.getNextBatch();
+  }
+
+  private void awaitCondition(String description, BooleanSupplier condition) {
+    long endNanos = cluster.scheduler.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      Invariant.CONVERGENCE.require(
+          cluster.scheduler.getNowNanos() < endNanos, () -> "timeout waiting for " + description);
+      cluster.scheduler.runFor(CHECK_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.ecstream.server.simulation;
+
+import io.ecstream.server.simulation.Scenario.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The clients of one run. */
+final class Workload {
+  static final String FLOODING_PRODUCER_ID = "flooding";
+  static final String QUIET_PRODUCER_ID = "quiet";
+
+  final List<ModelProducer> producers = new ArrayList<>();
+  final List<ModelSubscriber> subscribers = new ArrayList<>();
+  private final ModelAdministrator administrator;
+
+  Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing) {
+    EventGenerator generator = new EventGenerator(cluster.random, cluster.config.job());
+    if (kind == Kind.BACKPRESSURE) {
+      producers.add(new ModelProducer(cluster, FLOODING_PRODUCER_ID, generator, timing, 2_000_000));
+      producers.add(new ModelProducer(cluster, QUIET_PRODUCER_ID, generator, timing, 100_000_000));
+    } else {
+      // Output gaps count as pauses under P5, so input must not have long ones of its own.
+      long maxMeanGapNanos = kind == Kind.PROCESSOR_FAULTS ? 4_000_001 : 40_000_000;
+      for (int index = cluster.random.nextInt(3); index >= 0; index--) {
+        long meanGapNanos = cluster.random.nextLong(4_000_000, maxMeanGapNanos);
+        producers.add(
+            new ModelProducer(cluster, "producer-" + index, generator, timing, meanGapNanos));
+      }
+    }
+    for (String name : cluster.config.subscriptions()) {
+      subscribers.add(new ModelSubscriber(cluster, name, () -> timing.recordOutput(name)));
+    }
+    administrator = new ModelAdministrator(cluster);
+  }
+
+  /** Returns the offset below which every subscriber has saved the results. */
+  long getConsumedOffset() {
+    return subscribers.stream().mapToLong(ModelSubscriber::getDurableOffset).min().orElseThrow();
+  }
+
+  void setSubscribersReading(boolean isReading) {
+    subscribers.forEach(subscriber -> subscriber.setReading(isReading));
+  }
+
+  /** Creates no further input; unanswered requests are still repeated. */
+  void stopInput() {
+    producers.forEach(ModelProducer::stopGenerating);
+    administrator.stop();
+  }
+
+  boolean isInputFinished() {
+    return producers.stream().allMatch(ModelProducer::isFinished) && administrator.isFinished();
+  }
+}
