@@ -15,6 +15,8 @@ final class JvmOptions {
       List.of(
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
+          "-Dorg.slf4j.simpleLogger.showDateTime=true",
+          "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
           "-XX:+ExitOnOutOfMemoryError",
           // The performance counters are a mapped file, and a write to it stalls on a busy disk.
           "-XX:-UsePerfData");
@@ -36,11 +38,13 @@ final class JvmOptions {
           case SOURCE, SINK -> createDataNodeOptions(config, node);
           case PROCESSOR -> createProcessorOptions(config, node);
         });
-    String overrides = System.getenv("ECSTREAM_" + node.role() + "_JAVA_OPTIONS");
-    if (overrides != null && !overrides.isBlank()) {
-      options.addAll(List.of(overrides.strip().split("\\s+")));
-    }
+    options.addAll(getOverrides(node.role()));
     return options;
+  }
+
+  static List<String> getOverrides(NodeRole role) {
+    String text = System.getenv().getOrDefault("ECSTREAM_" + role + "_JAVA_OPTIONS", "").strip();
+    return text.isEmpty() ? List.of() : List.of(text.split("\\s+"));
   }
 
   private static List<String> createDataNodeOptions(ClusterConfig config, NodeConfig node) {

@@ -1,6 +1,6 @@
 package io.ecstream.launcher;
 
-import io.ecstream.launcher.process.DetachedProcess;
+import io.ecstream.launcher.process.ProcessSet;
 import io.ecstream.launcher.process.Signal;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.ClusterConfigFile;
@@ -29,12 +29,7 @@ import java.util.stream.Collectors;
  * and processes may manage one cluster.
  */
 public final class LocalCluster {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
-
-  /** Beside running nodes, starting JVMs may occupy one in this many cores. */
-  private static final int CORES_PER_RESTART = 8;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -99,7 +94,7 @@ public final class LocalCluster {
     if (settings.equals(config.settings())) {
       return;
     }
-    if (!findProcesses(nodes).isEmpty()) {
+    if (!findProcesses(nodes).members().isEmpty()) {
       throw new ConfigException(
           "settings cannot change while nodes run; first run 'ecstream cluster stop "
               + directory.path()
@@ -172,7 +167,7 @@ public final class LocalCluster {
       if (pendingNodes.isEmpty()) {
         return;
       }
-      Thread.sleep(POLL_INTERVAL.multipliedBy(5));
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 
@@ -187,7 +182,7 @@ public final class LocalCluster {
 
   /** Sends SIGKILL to all of {@code nodeIds}, then waits until they have exited. */
   public void killNodes(Collection<String> nodeIds) throws IOException, InterruptedException {
-    killProcesses(findProcesses(getNodes(nodeIds)));
+    findProcesses(getNodes(nodeIds)).kill();
   }
 
   public void pauseNode(String nodeId) throws IOException {
@@ -196,7 +191,7 @@ public final class LocalCluster {
 
   /** Sends SIGSTOP to those of {@code nodeIds} that have a process. */
   public void pauseNodes(Collection<String> nodeIds) throws IOException {
-    sendSignal(findProcesses(getNodes(nodeIds)), Signal.STOP);
+    findProcesses(getNodes(nodeIds)).sendSignal(Signal.STOP);
   }
 
   public void resumeNode(String nodeId) throws IOException {
@@ -205,7 +200,7 @@ public final class LocalCluster {
 
   /** Sends SIGCONT to those of {@code nodeIds} that have a process. */
   public void resumeNodes(Collection<String> nodeIds) throws IOException {
-    sendSignal(findProcesses(getNodes(nodeIds)), Signal.CONT);
+    findProcesses(getNodes(nodeIds)).sendSignal(Signal.CONT);
   }
 
   /**
@@ -214,27 +209,18 @@ public final class LocalCluster {
    * @return the number of processes that were running
    */
   public int stop() throws IOException, InterruptedException {
-    List<DetachedProcess> processes = findProcesses(nodes);
-    sendSignal(processes, Signal.TERM);
-    sendSignal(processes, Signal.CONT);
-    killProcesses(waitForExit(processes, TERMINATION_TIMEOUT));
-    return processes.size();
+    ProcessSet processes = findProcesses(nodes);
+    processes.terminate();
+    return processes.members().size();
   }
 
   private void launchNodes(List<LocalNode> selectedNodes, Consumer<String> progress)
       throws IOException, InterruptedException {
-    int coreCount = Runtime.getRuntime().availableProcessors();
     boolean mayBeUnderLoad =
         nodes.stream()
             .anyMatch(
                 node -> node.config().role() == NodeRole.SOURCE && node.findProcess().isPresent());
-    int concurrency = mayBeUnderLoad ? Math.max(1, coreCount / CORES_PER_RESTART) : coreCount;
-    new NodeStarter(directory, config)
-        .startNodes(
-            selectedNodes,
-            concurrency,
-            count ->
-                progress.accept("started " + count + " of " + selectedNodes.size() + " nodes"));
+    new NodeStarter(directory, config, selectedNodes, progress).startNodes(mayBeUnderLoad);
   }
 
   private List<LocalNode> getNodes(Collection<String> nodeIds) {
@@ -250,39 +236,7 @@ public final class LocalCluster {
     }
   }
 
-  private static List<DetachedProcess> findProcesses(List<LocalNode> nodes) {
-    return nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
-  }
-
-  private static void sendSignal(List<DetachedProcess> processes, Signal signal)
-      throws IOException {
-    for (DetachedProcess process : processes) {
-      process.sendSignal(signal);
-    }
-  }
-
-  private static void killProcesses(List<DetachedProcess> processes)
-      throws IOException, InterruptedException {
-    sendSignal(processes, Signal.KILL);
-    List<DetachedProcess> survivors = waitForExit(processes, KILL_TIMEOUT);
-    if (!survivors.isEmpty()) {
-      throw new IOException(
-          "process %d still runs %d s after SIGKILL; it may be blocked on a disk"
-              .formatted(survivors.getFirst().pid(), KILL_TIMEOUT.toSeconds()));
-    }
-  }
-
-  /** Returns the processes that are still alive after {@code timeout}. */
-  private static List<DetachedProcess> waitForExit(
-      List<DetachedProcess> processes, Duration timeout) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    List<DetachedProcess> survivors = new ArrayList<>(processes);
-    while (true) {
-      survivors.removeIf(process -> !process.isAlive());
-      if (survivors.isEmpty() || System.nanoTime() - startNanos > timeout.toNanos()) {
-        return survivors;
-      }
-      Thread.sleep(POLL_INTERVAL);
-    }
+  private static ProcessSet findProcesses(List<LocalNode> nodes) {
+    return new ProcessSet(nodes.stream().flatMap(node -> node.findProcess().stream()).toList());
   }
 }

@@ -5,84 +5,124 @@ import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Starts node processes, a bounded number at a time, because a starting JVM saturates a core. */
+/**
+ * Starts a list of nodes, a bounded number at a time, because a starting JVM occupies two cores.
+ */
 final class NodeStarter {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
+  /** Beside nodes that may be under load, one JVM starts at a time per this many cores. */
+  private static final int CORES_PER_RESTART = 8;
+
+  /** Creating the cache takes about as much CPU time as it saves in this many starts. */
+  private static final int MIN_PROCESSOR_COUNT_FOR_CACHE = 20;
+
   private final ClusterDirectory directory;
   private final ClusterConfig config;
+  private final List<LocalNode> nodes;
+  private final Consumer<String> progress;
+  private final List<StartingNode> startingNodes = new ArrayList<>();
 
-  NodeStarter(ClusterDirectory directory, ClusterConfig config) {
+  /** {@code progress} repeatedly receives a status line. */
+  NodeStarter(
+      ClusterDirectory directory,
+      ClusterConfig config,
+      List<LocalNode> nodes,
+      Consumer<String> progress) {
     this.directory = directory;
     this.config = config;
+    this.nodes = nodes;
+    this.progress = progress;
   }
 
   /**
-   * Starts those of {@code nodes} that have no process, and returns when each answers on its health
-   * endpoint. Only processors wait for {@code concurrency}, since the other roles need each other.
+   * Starts the nodes that have no process, and returns when each answers on its health endpoint.
    *
-   * @param progress receives the number of {@code nodes} that have been handled
    * @throws IOException if a node exits or does not answer in time
    */
-  void startNodes(List<LocalNode> nodes, int concurrency, Consumer<Integer> progress)
-      throws IOException, InterruptedException {
-    Queue<LocalNode> waitingNodes =
-        new ArrayDeque<>(
-            nodes.stream().sorted(Comparator.comparing(NodeStarter::isProcessor)).toList());
-    List<StartingNode> startingNodes = new ArrayList<>();
-    while (true) {
-      removeStartedNodes(startingNodes);
-      while (!waitingNodes.isEmpty()
-          && (startingNodes.size() < concurrency || !isProcessor(waitingNodes.element()))) {
-        LocalNode node = waitingNodes.remove();
-        startIfStopped(node);
-        startingNodes.add(new StartingNode(node, System.nanoTime()));
+  void startNodes(boolean mayBeUnderLoad) throws IOException, InterruptedException {
+    List<LocalNode> processors = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      if (node.config().role() == NodeRole.PROCESSOR) {
+        processors.add(node);
+      } else {
+        // Not throttled, because these roles wait for each other.
+        startIfStopped(node, createCommand(node));
       }
-      progress.accept(nodes.size() - waitingNodes.size() - startingNodes.size());
-      if (startingNodes.isEmpty()) {
-        return;
-      }
-      Thread.sleep(POLL_INTERVAL);
     }
+    if (!mayBeUnderLoad && processors.size() >= MIN_PROCESSOR_COUNT_FOR_CACHE) {
+      createCacheIfMissing(processors.getFirst());
+    }
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int concurrency = mayBeUnderLoad ? Math.max(1, coreCount / CORES_PER_RESTART) : coreCount;
+    for (int index = 0; index < processors.size(); index++) {
+      waitForStartingCount(concurrency - 1);
+      startIfStopped(processors.get(index), createCommand(processors.get(index)));
+      progress.accept("starting processor " + (index + 1) + " of " + processors.size());
+    }
+    waitForStartingCount(0);
   }
 
-  private void startIfStopped(LocalNode node) throws IOException {
+  private void createCacheIfMissing(LocalNode processor) throws IOException, InterruptedException {
+    Optional<ProcessorAotCache> cache =
+        ProcessorAotCache.locate(config).filter(ProcessorAotCache::isMissingAndWritable);
+    if (cache.isEmpty() || processor.findProcess().isPresent()) {
+      return;
+    }
+    startIfStopped(
+        processor,
+        NodeCommandLine.createWithOptions(
+            directory.getConfigFile(),
+            config,
+            processor.config(),
+            cache.get().getTrainingOptions()));
+    waitForStartingCount(0);
+    progress.accept("creating the processors' ahead-of-time cache, once per build");
+    cache.get().finishTraining(processor.findProcess().orElseThrow());
+  }
+
+  private List<String> createCommand(LocalNode node) {
+    return NodeCommandLine.create(directory.getConfigFile(), config, node.getId());
+  }
+
+  private void startIfStopped(LocalNode node, List<String> command) throws IOException {
     try (var _ = ExclusiveFileLock.acquire(directory.getLockFile())) {
       if (node.findProcess().isEmpty()) {
-        node.startProcess(NodeCommandLine.create(directory.getConfigFile(), config, node.getId()));
+        node.startProcess(command);
+      }
+    }
+    startingNodes.add(new StartingNode(node, System.nanoTime()));
+  }
+
+  private void waitForStartingCount(int maxCount) throws IOException, InterruptedException {
+    while (startingNodes.size() > maxCount) {
+      Thread.sleep(POLL_INTERVAL);
+      for (Iterator<StartingNode> iterator = startingNodes.iterator(); iterator.hasNext(); ) {
+        if (iterator.next().hasAnswered()) {
+          iterator.remove();
+        }
       }
     }
   }
 
-  private static void removeStartedNodes(List<StartingNode> startingNodes) throws IOException {
-    for (Iterator<StartingNode> iterator = startingNodes.iterator(); iterator.hasNext(); ) {
-      StartingNode starting = iterator.next();
-      NodeStatus status = starting.node().queryStatus();
+  private record StartingNode(LocalNode node, long startNanos) {
+    boolean hasAnswered() throws IOException {
+      NodeStatus status = node.queryStatus();
       if (status.pid() == null) {
-        throw starting.node().createFailure("exited during its start");
-      } else if (status.state() != NodeState.UNREACHABLE) {
-        iterator.remove();
-      } else if (System.nanoTime() - starting.startNanos() > START_TIMEOUT.toNanos()) {
-        throw starting
-            .node()
-            .createFailure(
-                "did not answer within " + START_TIMEOUT.toSeconds() + " s of its start");
+        throw node.createFailure("exited during its start");
       }
+      boolean hasAnswered = status.state() != NodeState.UNREACHABLE;
+      if (!hasAnswered && System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+        throw node.createFailure("did not answer within " + START_TIMEOUT.toSeconds() + " s");
+      }
+      return hasAnswered;
     }
   }
-
-  private static boolean isProcessor(LocalNode node) {
-    return node.config().role() == NodeRole.PROCESSOR;
-  }
-
-  private record StartingNode(LocalNode node, long startNanos) {}
 }
