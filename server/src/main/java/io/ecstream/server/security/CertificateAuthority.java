@@ -7,6 +7,8 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,6 +28,8 @@ import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
@@ -50,19 +54,20 @@ final class CertificateAuthority {
         prepareCertificate(subject, subject, keys)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    return new Credential(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
+    return new Credential(List.of(signCertificate(builder, keys.getPrivate())), keys.getPrivate());
   }
 
   /** Returns a new credential, which a server can use on {@code hosts}, if there are any. */
   Credential issueCredential(Identity identity, List<String> hosts) throws IOException {
     KeyPair keys = generateKeys();
+    X509CertificateHolder issuer = parseCertificate(root.chain().getFirst());
     X500Name subject = buildSubject(identity.kind().toString(), identity.name());
     KeyPurposeId[] purposes =
         hosts.isEmpty()
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
     X509v3CertificateBuilder builder =
-        prepareCertificate(root.certificate().getSubject(), subject, keys)
+        prepareCertificate(issuer.getSubject(), subject, keys)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -70,13 +75,13 @@ final class CertificateAuthority {
                 Extension.authorityKeyIdentifier,
                 false,
                 new BcX509ExtensionUtils()
-                    .createAuthorityKeyIdentifier(root.certificate().getSubjectPublicKeyInfo()));
+                    .createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()));
     if (!hosts.isEmpty()) {
       GeneralName[] names =
           hosts.stream().map(CertificateAuthority::toGeneralName).toArray(GeneralName[]::new);
       builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }
-    return new Credential(signCertificate(builder, root.key()), keys.getPrivate());
+    return new Credential(List.of(signCertificate(builder, root.key())), keys.getPrivate());
   }
 
   private static GeneralName toGeneralName(String host) {
@@ -106,12 +111,24 @@ final class CertificateAuthority {
             new BcX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
   }
 
-  private static X509CertificateHolder signCertificate(
+  private static X509CertificateHolder parseCertificate(X509Certificate certificate)
+      throws IOException {
+    try {
+      return new JcaX509CertificateHolder(certificate);
+    } catch (CertificateException e) {
+      throw new IOException("the certificate of the authority is invalid", e);
+    }
+  }
+
+  private static X509Certificate signCertificate(
       X509v3CertificateBuilder builder, PrivateKey issuerKey) throws IOException {
     try {
-      return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey));
-    } catch (OperatorCreationException e) {
-      throw new IOException("the key of the certificate authority is not an ECDSA key", e);
+      return new JcaX509CertificateConverter()
+          .getCertificate(
+              builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey)));
+    } catch (OperatorCreationException | CertificateException e) {
+      throw new IOException(
+          "cannot sign with the key of the authority, which must be an ECDSA key", e);
     }
   }
 

@@ -5,9 +5,6 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** Creates BoringSSL contexts for TLS 1.3 in which both sides present a certificate. */
@@ -20,20 +17,20 @@ public final class TlsContexts {
 
   /** Returns a server configuration to which a protocol can add its own settings. */
   public static SslContextBuilder prepareServerContext(TlsFiles files) {
-    checkReadable(files);
+    Credential credential = Credential.read(files);
     return applyCommonSettings(
-        SslContextBuilder.forServer(files.certificateFile().toFile(), files.keyFile().toFile())
+        SslContextBuilder.forServer(credential.key(), credential.chain())
             .clientAuth(ClientAuth.REQUIRE),
         files);
   }
 
   /** Returns a context that also verifies the host name of the server. */
   public static SslContext createClientContext(TlsFiles files) {
-    checkReadable(files);
+    Credential credential = Credential.read(files);
     return buildContext(
         applyCommonSettings(
             SslContextBuilder.forClient()
-                .keyManager(files.certificateFile().toFile(), files.keyFile().toFile())
+                .keyManager(credential.key(), credential.chain())
                 .endpointIdentificationAlgorithm("HTTPS"),
             files));
   }
@@ -50,17 +47,8 @@ public final class TlsContexts {
     return builder
         .sslProvider(SslProvider.OPENSSL)
         .protocols("TLSv1.3")
-        .trustManager(files.authorityFile().toFile());
-  }
-
-  private static void checkReadable(TlsFiles files) {
-    for (Path file : List.of(files.authorityFile(), files.certificateFile(), files.keyFile())) {
-      if (!Files.isReadable(file)) {
-        throw new ConfigException(
-            file
-                + " is missing or unreadable: copy it from the tls_directory that"
-                + " 'ecstream cluster init' wrote");
-      }
-    }
+        // The key store is in memory only. The default type would run PBKDF2 over the key.
+        .keyStoreType("JKS")
+        .trustManager(Credential.readCertificates(files.authorityFile()));
   }
 }

@@ -73,7 +73,7 @@ class CertificateGeneratorTest {
   void aMissingFileIsNamed() {
     assertThatThrownBy(() -> TlsContexts.createServerContext(TlsFiles.locate(directory, "sink-0")))
         .isInstanceOf(ConfigException.class)
-        .hasMessageContaining("ca.pem is missing");
+        .hasMessageContaining("cannot read " + directory.resolve("sink-0.pem"));
   }
 
   private X509Certificate readCertificate(String name) throws Exception {

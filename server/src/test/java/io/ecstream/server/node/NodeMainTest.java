@@ -1,0 +1,102 @@
+package io.ecstream.server.node;
+
+import static io.ecstream.server.transport.SocketFixtures.TIMEOUT;
+import static io.ecstream.server.transport.SocketFixtures.allocateAddress;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.server.transport.SocketFixtures;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeMainTest {
+  private static final String CONFIG_TEMPLATE =
+      """
+      format_version: 1
+      cluster_id: test
+      code: {data_pieces: 1, parity_pieces: 0}
+      job: {features: [{name: distance_km}]}
+      nodes:
+        - {id: c0, role: controller, address: ADDRESS, raft_address: ADDRESS, data_directory: c0}
+        - {id: c1, role: controller, address: ADDRESS, raft_address: ADDRESS, data_directory: c1}
+        - {id: c2, role: controller, address: ADDRESS, raft_address: ADDRESS, data_directory: c2}
+        - {id: s0, role: source, address: ADDRESS, api_address: ADDRESS, data_directory: s0}
+        - {id: s1, role: source, address: ADDRESS, api_address: ADDRESS, data_directory: s1}
+        - {id: k0, role: sink, address: ADDRESS, api_address: ADDRESS, data_directory: k0}
+        - {id: k1, role: sink, address: ADDRESS, api_address: ADDRESS, data_directory: k1}
+        - {id: p0, role: processor, group: 0, address: ADDRESS, http_address: 'HTTP', data_directory: p0}
+      """;
+
+  private final String httpAddress = allocateAddress();
+  private final List<Process> processes = new ArrayList<>();
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void writeConfig() throws IOException {
+    String config = CONFIG_TEMPLATE.replace("HTTP", httpAddress);
+    while (config.contains("ADDRESS")) {
+      config = config.replaceFirst("ADDRESS", "'" + allocateAddress() + "'");
+    }
+    Files.writeString(directory.resolve("cluster.yaml"), config);
+  }
+
+  @AfterEach
+  void killProcesses() {
+    processes.forEach(Process::destroyForcibly);
+  }
+
+  @Test
+  void aProcessorServesUntilSigtermAndASecondInstanceFails() throws Exception {
+    Process processor = startNode("p0");
+    SocketFixtures.waitUntil("p0 is healthy", this::isHealthy);
+    assertFails(startNode("p0"), "ecstream: cannot listen on 127.0.0.1:");
+    assertThat(isHealthy()).isTrue();
+    processor.destroy();
+    assertThat(processor.waitFor(TIMEOUT)).isTrue();
+  }
+
+  @Test
+  void anUnknownNodeIdFailsWithAMessage() throws Exception {
+    assertFails(startNode("p9"), "ecstream: the configuration has no node with id 'p9'");
+  }
+
+  private static void assertFails(Process process, String expectedMessage) throws Exception {
+    assertThat(process.waitFor(TIMEOUT)).isTrue();
+    assertThat(process.exitValue()).isEqualTo(1);
+    assertThat(new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains(expectedMessage)
+        .doesNotContain("\tat ");
+  }
+
+  private Process startNode(String nodeId) throws IOException {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                NodeMain.class.getName(),
+                directory.resolve("cluster.yaml").toString(),
+                nodeId)
+            .start();
+    processes.add(process);
+    return process;
+  }
+
+  private boolean isHealthy() {
+    try (InputStream body = URI.create("http://" + httpAddress + "/health").toURL().openStream()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8).equals("healthy\n");
+    } catch (IOException notListening) {
+      return false;
+    }
+  }
+}
