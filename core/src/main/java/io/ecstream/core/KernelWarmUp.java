@@ -6,6 +6,7 @@ import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.core.numeric.VectorWarmUp;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class KernelWarmUp {
 
   /** Warms up standardization and parity encoding. */
   public static void warmUpEncoder(Job job, ErasureCode code) {
+    VectorWarmUp.awaitCompilation();
     Learner learner = new Learner(job);
     List<Runnable> tasks = new ArrayList<>();
     for (WarmUpBatch batch : WarmUpBatch.createBatches(job, code)) {
@@ -35,6 +37,7 @@ public final class KernelWarmUp {
 
   /** Warms up the products of data and parity pieces, and partial gradients. */
   public static void warmUpProcessor(Job job, ErasureCode code) {
+    VectorWarmUp.awaitCompilation();
     Learner learner = new Learner(job);
     List<Runnable> tasks = new ArrayList<>();
     for (WarmUpBatch batch : WarmUpBatch.createBatches(job, code)) {
@@ -52,6 +55,7 @@ public final class KernelWarmUp {
 
   /** Warms up decoding with 0 to r erasures, predictions, gradients and updates. */
   public static void warmUpDecoder(Job job, ErasureCode code) {
+    VectorWarmUp.awaitCompilation();
     Learner learner = new Learner(job);
     Model model = learner.createInitialModel();
     List<Runnable> tasks = new ArrayList<>();

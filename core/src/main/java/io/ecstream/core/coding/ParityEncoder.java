@@ -4,7 +4,6 @@ import io.ecstream.core.numeric.Float64;
 import io.ecstream.core.numeric.Kernels;
 import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
-import java.nio.DoubleBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,27 +16,28 @@ final class ParityEncoder {
   private static final Kernels KERNELS = Kernels.getPreferred();
 
   private final ErasureCode code;
-  private final double[][] factors;
+  private final double[] factors;
   private final ParityPiece[] pieces;
 
   /** The bits that one limb takes from a value, such that no combination overflows. */
   private final int payloadBits;
 
+  private double[] values = {};
   private double[] residuals = {};
-  private double[] limbs = {};
   private long[] sums = {};
 
   ParityEncoder(ErasureCode code) {
     this.code = code;
-    factors = new double[code.getParityPieceCount()][code.getDataPieceCount()];
-    pieces = new ParityPiece[factors.length];
+    factors = new double[code.getDataPieceCount() * Kernels.COMBINATION_COUNT];
+    pieces = new ParityPiece[code.getParityPieceCount()];
     double maxGain = 0;
-    for (int parity = 0; parity < factors.length; parity++) {
+    for (int parity = 0; parity < pieces.length; parity++) {
       pieces[parity] = new ParityPiece();
       double gain = 0;
       for (int data = 0; data < code.getDataPieceCount(); data++) {
-        factors[parity][data] = ParityMatrix.getCoefficient(parity, data);
-        gain += Math.abs(factors[parity][data]);
+        int coefficient = ParityMatrix.getCoefficient(parity, data);
+        factors[data * Kernels.COMBINATION_COUNT + parity] = coefficient;
+        gain += Math.abs(coefficient);
       }
       maxGain = Math.max(maxGain, gain);
     }
@@ -52,9 +52,13 @@ final class ParityEncoder {
     resetScratch(featureCount, stripeCount);
     int[] firstRows = new int[dataPieceCount + 1];
     Arrays.setAll(firstRows, piece -> code.getFirstRow(piece, rowCount));
-    DoubleBuffer values = LittleEndian.viewDoubles(rows);
+    // One sequential copy is faster than reading k interleaved streams from memory.
+    if (values.length < rowCount * featureCount) {
+      values = new double[rowCount * featureCount];
+    }
+    LittleEndian.viewDoubles(rows).get(values, 0, rowCount * featureCount);
     for (int stripe = 0; stripe < stripeCount && fitsIn(maxPieceBytes); stripe++) {
-      loadStripe(values, firstRows, stripe, featureCount);
+      loadStripe(firstRows, stripe, featureCount);
       encodeStripe(stripe, featureCount);
     }
     List<ByteBuffer> encodedPieces = new ArrayList<>(pieces.length);
@@ -71,23 +75,19 @@ final class ParityEncoder {
   }
 
   private void resetScratch(int featureCount, int stripeCount) {
-    int capacity = code.getDataPieceCount() * featureCount + Kernels.ALIGNMENT;
-    if (residuals.length != capacity) {
-      residuals = new double[capacity];
-      limbs = new double[capacity];
-      sums = new long[Kernels.alignLength(featureCount)];
-    }
+    residuals = new double[code.getDataPieceCount() * Kernels.alignLength(featureCount)];
+    sums = new long[Kernels.COMBINATION_COUNT * Kernels.alignLength(featureCount)];
     for (ParityPiece piece : pieces) {
       piece.resetPiece(featureCount, stripeCount);
     }
   }
 
-  private void loadStripe(DoubleBuffer values, int[] firstRows, int stripe, int featureCount) {
+  private void loadStripe(int[] firstRows, int stripe, int featureCount) {
     for (int piece = 0; piece < code.getDataPieceCount(); piece++) {
       int row = firstRows[piece] + stripe;
-      int offset = piece * featureCount;
+      int offset = piece * Kernels.alignLength(featureCount);
       if (row < firstRows[piece + 1]) {
-        values.get(row * featureCount, residuals, offset, featureCount);
+        System.arraycopy(values, row * featureCount, residuals, offset, featureCount);
       } else {
         Arrays.fill(residuals, offset, offset + featureCount, 0);
       }
@@ -95,8 +95,8 @@ final class ParityEncoder {
   }
 
   private void encodeStripe(int stripe, int featureCount) {
-    int length = Kernels.alignLength(code.getDataPieceCount() * featureCount);
-    double maxResidual = KERNELS.findMaxMagnitude(residuals, length);
+    int length = Kernels.alignLength(featureCount);
+    double maxResidual = KERNELS.findMaxMagnitude(residuals, residuals.length);
     if (!Double.isFinite(maxResidual)) {
       throw new IllegalArgumentException(
           "rows holds %s in stripe %d; only finite values can be encoded"
@@ -105,10 +105,9 @@ final class ParityEncoder {
     while (maxResidual != 0) {
       int exponent =
           Math.max(findTopExponent(maxResidual) - payloadBits, Float64.LOWEST_BIT_EXPONENT);
-      maxResidual = KERNELS.extractLimbs(residuals, limbs, length, exponent);
+      maxResidual = KERNELS.combineLimbs(residuals, length, exponent, factors, sums);
       for (int parity = 0; parity < pieces.length; parity++) {
-        KERNELS.combineLimbs(limbs, featureCount, factors[parity], sums, sums.length);
-        pieces[parity].addLimbRow(stripe, sums, exponent);
+        pieces[parity].addLimbRow(stripe, sums, parity * length, exponent);
       }
     }
   }

@@ -70,7 +70,8 @@ final class ParityPiece {
     return piece.slice().position(HEADER_BYTES);
   }
 
-  static ParityPiece fromBytes(ByteBuffer piece, int featureCount) {
+  /** Replaces the content with that of {@code piece}. */
+  void readBytes(ByteBuffer piece, int featureCount) {
     ByteBuffer source = LittleEndian.viewBytes(piece);
     int stripeCount = source.getInt(STRIPE_COUNT_OFFSET);
     int limbRowCount = source.getInt(LIMB_ROW_COUNT_OFFSET);
@@ -81,17 +82,13 @@ final class ParityPiece {
           "parityPiece of %d bytes is not a parity piece of %d features"
               .formatted(piece.remaining(), featureCount));
     }
-    ParityPiece result = new ParityPiece();
-    result.resetPiece(featureCount, stripeCount);
-    result.resizeLimbRows(limbRowCount);
+    resetPiece(featureCount, stripeCount);
+    resizeLimbRows(limbRowCount);
     int limbCount = limbRowCount * featureCount;
-    source.position(HEADER_BYTES).asIntBuffer().get(result.highParts, 0, limbCount);
-    skipBytes(source, limbCount * Integer.BYTES).asCharBuffer().get(result.lowParts, 0, limbCount);
-    skipBytes(source, limbCount * Character.BYTES)
-        .asShortBuffer()
-        .get(result.exponents, 0, limbRowCount);
-    skipBytes(source, limbRowCount * Short.BYTES).get(result.limbRowCounts);
-    return result;
+    source.position(HEADER_BYTES).asIntBuffer().get(highParts, 0, limbCount);
+    skipBytes(source, limbCount * Integer.BYTES).asCharBuffer().get(lowParts, 0, limbCount);
+    skipBytes(source, limbCount * Character.BYTES).asShortBuffer().get(exponents, 0, limbRowCount);
+    skipBytes(source, limbRowCount * Short.BYTES).get(limbRowCounts);
   }
 
   ByteBuffer toBytes() {
@@ -126,12 +123,12 @@ final class ParityPiece {
   }
 
   /** Appends a limb row to {@code stripe}, after which no stripe has one yet. */
-  void addLimbRow(int stripe, long[] limbs, int exponent) {
+  void addLimbRow(int stripe, long[] limbs, int limbOffset, int exponent) {
     int offset = limbRowCount * featureCount;
     resizeLimbRows(limbRowCount + 1);
     for (int column = 0; column < featureCount; column++) {
-      highParts[offset + column] = (int) (limbs[column] >> Character.SIZE);
-      lowParts[offset + column] = (char) limbs[column];
+      highParts[offset + column] = (int) (limbs[limbOffset + column] >> Character.SIZE);
+      lowParts[offset + column] = (char) limbs[limbOffset + column];
     }
     exponents[limbRowCount - 1] = (short) exponent;
     limbRowCounts[stripe]++;

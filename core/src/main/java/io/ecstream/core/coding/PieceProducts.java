@@ -15,6 +15,8 @@ import java.nio.DoubleBuffer;
 public final class PieceProducts {
   private static final int TYPICAL_DATA_TERMS = 3;
   private static final int TYPICAL_PARITY_TERMS = 6;
+  private static final ThreadLocal<ParityPiece> PARITY_PIECES =
+      ThreadLocal.withInitial(ParityPiece::new);
 
   private PieceProducts() {}
 
@@ -40,7 +42,8 @@ public final class PieceProducts {
       return computeDataProducts(ParityPiece.getReplicaRows(parityPiece), coefficients);
     }
     int featureCount = coefficients.length - 1;
-    ParityPiece piece = ParityPiece.fromBytes(parityPiece, featureCount);
+    ParityPiece piece = PARITY_PIECES.get();
+    piece.readBytes(parityPiece, featureCount);
     byte[] termCounts = new byte[piece.getStripeCount()];
     TermList terms = new TermList(termCounts.length * TYPICAL_PARITY_TERMS);
     ExactDotProduct product = new ExactDotProduct(coefficients, featureCount, terms);

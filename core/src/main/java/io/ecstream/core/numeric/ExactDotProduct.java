@@ -69,30 +69,29 @@ public final class ExactDotProduct {
     terms.truncateTerms(sumStart);
   }
 
-  private boolean tryAddSegmentInBins(double[] values, int offset, int start, int end) {
+  private int findTopExponent(double[] values, int offset, int start, int end) {
     double[] weights = this.weights;
-    int[] weightExponents = this.weightExponents;
     double magnitudeSum = 0;
-    int minExponent = Integer.MAX_VALUE;
     for (int index = start; index < end; index++) {
-      double value = values[offset + index];
-      magnitudeSum += Math.abs(value * weights[index]);
-      minExponent = Math.min(minExponent, getExponentField(value) + weightExponents[index]);
+      magnitudeSum += Math.abs(values[offset + index] * weights[index]);
     }
-    int top = Math.max(Math.getExponent(magnitudeSum) + 1, MIN_TOP_EXPONENT);
-    if (top > TermList.MAX_UNSCALED_EXPONENT || minExponent < top - MAX_EXPONENT_SPREAD) {
-      return false;
-    }
-    addSegmentInBins(values, offset, start, end, Float64.computePowerOfTwo(top));
-    return true;
+    return Math.max(Math.getExponent(magnitudeSum) + 1, MIN_TOP_EXPONENT);
   }
 
   /**
-   * With {@code bound} = 2^top, the bins hold multiples of 2^(top - 50), 2^(top - 97) and 2^(top -
-   * 145). Adding to a shifter rounds to its grid, and the remainder goes to the next bin.
+   * The bins hold multiples of 2^(top - 50), 2^(top - 97) and 2^(top - 145). Adding to a shifter
+   * rounds to its grid, and the remainder goes to the next bin.
    */
-  private void addSegmentInBins(double[] values, int offset, int start, int end, double bound) {
+  private boolean tryAddSegmentInBins(double[] values, int offset, int start, int end) {
+    int top = findTopExponent(values, offset, start, end);
+    if (top > TermList.MAX_UNSCALED_EXPONENT) {
+      return false;
+    }
     double[] weights = this.weights;
+    int[] weightExponents = this.weightExponents;
+    int minExponent = top - MAX_EXPONENT_SPREAD;
+    int exponentSlackBits = 0;
+    double bound = Float64.computePowerOfTwo(top);
     double highShifter = bound * 0x1.8p2;
     double middleShifter = bound * 0x1.8p-45;
     double high = highShifter;
@@ -110,13 +109,18 @@ public final class ExactDotProduct {
       double nextErrorMiddle = errorMiddle + error;
       low += error - (nextErrorMiddle - errorMiddle);
       errorMiddle = nextErrorMiddle;
+      exponentSlackBits |= getExponentField(value) + weightExponents[index] - minExponent;
+    }
+    if (exponentSlackBits < 0) {
+      return false;
     }
     terms.addTerm(high - highShifter);
     terms.addTerm(productMiddle + (errorMiddle - middleShifter));
     terms.addTerm(low);
+    return true;
   }
 
-  /** Returns the biased exponent or one less, and 2047 for zero so that a minimum ignores zeros. */
+  /** Returns the biased exponent or one less, and 2047 for zero so that it never looks small. */
   private static int getExponentField(double value) {
     return (int) (((Double.doubleToRawLongBits(value) << 1) - 1) >>> (Float64.FRACTION_BITS + 1));
   }

@@ -153,7 +153,7 @@ public final class FixedPointAccumulator {
   }
 
   private static long getSignificand(long bits) {
-    long excessExponent = getUlpExponent(bits) - Float64.LOWEST_BIT_EXPONENT;
+    long excessExponent = (long) getUlpExponent(bits) - Float64.LOWEST_BIT_EXPONENT;
     return (bits & Long.MAX_VALUE) - (excessExponent << Float64.FRACTION_BITS);
   }
 }

@@ -11,6 +11,9 @@ public interface Kernels {
   /** The lane count of the widest vector used. */
   int ALIGNMENT = 8;
 
+  /** The number of sums that {@link #combineLimbs} keeps in registers. */
+  int COMBINATION_COUNT = 4;
+
   /** The grids of {@link #accumulateGradient} are 2^-86 and 2^(-86 + 48). */
   int GRADIENT_GRID_EXPONENT = -86;
 
@@ -36,13 +39,15 @@ public interface Kernels {
   double findMaxMagnitude(double[] values, int length);
 
   /**
-   * Sets each limb to the integer nearest to {@code residual * 2^-exponent}, which is below 2^51,
-   * subtracts {@code limb * 2^exponent} from the residual, and returns the largest magnitude left.
+   * Splits off each residual's limb, the integer nearest to {@code residual * 2^-exponent}, and
+   * returns the largest magnitude left. Sets each of the {@link #COMBINATION_COUNT} rows of {@code
+   * sums} to a combination of the rows of limbs, which is below 2^51.
+   *
+   * @param residuals rows of {@code length} values; {@code limb * 2^exponent} is subtracted in
+   *     place
+   * @param factors {@code COMBINATION_COUNT} integers for each row of {@code residuals}
    */
-  double extractLimbs(double[] residuals, double[] limbs, int length, int exponent);
-
-  /** Sets {@code sums} to the combination of the rows of integer limbs, which is below 2^51. */
-  void combineLimbs(double[] limbs, int stride, double[] factors, long[] sums, int length);
+  double combineLimbs(double[] residuals, int length, int exponent, double[] factors, long[] sums);
 
   /**
    * Splits each row's dot product into an exact multiple of ulp({@code shifter}) and a remainder,

@@ -28,29 +28,34 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
-  public double extractLimbs(double[] residuals, double[] limbs, int length, int exponent) {
+  public double combineLimbs(
+      double[] residuals, int length, int exponent, double[] factors, long[] sums) {
     // 2^-exponent can exceed the float64 range, so it is applied as two factors.
     double firstScale = Float64.computePowerOfTwo(-(exponent >> 1));
     double secondScale = Float64.computePowerOfTwo((exponent >> 1) - exponent);
+    int rowCount = factors.length / COMBINATION_COUNT;
     double negatedUnit = -Float64.computePowerOfTwo(exponent);
-    for (int index = 0; index < length; index++) {
-      double residual = residuals[index];
-      double limb = Math.fma(residual * firstScale, secondScale, INTEGER_SHIFTER) - INTEGER_SHIFTER;
-      limbs[index] = limb;
-      residuals[index] = Math.fma(limb, negatedUnit, residual);
-    }
-    return findMaxMagnitude(residuals, length);
-  }
-
-  @Override
-  public void combineLimbs(double[] limbs, int stride, double[] factors, long[] sums, int length) {
     for (int column = 0; column < length; column++) {
-      double sum = INTEGER_SHIFTER;
-      for (int row = 0; row < factors.length; row++) {
-        sum += limbs[row * stride + column] * factors[row];
+      double sum0 = INTEGER_SHIFTER;
+      double sum1 = INTEGER_SHIFTER;
+      double sum2 = INTEGER_SHIFTER;
+      double sum3 = INTEGER_SHIFTER;
+      for (int row = 0; row < rowCount; row++) {
+        double residual = residuals[row * length + column];
+        double limb =
+            Math.fma(residual * firstScale, secondScale, INTEGER_SHIFTER) - INTEGER_SHIFTER;
+        residuals[row * length + column] = Math.fma(limb, negatedUnit, residual);
+        sum0 = Math.fma(limb, factors[row * COMBINATION_COUNT], sum0);
+        sum1 = Math.fma(limb, factors[row * COMBINATION_COUNT + 1], sum1);
+        sum2 = Math.fma(limb, factors[row * COMBINATION_COUNT + 2], sum2);
+        sum3 = Math.fma(limb, factors[row * COMBINATION_COUNT + 3], sum3);
       }
-      sums[column] = Double.doubleToRawLongBits(sum) - INTEGER_SHIFTER_BITS;
+      sums[column] = Double.doubleToRawLongBits(sum0) - INTEGER_SHIFTER_BITS;
+      sums[length + column] = Double.doubleToRawLongBits(sum1) - INTEGER_SHIFTER_BITS;
+      sums[2 * length + column] = Double.doubleToRawLongBits(sum2) - INTEGER_SHIFTER_BITS;
+      sums[3 * length + column] = Double.doubleToRawLongBits(sum3) - INTEGER_SHIFTER_BITS;
     }
+    return findMaxMagnitude(residuals, rowCount * length);
   }
 
   @Override

@@ -45,44 +45,50 @@ final class VectorKernels implements Kernels {
 
   @Override
   public double findMaxMagnitude(double[] values, int length) {
+    // Magnitudes order like their bits. The reduction is on doubles: that on longs needs AVX-512.
     LongVector maxBits = LongVector.zero(LONGS);
     for (int index = 0; index < length; index += LANE_COUNT) {
       DoubleVector value = DoubleVector.fromArray(DOUBLES, values, index);
       maxBits = maxBits.max(value.reinterpretAsLongs().and(Long.MAX_VALUE));
     }
-    return Double.longBitsToDouble(maxBits.reduceLanes(VectorOperators.MAX));
+    return maxBits.reinterpretAsDoubles().reduceLanes(VectorOperators.MAX);
   }
 
   @Override
-  public double extractLimbs(double[] residuals, double[] limbs, int length, int exponent) {
+  public double combineLimbs(
+      double[] residuals, int length, int exponent, double[] factors, long[] sums) {
     double firstScale = Float64.computePowerOfTwo(-(exponent >> 1));
     double secondScale = Float64.computePowerOfTwo((exponent >> 1) - exponent);
+    int rowCount = factors.length / COMBINATION_COUNT;
     DoubleVector negatedUnit =
         DoubleVector.broadcast(DOUBLES, -Float64.computePowerOfTwo(exponent));
     LongVector maxBits = LongVector.zero(LONGS);
-    for (int index = 0; index < length; index += LANE_COUNT) {
-      DoubleVector residual = DoubleVector.fromArray(DOUBLES, residuals, index);
-      DoubleVector limb =
-          residual.mul(firstScale).fma(secondScale, INTEGER_SHIFTER).sub(INTEGER_SHIFTER);
-      limb.intoArray(limbs, index);
-      residual = limb.fma(negatedUnit, residual);
-      residual.intoArray(residuals, index);
-      maxBits = maxBits.max(residual.reinterpretAsLongs().and(Long.MAX_VALUE));
-    }
-    return Double.longBitsToDouble(maxBits.reduceLanes(VectorOperators.MAX));
-  }
-
-  @Override
-  public void combineLimbs(double[] limbs, int stride, double[] factors, long[] sums, int length) {
     for (int column = 0; column < length; column += LANE_COUNT) {
-      DoubleVector sum = DoubleVector.broadcast(DOUBLES, INTEGER_SHIFTER);
-      for (int row = 0; row < factors.length; row++) {
-        sum =
-            sum.add(
-                DoubleVector.fromArray(DOUBLES, limbs, row * stride + column).mul(factors[row]));
+      DoubleVector sum0 = DoubleVector.broadcast(DOUBLES, INTEGER_SHIFTER);
+      DoubleVector sum1 = sum0;
+      DoubleVector sum2 = sum0;
+      DoubleVector sum3 = sum0;
+      for (int row = 0; row < rowCount; row++) {
+        DoubleVector residual = DoubleVector.fromArray(DOUBLES, residuals, row * length + column);
+        DoubleVector limb =
+            residual.mul(firstScale).fma(secondScale, INTEGER_SHIFTER).sub(INTEGER_SHIFTER);
+        residual = limb.fma(negatedUnit, residual);
+        residual.intoArray(residuals, row * length + column);
+        maxBits = maxBits.max(residual.reinterpretAsLongs().and(Long.MAX_VALUE));
+        sum0 = limb.fma(DoubleVector.broadcast(DOUBLES, factors[row * COMBINATION_COUNT]), sum0);
+        sum1 =
+            limb.fma(DoubleVector.broadcast(DOUBLES, factors[row * COMBINATION_COUNT + 1]), sum1);
+        sum2 =
+            limb.fma(DoubleVector.broadcast(DOUBLES, factors[row * COMBINATION_COUNT + 2]), sum2);
+        sum3 =
+            limb.fma(DoubleVector.broadcast(DOUBLES, factors[row * COMBINATION_COUNT + 3]), sum3);
       }
-      sum.reinterpretAsLongs().sub(INTEGER_SHIFTER_BITS).intoArray(sums, column);
+      sum0.reinterpretAsLongs().sub(INTEGER_SHIFTER_BITS).intoArray(sums, column);
+      sum1.reinterpretAsLongs().sub(INTEGER_SHIFTER_BITS).intoArray(sums, length + column);
+      sum2.reinterpretAsLongs().sub(INTEGER_SHIFTER_BITS).intoArray(sums, 2 * length + column);
+      sum3.reinterpretAsLongs().sub(INTEGER_SHIFTER_BITS).intoArray(sums, 3 * length + column);
     }
+    return maxBits.reinterpretAsDoubles().reduceLanes(VectorOperators.MAX);
   }
 
   @Override

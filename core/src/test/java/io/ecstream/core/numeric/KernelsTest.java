@@ -104,15 +104,14 @@ class KernelsTest {
   }
 
   private static Object[] encodeLimbs(Kernels kernels, double[] rows) {
-    double[] residuals = rows.clone();
-    double[] limbs = new double[rows.length];
-    long[] sums = new long[ROW_LENGTH];
-    double maxMagnitude = kernels.findMaxMagnitude(rows, LENGTH);
+    double[] residuals = Arrays.copyOf(rows, 2 * ROW_LENGTH);
+    double[] factors = {1, 1, -2, 15, 1, -8, 9, 3};
+    long[] sums = new long[Kernels.COMBINATION_COUNT * ROW_LENGTH];
+    double maxMagnitude = kernels.findMaxMagnitude(residuals, residuals.length);
     double maxResidual =
-        kernels.extractLimbs(residuals, limbs, LENGTH, Math.getExponent(maxMagnitude) - 41);
-    kernels.combineLimbs(
-        limbs, STRIDE, new double[] {1, -1, 2, -2, 3, -3, 4, -4}, sums, ROW_LENGTH);
-    return new Object[] {maxMagnitude, maxResidual, residuals, limbs, sums};
+        kernels.combineLimbs(
+            residuals, ROW_LENGTH, Math.getExponent(maxMagnitude) - 41, factors, sums);
+    return new Object[] {maxMagnitude, maxResidual, residuals, sums};
   }
 
   private static double[] computeSigmoids(Kernels kernels, double[] margins) {

@@ -1,0 +1,77 @@
+package io.ecstream.core.numeric;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+
+/**
+ * Has C2 compile each vector kernel by itself, before any caller inlines it. A caller that is later
+ * deoptimized then still calls compiled vector code.
+ *
+ * <p>A kernel allocates until C2 has compiled it, and never afterwards. That signal, unlike an
+ * iteration count, holds however long the compiler waits for a core.
+ */
+public final class VectorWarmUp {
+  /** Passes after which each kernel has reached the compile threshold. */
+  private static final int PROFILING_PASS_COUNT = 1000;
+
+  private static final int MAX_PASS_COUNT = 10_000;
+  private static final long POLL_INTERVAL_NANOS = 1_000_000;
+  private static final int ROW_COUNT = 8;
+  private static final int ROW_LENGTH = 5 * Kernels.ALIGNMENT;
+
+  private static boolean hasRun;
+
+  private VectorWarmUp() {}
+
+  /** Waits once for each JVM, and gives up after 9,000 polls on a kernel that keeps allocating. */
+  public static synchronized void awaitCompilation() {
+    Kernels kernels = Kernels.getPreferred();
+    if (hasRun || kernels instanceof ScalarKernels) {
+      return;
+    }
+    hasRun = true;
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    List<IntConsumer> pendingProbes = createProbes(kernels);
+    for (int pass = 0; pass < MAX_PASS_COUNT && !pendingProbes.isEmpty(); pass++) {
+      pendingProbes.removeIf(
+          probe -> {
+            long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+            // Both sizes, so that each loop is profiled with one iteration and with several.
+            probe.accept(Kernels.ALIGNMENT);
+            probe.accept(ROW_LENGTH);
+            return threads.getCurrentThreadAllocatedBytes() == allocatedBytes;
+          });
+      if (pass >= PROFILING_PASS_COUNT) {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
+    }
+  }
+
+  /** Returns one call of each kernel, as a function of the row length. */
+  private static List<IntConsumer> createProbes(Kernels kernels) {
+    double[] values = new double[ROW_COUNT * ROW_LENGTH];
+    double[] zeros = new double[ROW_LENGTH];
+    double[] factors = new double[ROW_COUNT * Kernels.COMBINATION_COUNT];
+    long[] integers = new long[Kernels.COMBINATION_COUNT * ROW_LENGTH];
+    List<IntConsumer> probes = new ArrayList<>();
+    probes.add(length -> kernels.standardizeValues(values, zeros, zeros, length));
+    probes.add(length -> kernels.findMaxMagnitude(values, length));
+    probes.add(
+        length -> {
+          int exponent = length == ROW_LENGTH ? 0 : Float64.LOWEST_BIT_EXPONENT;
+          kernels.combineLimbs(values, length, exponent, factors, integers);
+        });
+    probes.add(
+        length -> kernels.estimateDotProducts(values, ROW_COUNT, length, zeros, 1.5, zeros, zeros));
+    probes.add(length -> kernels.computeSigmoids(values, length));
+    probes.add(
+        length ->
+            kernels.accumulateGradient(
+                values, ROW_COUNT, length, zeros, 1, integers, integers, 0, length));
+    return probes;
+  }
+}
