@@ -1,5 +1,7 @@
 package io.ecstream.cli;
 
+import io.ecstream.cli.bench.BenchCommand;
+import io.ecstream.cli.bench.DemoCommand;
 import io.ecstream.cli.cluster.ClusterCommand;
 import io.ecstream.cli.cluster.NodeCommand;
 import io.ecstream.cli.consume.ConsumeCommand;
@@ -27,6 +29,7 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       // One per line, in the order of the help text.
+      DemoCommand.class,
       RunCommand.class,
       JobCommand.class,
       ClusterCommand.class,
@@ -36,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       SubscriptionCommand.class,
       ModelCommand.class,
       ReplayCommand.class,
+      BenchCommand.class,
     })
 public final class Main {
   @Option(

@@ -1,0 +1,150 @@
+package io.ecstream.bench.load;
+
+import io.ecstream.bench.check.StartState;
+import io.ecstream.client.AdminClient;
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.Producer;
+import io.ecstream.client.ProducerOptions;
+import io.ecstream.client.ResultColumns;
+import io.ecstream.client.Subscriber;
+import io.ecstream.client.UnknownOutcomeException;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.Model;
+import io.ecstream.core.model.OptimizerSettings;
+import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.config.ClusterConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.DoubleStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running cluster, reached through the Java client with fresh producer ids. Nothing else may
+ * produce to it meanwhile, because the checker cannot regenerate other events.
+ */
+public final class ClusterTarget implements LoadTarget {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterTarget.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
+  private static final long COMMIT_INTERVAL_NANOS = 100_000_000;
+
+  /** Shared by the producers: half a second of the highest rates. */
+  private static final long TOTAL_WINDOW_BYTES = 512L << 20;
+
+  private final StartState startState;
+  private final Subscriber subscriber;
+  private final List<Producer> producers = new ArrayList<>();
+  private long lastCommitNanos = System.nanoTime();
+
+  private ClusterTarget(StartState startState, Subscriber subscriber) {
+    this.startState = startState;
+    this.subscriber = subscriber;
+  }
+
+  /**
+   * Opens the producers, spread evenly over the sources, and subscribes at the current end.
+   *
+   * @param subscription must have consumed every earlier result, since the run advances it
+   */
+  public static ClusterTarget connect(ClusterConfig config, String subscription, int producerCount)
+      throws InterruptedException {
+    StartState start = readStartState(config, subscription);
+    ClientConfig clientConfig = ClientConfigs.create(config);
+    ClusterTarget target =
+        new ClusterTarget(start, Subscriber.open(clientConfig, subscription, start.nextOffset()));
+    try {
+      String idPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
+      for (int index = 0; index < producerCount; index++) {
+        ProducerOptions options =
+            new ProducerOptions(
+                TOTAL_WINDOW_BYTES / producerCount, index % clientConfig.sourceAddresses().size());
+        target.producers.add(Producer.open(clientConfig, idPrefix + index, options));
+      }
+      return target;
+    } catch (RuntimeException | InterruptedException e) {
+      target.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public StartState getStartState() {
+    return startState;
+  }
+
+  /** A request counts as refused if its producer saw any refusal while it was uncommitted. */
+  @Override
+  public CompletableFuture<Acknowledgement> sendRequest(int producerIndex, EventColumns events)
+      throws InterruptedException {
+    Producer producer = producers.get(producerIndex);
+    long refusalCount = producer.getStatus().refusalCount();
+    return producer
+        .send(events)
+        .thenApply(
+            _ ->
+                producer.getStatus().refusalCount() == refusalCount
+                    ? Acknowledgement.ACCEPTED
+                    : Acknowledgement.ACCEPTED_AFTER_REFUSAL);
+  }
+
+  @Override
+  public List<ResultBatch> pollResults() throws InterruptedException {
+    if (System.nanoTime() - lastCommitNanos >= COMMIT_INTERVAL_NANOS) {
+      commitPosition();
+    }
+    return subscriber.poll(POLL_TIMEOUT).stream().map(ResultColumns::getMessage).toList();
+  }
+
+  @Override
+  public void close() {
+    for (Producer producer : producers) {
+      try {
+        producer.close(Duration.ZERO);
+      } catch (UnknownOutcomeException e) {
+        LOGGER.warn(e.getMessage());
+      }
+    }
+    commitPosition();
+    subscriber.close();
+  }
+
+  /** A failed commit needs no handling: the next one supersedes it. */
+  private void commitPosition() {
+    lastCommitNanos = System.nanoTime();
+    var _ = subscriber.commitAsync(subscriber.getNextOffset());
+  }
+
+  private static StartState readStartState(ClusterConfig config, String subscription)
+      throws InterruptedException {
+    try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {
+      long lag = admin.createSubscription(subscription, true).getLag();
+      if (lag > 0) {
+        throw new IllegalStateException(
+            ("subscription '%s' has %d unconsumed results, which the benchmark would skip; consume"
+                    + " them, delete the subscription, or name another with --subscription")
+                .formatted(subscription, lag));
+      }
+      ExportModelResponse exported = admin.exportModel();
+      if (config.job().optimizer().type() != OptimizerSettings.Type.SGD) {
+        // The export lacks the optimizer state, and an import resets it to a known value.
+        admin.importModel(exported.getCoefficients());
+        exported = admin.exportModel();
+      }
+      double[] coefficients =
+          DoubleStream.concat(
+                  exported.getCoefficients().getWeightsList().stream().mapToDouble(value -> value),
+                  DoubleStream.of(exported.getCoefficients().getIntercept()))
+              .toArray();
+      Learner learner = new Learner(config.job());
+      Model model = learner.importCoefficients(learner.createInitialModel(), coefficients);
+      long nextOffset = admin.listSubscriptions().getNextOffset();
+      return new StartState(nextOffset, exported.getModelVersion(), model);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.ecstream.bench.load;
+
+import io.ecstream.bench.check.StartState;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ResultBatch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The system under load. Each producer sends from its own thread, and one thread polls. */
+public interface LoadTarget extends AutoCloseable {
+  /** How a request came to be acknowledged. */
+  enum Acknowledgement {
+    ACCEPTED,
+    ACCEPTED_AFTER_REFUSAL
+  }
+
+  StartState getStartState();
+
+  /** Sends one request, and blocks while the target takes no more. */
+  CompletableFuture<Acknowledgement> sendRequest(int producer, EventColumns events)
+      throws InterruptedException;
+
+  /** Returns the next results as soon as there are any, or none after a short timeout. */
+  List<ResultBatch> pollResults() throws InterruptedException;
+
+  @Override
+  void close();
+}

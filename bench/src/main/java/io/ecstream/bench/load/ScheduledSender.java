@@ -1,0 +1,44 @@
+package io.ecstream.bench.load;
+
+import io.ecstream.bench.measure.RunClock;
+import io.ecstream.bench.workload.EventGenerator;
+import io.ecstream.bench.workload.EventIds;
+import io.ecstream.bench.workload.SendSchedule;
+import io.ecstream.bench.workload.Workload;
+import io.ecstream.protocol.v1.EventColumns;
+
+/**
+ * Generates events on schedule: a request leaves when it is full, or 1 ms after the previous one.
+ * No event leaves early, and a delay here does not move the schedule, so it counts as latency.
+ */
+public record ScheduledSender(
+    Workload workload, SendSchedule schedule, RunClock clock, int requestEvents) {
+  private static final long SEND_INTERVAL_NANOS = 1_000_000;
+
+  /** Takes the requests of one producer, and may block. */
+  public interface RequestConsumer {
+    void sendRequest(long firstSequence, EventColumns events) throws InterruptedException;
+  }
+
+  /** Sends every event of {@code producer}. */
+  public void sendEvents(int producer, RequestConsumer consumer) throws InterruptedException {
+    long endSequence = schedule.countEventsBefore(producer, schedule.getDurationNanos());
+    long nextSendNanos = -schedule.getWarmUpNanos();
+    long sequence = 0;
+    while (sequence < endSequence) {
+      long fullSequence = Math.min(sequence + requestEvents, endSequence);
+      long firstDueNanos = schedule.getSendNanos(producer, sequence);
+      long fullNanos = schedule.getSendNanos(producer, fullSequence - 1);
+      clock.sleepUntil(Math.min(fullNanos, Math.max(firstDueNanos, nextSendNanos)));
+      long nowNanos = clock.getNanos();
+      long dueSequence =
+          nowNanos >= fullNanos ? fullSequence : schedule.countEventsBefore(producer, nowNanos + 1);
+      long firstEventId = EventIds.createEventId(producer, sequence);
+      consumer.sendRequest(
+          sequence,
+          EventGenerator.generateEvents(workload, firstEventId, (int) (dueSequence - sequence)));
+      sequence = dueSequence;
+      nextSendNanos = nowNanos + SEND_INTERVAL_NANOS;
+    }
+  }
+}

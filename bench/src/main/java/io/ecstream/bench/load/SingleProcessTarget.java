@@ -1,0 +1,88 @@
+package io.ecstream.bench.load;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.bench.check.StartState;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.ReferenceRun;
+import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ResultBatch;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The baseline without network, disk or redundancy: the polling thread standardizes, scores and
+ * trains on each request as one micro-batch.
+ */
+public final class SingleProcessTarget implements LoadTarget {
+  private static final int MAX_QUEUED_REQUESTS = 1024;
+
+  private final Job job;
+  private final Learner learner;
+  private final ReferenceRun run;
+  private final ByteBuffer rows;
+  private final BlockingQueue<EventColumns> requests =
+      new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS);
+  private long nextBatch;
+  private long nextOffset;
+
+  public SingleProcessTarget(Job job) {
+    this.job = job;
+    learner = new Learner(job);
+    run = new ReferenceRun(job);
+    rows =
+        LittleEndian.allocateBytes(job.getBatchEventLimit() * job.getFeatureCount() * Double.BYTES);
+  }
+
+  @Override
+  public StartState getStartState() {
+    return StartState.createInitial(job);
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgement> sendRequest(int producer, EventColumns events)
+      throws InterruptedException {
+    requests.put(events);
+    return CompletableFuture.completedFuture(Acknowledgement.ACCEPTED);
+  }
+
+  @Override
+  public List<ResultBatch> pollResults() throws InterruptedException {
+    EventColumns events = requests.poll(50, TimeUnit.MILLISECONDS);
+    return events == null ? List.of() : List.of(processBatch(events));
+  }
+
+  @Override
+  public void close() {
+    requests.clear();
+  }
+
+  private ResultBatch processBatch(EventColumns events) {
+    events.getFeatures().copyTo(rows.clear());
+    learner.standardizeRows(rows.flip());
+    long modelVersion = run.getModel().getVersion();
+    double[] predictions =
+        run.processBatch(
+            rows,
+            Columns.viewColumn(events.getLabels()),
+            Columns.viewColumn(events.getSampleWeights()));
+    ByteBuffer column = LittleEndian.allocateBytes(predictions.length * Double.BYTES);
+    column.asDoubleBuffer().put(predictions);
+    ResultBatch batch =
+        ResultBatch.newBuilder()
+            .setBatch(nextBatch++)
+            .setFirstOffset(nextOffset)
+            .setModelVersion(modelVersion)
+            .setEvents(events.toBuilder().clearFeatures())
+            .setPredictions(UnsafeByteOperations.unsafeWrap(column))
+            .build();
+    nextOffset += predictions.length;
+    return batch;
+  }
+}

@@ -1,0 +1,39 @@
+package io.ecstream.bench.measure;
+
+import org.HdrHistogram.Histogram;
+
+/** Latencies with three significant digits, some of which may be infinite. */
+public final class LatencyDistribution {
+  private static final long INFINITE_MICROS = 86_400_000_000L;
+
+  private final Histogram histogram = new Histogram(INFINITE_MICROS, 3);
+
+  public void recordLatency(long latencyNanos, long eventCount) {
+    histogram.recordValueWithCount(Math.max(0, latencyNanos / 1000), eventCount);
+  }
+
+  /** Records events that were refused or have no result. */
+  public void recordInfiniteLatency(long eventCount) {
+    if (eventCount > 0) {
+      histogram.recordValueWithCount(INFINITE_MICROS, eventCount);
+    }
+  }
+
+  public void addAll(LatencyDistribution other) {
+    histogram.add(other.histogram);
+  }
+
+  public void clear() {
+    histogram.reset();
+  }
+
+  public long getCount() {
+    return histogram.getTotalCount();
+  }
+
+  /** Returns the latency at {@code percentile}, from 0 to 100; 0 if there is no sample. */
+  public double getPercentileMillis(double percentile) {
+    long micros = histogram.getValueAtPercentile(percentile);
+    return micros >= INFINITE_MICROS ? Double.POSITIVE_INFINITY : micros / 1e3;
+  }
+}

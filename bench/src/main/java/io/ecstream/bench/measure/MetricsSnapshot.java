@@ -1,0 +1,47 @@
+package io.ecstream.bench.measure;
+
+import io.ecstream.launcher.MonitoringClient;
+import io.ecstream.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The samples of one node's Prometheus endpoint, by series: {@code name{label="value"}}. */
+public record MetricsSnapshot(Map<String, Double> samples) {
+  /** Reads {@code /metrics} of {@code node}. */
+  public static MetricsSnapshot scrapeNode(MonitoringClient client, NodeConfig node)
+      throws IOException {
+    try (InputStream body = client.openConnection(node, "/metrics").getInputStream()) {
+      return parseLines(new String(body.readAllBytes(), StandardCharsets.UTF_8).lines());
+    }
+  }
+
+  static MetricsSnapshot parseLines(Stream<String> lines) {
+    Map<String, Double> samples = new TreeMap<>();
+    lines
+        .filter(line -> !line.isBlank() && !line.startsWith("#"))
+        .forEach(
+            line -> {
+              int separator = line.lastIndexOf(' ');
+              String value = line.substring(separator + 1).replace("Inf", "Infinity");
+              samples.put(line.substring(0, separator), Double.parseDouble(value));
+            });
+    return new MetricsSnapshot(samples);
+  }
+
+  /** Returns the increase of each counter since {@code earlier}, allowing for a restart. */
+  public Map<String, Double> computeCounterIncreases(MetricsSnapshot earlier) {
+    Map<String, Double> increases = new TreeMap<>();
+    samples.forEach(
+        (series, value) -> {
+          if (series.endsWith("_total") || series.contains("_total{")) {
+            double earlierValue = earlier.samples.getOrDefault(series, 0.0);
+            increases.put(series, value >= earlierValue ? value - earlierValue : value);
+          }
+        });
+    return increases;
+  }
+}

@@ -1,0 +1,104 @@
+package io.ecstream.bench.measure;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/**
+ * Arrivals of results or acknowledgements, summarized per 100 ms of arrival time.
+ *
+ * <p>A gap is the time without any arrival while an event was due. It belongs to the interval in
+ * which it ends. One thread records; any thread may read the completed intervals.
+ */
+public final class Timeline {
+  private static final long INTERVAL_NANOS = 100_000_000;
+
+  private record Interval(
+      long startNanos, long eventCount, double medianMillis, double maxMillis, long gapNanos) {}
+
+  private final List<Interval> intervals = new ArrayList<>();
+  private final LatencyDistribution latencies = new LatencyDistribution();
+  private long intervalStartNanos;
+  private long intervalGapNanos;
+  private long lastArrivalNanos;
+
+  public Timeline(long startNanos) {
+    intervalStartNanos = roundDown(startNanos);
+    lastArrivalNanos = startNanos;
+  }
+
+  /**
+   * Records an arrival, whose latencies follow with {@link #recordLatency}.
+   *
+   * @param earliestDueNanos the earliest scheduled send time among its events
+   */
+  public synchronized void recordArrival(long arrivalNanos, long earliestDueNanos) {
+    while (arrivalNanos >= intervalStartNanos + INTERVAL_NANOS) {
+      completeInterval();
+    }
+    long gapNanos = arrivalNanos - Math.max(lastArrivalNanos, earliestDueNanos);
+    intervalGapNanos = Math.max(intervalGapNanos, gapNanos);
+    lastArrivalNanos = Math.max(lastArrivalNanos, arrivalNanos);
+  }
+
+  public void recordLatency(long latencyNanos, long eventCount) {
+    latencies.recordLatency(latencyNanos, eventCount);
+  }
+
+  /** Makes the current interval readable. Call it after the last arrival. */
+  public synchronized void completeInterval() {
+    intervals.add(
+        new Interval(
+            intervalStartNanos,
+            latencies.getCount(),
+            latencies.getPercentileMillis(50),
+            latencies.getPercentileMillis(100),
+            intervalGapNanos));
+    latencies.clear();
+    intervalGapNanos = 0;
+    intervalStartNanos += INTERVAL_NANOS;
+  }
+
+  /** Returns the longest gap that ended in a time range, whose bounds are rounded down. */
+  public synchronized double getMaxGapMillis(long startNanos, long endNanos) {
+    long gapNanos =
+        selectIntervals(startNanos, endNanos).mapToLong(Interval::gapNanos).max().orElse(0);
+    return Math.round(gapNanos / 1e3) / 1e3;
+  }
+
+  /** Returns the highest latency that arrived in a time range, whose bounds are rounded down. */
+  public synchronized double getMaxLatencyMillis(long startNanos, long endNanos) {
+    return selectIntervals(startNanos, endNanos).mapToDouble(Interval::maxMillis).max().orElse(0);
+  }
+
+  public synchronized void writeCsv(Path file) throws IOException {
+    List<String> lines = new ArrayList<>();
+    lines.add("time_s,events,latency_p50_ms,latency_max_ms,max_gap_ms");
+    for (Interval interval : intervals) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%.1f,%d,%.3f,%.3f,%.3f",
+              interval.startNanos() / 1e9,
+              interval.eventCount(),
+              interval.medianMillis(),
+              interval.maxMillis(),
+              interval.gapNanos() / 1e6));
+    }
+    Files.write(file, lines);
+  }
+
+  private Stream<Interval> selectIntervals(long startNanos, long endNanos) {
+    return intervals.stream()
+        .filter(interval -> interval.startNanos() >= roundDown(startNanos))
+        .filter(interval -> interval.startNanos() < roundDown(endNanos));
+  }
+
+  private static long roundDown(long timeNanos) {
+    return timeNanos - Math.floorMod(timeNanos, INTERVAL_NANOS);
+  }
+}

@@ -1,0 +1,123 @@
+package io.ecstream.bench.run;
+
+import static io.ecstream.bench.run.BenchReport.roundFigure;
+
+import io.ecstream.bench.load.ClusterTarget;
+import io.ecstream.bench.load.LoadTarget;
+import io.ecstream.bench.load.SingleProcessTarget;
+import io.ecstream.bench.load.TaskGroup;
+import io.ecstream.bench.measure.DiskRoofline;
+import io.ecstream.bench.measure.RunClock;
+import io.ecstream.bench.workload.Workload;
+import io.ecstream.core.model.Job;
+import io.ecstream.launcher.LocalCluster;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+
+/** Runs one load against a cluster or a single process, and collects the figures. */
+public record Benchmark(LoadSpec load, Consumer<String> progress) {
+  private static final Duration ROOFLINE_DURATION = Duration.ofSeconds(5);
+
+  /** Event id, label, stream length and a typical stream name. */
+  private static final int EVENT_OVERHEAD_BYTES = 25;
+
+  public BenchReport measureSingleProcess(Job job) throws ExecutionException, InterruptedException {
+    ResourceMonitor resources = new ResourceMonitor();
+    try (LoadTarget target = new SingleProcessTarget(job)) {
+      LoadOutcome outcome = runLoad(job, target, resources, _ -> {});
+      resources.takeSample();
+      return createReport(outcome, job, resources);
+    }
+  }
+
+  /** Measures a cluster whose nodes this machine does not manage: no faults, no CPU figures. */
+  public BenchReport measureRemoteCluster(ClusterConfig config, String subscription)
+      throws ExecutionException, InterruptedException {
+    ClusterCounters counters = ClusterCounters.scrapeNodes(config);
+    ResourceMonitor resources = new ResourceMonitor();
+    try (LoadTarget target = ClusterTarget.connect(config, subscription, load.producerCount())) {
+      LoadOutcome outcome = runLoad(config.job(), target, resources, _ -> {});
+      resources.takeSample();
+      BenchReport report = createReport(outcome, config.job(), resources);
+      addClusterFigures(report, config, counters, outcome);
+      return report;
+    }
+  }
+
+  /** Measures a running local cluster, and leaves every node that it hit running again. */
+  public BenchReport measureLocalCluster(LocalCluster cluster, String subscription, FaultSpec fault)
+      throws ExecutionException, InterruptedException, IOException {
+    ClusterConfig config = cluster.getConfig();
+    FaultDriver faults = new FaultDriver(cluster, fault, load.seed(), progress);
+    ClusterCounters counters = ClusterCounters.scrapeNodes(config);
+    ResourceMonitor resources = new ResourceMonitor();
+    resources.addNodes(cluster.getStatus());
+    LoadOutcome outcome;
+    try (LoadTarget target = ClusterTarget.connect(config, subscription, load.producerCount())) {
+      outcome = runLoad(config.job(), target, resources, faults::injectFault);
+      resources.addNodes(cluster.getStatus());
+      resources.takeSample();
+    } finally {
+      faults.restoreNodes();
+    }
+    BenchReport report = createReport(outcome, config.job(), resources);
+    faults.addFigures(report);
+    Path dataDirectory = config.getNodes(NodeRole.SOURCE).getFirst().dataDirectory();
+    report.putFigure("file_system", Files.getFileStore(dataDirectory).type());
+    addClusterFigures(report, config, counters, outcome);
+    return report;
+  }
+
+  /** Measures the two-copy limit of the file system of {@code directory}, which must be idle. */
+  public void addDiskRoofline(BenchReport report, Job job, Path directory)
+      throws ExecutionException, InterruptedException {
+    progress.accept("measuring the disk roofline in " + directory);
+    double bytesPerSecond = DiskRoofline.measurePayloadBytesPerSecond(directory, ROOFLINE_DURATION);
+    int eventBytes = job.getFeatureCount() * Double.BYTES + EVENT_OVERHEAD_BYTES;
+    report.putFigure("disk_roofline_mb_per_second", roundFigure(bytesPerSecond / 1e6));
+    report.putFigure("disk_roofline_events_per_second", Math.round(bytesPerSecond / eventBytes));
+  }
+
+  private interface TimedTask {
+    void run(RunClock clock) throws IOException, InterruptedException;
+  }
+
+  private LoadOutcome runLoad(
+      Job job, LoadTarget target, ResourceMonitor resources, TimedTask faultTask)
+      throws ExecutionException, InterruptedException {
+    LoadRun run =
+        new LoadRun(load, new Workload(job, load.seed(), load.labelShare()), target, progress);
+    RunClock clock = run.startClock();
+    try (TaskGroup faults = new TaskGroup();
+        TaskGroup sampling = new TaskGroup()) {
+      sampling.startTask("resource-monitor", () -> resources.sampleRepeatedly(clock));
+      faults.startTask("fault-driver", () -> faultTask.run(clock));
+      LoadOutcome outcome = run.runLoad(clock);
+      faults.awaitTasks();
+      return outcome;
+    }
+  }
+
+  private static BenchReport createReport(LoadOutcome outcome, Job job, ResourceMonitor resources) {
+    BenchReport report = outcome.createReport();
+    report.putFigure("feature_count", job.getFeatureCount());
+    resources.addFigures(report, outcome.getMeasuredCount());
+    return report;
+  }
+
+  private static void addClusterFigures(
+      BenchReport report, ClusterConfig config, ClusterCounters earlier, LoadOutcome outcome) {
+    report.putFigure("processor_count", config.getNodes(NodeRole.PROCESSOR).size());
+    report.putFigure("source_count", config.getNodes(NodeRole.SOURCE).size());
+    report.putFigure("code", config.dataPieceCount() + "+" + config.parityPieceCount());
+    report.putFigure("tls", config.tlsDirectory() != null);
+    ClusterCounters.scrapeNodes(config)
+        .addFigures(report, earlier, outcome.checker().getCheckedCount());
+  }
+}

@@ -1,0 +1,82 @@
+package io.ecstream.bench.run;
+
+import io.ecstream.bench.measure.RunClock;
+import io.ecstream.bench.measure.Timeline;
+import io.ecstream.launcher.LocalCluster;
+import io.ecstream.server.config.EnumNames;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Carries out a {@link FaultSpec} on the processes of a local cluster. */
+final class FaultDriver {
+  private final LocalCluster cluster;
+  private final FaultSpec spec;
+  private final List<String> nodeIds;
+  private final Consumer<String> progress;
+  private volatile boolean areNodesDown;
+  private volatile double rejoinSeconds;
+
+  FaultDriver(LocalCluster cluster, FaultSpec spec, long seed, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.spec = spec;
+    this.nodeIds = spec.selectNodes(cluster.getConfig(), seed);
+    this.progress = progress;
+  }
+
+  /** Reports the fault, and the longest output gap before it, during it and from the rejoin on. */
+  void addFigures(BenchReport report) {
+    report.putFigure("fault", EnumNames.format(spec.kind()));
+    if (nodeIds.isEmpty()) {
+      return;
+    }
+    Timeline timeline = report.getTimeline();
+    Duration rejoinTime = spec.rejoinTime();
+    long failureNanos = spec.failureTime().toNanos();
+    long rejoinNanos = rejoinTime == null ? Long.MAX_VALUE : rejoinTime.toNanos();
+    report.putFigure("fault_node_count", nodeIds.size());
+    report.putFigure("max_gap_before_fault_ms", timeline.getMaxGapMillis(0, failureNanos));
+    report.putFigure("max_gap_at_failure_ms", timeline.getMaxGapMillis(failureNanos, rejoinNanos));
+    if (rejoinTime != null) {
+      report.putFigure(
+          "max_gap_at_rejoin_ms", timeline.getMaxGapMillis(rejoinNanos, Long.MAX_VALUE));
+      report.putFigure("rejoin_seconds", BenchReport.roundFigure(rejoinSeconds));
+    }
+  }
+
+  void injectFault(RunClock clock) throws IOException, InterruptedException {
+    if (nodeIds.isEmpty()) {
+      return;
+    }
+    clock.sleepUntil(spec.failureTime().toNanos());
+    areNodesDown = true;
+    progress.accept("fault: " + EnumNames.format(spec.kind()) + " " + describeNodes());
+    if (spec.kind() == FaultSpec.Kind.KILL) {
+      cluster.killNodes(nodeIds);
+    } else {
+      cluster.pauseNodes(nodeIds);
+    }
+    Duration rejoinTime = spec.rejoinTime();
+    if (rejoinTime != null) {
+      clock.sleepUntil(rejoinTime.toNanos());
+      progress.accept("rejoin: " + describeNodes());
+      restoreNodes();
+    }
+  }
+
+  /** Restarts or resumes the nodes if they are still down. */
+  void restoreNodes() throws IOException, InterruptedException {
+    if (areNodesDown) {
+      RunClock clock = RunClock.startAfter(0);
+      cluster.resumeNodes(nodeIds);
+      cluster.startNodes(spec.kind() == FaultSpec.Kind.KILL ? nodeIds : List.of());
+      areNodesDown = false;
+      rejoinSeconds = clock.getNanos() / 1e9;
+    }
+  }
+
+  private String describeNodes() {
+    return nodeIds.size() <= 6 ? String.join(", ", nodeIds) : nodeIds.size() + " nodes";
+  }
+}

@@ -1,0 +1,66 @@
+package io.ecstream.bench.run;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fault of a benchmark. Times count from the end of the warm-up.
+ *
+ * @param processorsPerGroup how many processors of every group fail
+ * @param nodeIds further nodes that fail at the same time
+ * @param rejoinTime when the nodes are restarted or resumed; null for after the measurement
+ */
+public record FaultSpec(
+    Kind kind,
+    int processorsPerGroup,
+    List<String> nodeIds,
+    Duration failureTime,
+    @Nullable Duration rejoinTime) {
+
+  /** SIGKILL and a restart, or SIGSTOP and SIGCONT. */
+  public enum Kind {
+    NONE,
+    KILL,
+    PAUSE
+  }
+
+  /** Throws if {@code config} lacks a node that is to fail. */
+  public void validateNodes(ClusterConfig config) {
+    int groupSize = config.dataPieceCount() + config.parityPieceCount();
+    if (processorsPerGroup < 0 || processorsPerGroup > groupSize) {
+      throw new IllegalArgumentException(
+          "the fault count is %d; expected 0 to %d, the size of a group"
+              .formatted(processorsPerGroup, groupSize));
+    }
+    nodeIds.forEach(config::getNode);
+  }
+
+  /** Returns the ids of the nodes that fail; {@code seed} chooses the processors. */
+  public List<String> selectNodes(ClusterConfig config, long seed) {
+    validateNodes(config);
+    List<String> selectedIds = new ArrayList<>(nodeIds);
+    Random random = new Random(seed);
+    for (List<NodeConfig> group :
+        config.getNodes(NodeRole.PROCESSOR).stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> Objects.requireNonNull(node.group()),
+                    TreeMap::new,
+                    Collectors.toCollection(ArrayList::new)))
+            .values()) {
+      Collections.shuffle(group, random);
+      group.stream().limit(processorsPerGroup).forEach(node -> selectedIds.add(node.id()));
+    }
+    return kind == Kind.NONE ? List.of() : selectedIds.stream().distinct().toList();
+  }
+}

@@ -1,0 +1,61 @@
+package io.ecstream.bench.run;
+
+import static io.ecstream.bench.run.BenchReport.roundFigure;
+
+import io.ecstream.bench.check.ResultChecker;
+import io.ecstream.bench.check.Violations;
+import io.ecstream.bench.measure.LatencyDistribution;
+import io.ecstream.bench.measure.OutputRecorder;
+
+/** What the clients observed during a completed {@link LoadRun}. */
+record LoadOutcome(
+    LoadSpec spec,
+    ProducerLedger ledger,
+    OutputRecorder output,
+    ResultChecker checker,
+    Violations violations) {
+
+  /** Returns the number of results of events that were due after the warm-up. */
+  long getMeasuredCount() {
+    return output.getLatencies().getCount();
+  }
+
+  double getEventsPerSecond() {
+    return getMeasuredCount() / output.getElapsedSeconds();
+  }
+
+  BenchReport createReport() {
+    long missingCount =
+        Math.max(0, spec.createSchedule().countMeasuredEvents() - getMeasuredCount());
+    long refusedCount = ledger.getRefusedCount() + missingCount;
+    LatencyDistribution latencies = new LatencyDistribution();
+    latencies.addAll(output.getLatencies());
+    latencies.recordInfiniteLatency(refusedCount);
+    double seconds = output.getElapsedSeconds();
+    BenchReport report = new BenchReport(output.getTimeline(), violations.describeViolations());
+    report.putFigure("events_per_second", Math.round(getEventsPerSecond()));
+    report.putFigure("updates_per_second", roundFigure(output.getUpdateCount() / seconds));
+    report.putFigure("batches_per_second", roundFigure(output.getBatchCount() / seconds));
+    report.putFigure("latency_p50_ms", latencies.getPercentileMillis(50));
+    report.putFigure("latency_p99_ms", latencies.getPercentileMillis(99));
+    report.putFigure("latency_p999_ms", latencies.getPercentileMillis(99.9));
+    report.putFigure("latency_max_ms", latencies.getPercentileMillis(100));
+    report.putFigure("max_output_gap_ms", output.getTimeline().getMaxGapMillis(0, Long.MAX_VALUE));
+    report.putFigure("refused_count", refusedCount);
+    report.putFigure("missing_count", missingCount);
+    report.putFigure("checked_count", checker.getCheckedCount());
+    report.putFigure("wrong_count", checker.getWrongCount());
+    report.putFigure("ack_latency_p50_ms", ledger.getLatencyMillis(50));
+    report.putFigure("ack_latency_p999_ms", ledger.getLatencyMillis(99.9));
+    report.putFigure("ack_latency_max_ms", ledger.getLatencyMillis(100));
+    report.putFigure("max_ack_gap_ms", ledger.getTimeline().getMaxGapMillis(0, Long.MAX_VALUE));
+    report.putFigure("offered_events_per_second", Math.round(spec.eventsPerSecond()));
+    report.putFigure("duration_seconds", spec.duration().toMillis() / 1e3);
+    report.putFigure("label_share", spec.labelShare());
+    report.putFigure("producer_count", spec.producerCount());
+    report.putFigure("request_events", spec.requestEvents());
+    report.putFigure("seed", spec.seed());
+    report.putFigure("core_count", Runtime.getRuntime().availableProcessors());
+    return report;
+  }
+}

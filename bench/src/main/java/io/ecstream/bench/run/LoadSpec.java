@@ -1,0 +1,47 @@
+package io.ecstream.bench.run;
+
+import io.ecstream.bench.workload.SendSchedule;
+import java.time.Duration;
+
+/**
+ * The offered load of a benchmark.
+ *
+ * @param warmUp an unmeasured but checked period before {@code duration}
+ * @param requestEvents the most events in one request
+ */
+public record LoadSpec(
+    double eventsPerSecond,
+    Duration warmUp,
+    Duration duration,
+    double labelShare,
+    long seed,
+    int producerCount,
+    int requestEvents) {
+  /** At this rate a producer fills a request of 500 events within its 1 ms send interval. */
+  private static final double FULL_REQUEST_RATE = 600_000;
+
+  public LoadSpec {
+    requireArgument(
+        eventsPerSecond > 0 && eventsPerSecond <= 1e9, "rate", eventsPerSecond, "above 0");
+    requireArgument(!warmUp.isNegative(), "warm-up", warmUp.toMillis() / 1e3, "0 or more");
+    requireArgument(duration.isPositive(), "duration", duration.toMillis() / 1e3, "above 0");
+    requireArgument(labelShare >= 0 && labelShare <= 1, "label share", labelShare, "0 to 1");
+    requireArgument(producerCount > 0, "producer count", producerCount, "1 or more");
+    requireArgument(requestEvents > 0, "request size", requestEvents, "1 or more");
+  }
+
+  /** Returns the most producers, equally many per source, that still send full requests. */
+  public static int chooseProducerCount(double eventsPerSecond, int sourceCount) {
+    return sourceCount * Math.max(1, (int) (eventsPerSecond / sourceCount / FULL_REQUEST_RATE));
+  }
+
+  SendSchedule createSchedule() {
+    return new SendSchedule(eventsPerSecond, producerCount, warmUp, duration);
+  }
+
+  private static void requireArgument(boolean isValid, String name, Number value, String expected) {
+    if (!isValid) {
+      throw new IllegalArgumentException("the " + name + " is " + value + "; expected " + expected);
+    }
+  }
+}

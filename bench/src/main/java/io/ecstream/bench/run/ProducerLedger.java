@@ -1,0 +1,69 @@
+package io.ecstream.bench.run;
+
+import io.ecstream.bench.load.LoadTarget.Acknowledgement;
+import io.ecstream.bench.measure.LatencyDistribution;
+import io.ecstream.bench.measure.Timeline;
+import io.ecstream.bench.workload.SendSchedule;
+import java.util.Arrays;
+
+/** What the producers sent, and when it was acknowledged. Thread-safe. */
+final class ProducerLedger {
+  private final SendSchedule schedule;
+  private final long[] sentCounts;
+  private final long[] acknowledgedCounts;
+  private final LatencyDistribution latencies = new LatencyDistribution();
+  private final Timeline timeline;
+  private long refusedCount;
+
+  ProducerLedger(SendSchedule schedule) {
+    this.schedule = schedule;
+    sentCounts = new long[schedule.getProducerCount()];
+    acknowledgedCounts = new long[schedule.getProducerCount()];
+    timeline = new Timeline(-schedule.getWarmUpNanos());
+  }
+
+  synchronized void recordSend(int producer, int eventCount) {
+    sentCounts[producer] += eventCount;
+  }
+
+  /** Every event of the request gets the latency of its first. */
+  synchronized void recordAcknowledgement(
+      int producer, long firstSequence, int eventCount, Acknowledgement outcome, long timeNanos) {
+    acknowledgedCounts[producer] += eventCount;
+    long dueNanos = schedule.getSendNanos(producer, firstSequence);
+    timeline.recordArrival(timeNanos, dueNanos);
+    if (schedule.getSendNanos(producer, firstSequence + eventCount - 1) >= 0) {
+      latencies.recordLatency(timeNanos - dueNanos, eventCount);
+      refusedCount += outcome == Acknowledgement.ACCEPTED ? 0 : eventCount;
+    }
+  }
+
+  synchronized long getSentCount(int producer) {
+    return sentCounts[producer];
+  }
+
+  synchronized long getSentCount() {
+    return Arrays.stream(sentCounts).sum();
+  }
+
+  synchronized long getAcknowledgedCount(int producer) {
+    return acknowledgedCounts[producer];
+  }
+
+  synchronized long getAcknowledgedCount() {
+    return Arrays.stream(acknowledgedCounts).sum();
+  }
+
+  /** Returns the number of measured events that were committed only after a refusal. */
+  synchronized long getRefusedCount() {
+    return refusedCount;
+  }
+
+  synchronized double getLatencyMillis(double percentile) {
+    return latencies.getPercentileMillis(percentile);
+  }
+
+  Timeline getTimeline() {
+    return timeline;
+  }
+}

@@ -1,0 +1,59 @@
+package io.ecstream.bench.run;
+
+import static io.ecstream.bench.run.BenchReport.roundFigure;
+
+import io.ecstream.bench.measure.ProcessUsage;
+import io.ecstream.bench.measure.RunClock;
+import io.ecstream.launcher.NodeStatus;
+import io.ecstream.server.config.EnumNames;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Follows the CPU time and memory of this process and of local nodes after the warm-up. */
+final class ResourceMonitor {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+
+  private final ProcessUsage usage = new ProcessUsage();
+  private final Map<Long, String> roleByPid =
+      new ConcurrentHashMap<>(Map.of(ProcessHandle.current().pid(), "bench"));
+
+  /** Adds processes. One that is added after the first sample counts from its start. */
+  void addNodes(List<NodeStatus> statuses) {
+    for (NodeStatus status : statuses) {
+      Long pid = status.pid();
+      if (pid != null) {
+        roleByPid.put(pid, EnumNames.format(status.node().role()));
+      }
+    }
+  }
+
+  /** Samples from time 0 until the thread is interrupted. */
+  void sampleRepeatedly(RunClock clock) throws InterruptedException {
+    for (long timeNanos = 0; ; timeNanos += SAMPLE_INTERVAL.toNanos()) {
+      clock.sleepUntil(timeNanos);
+      takeSample();
+    }
+  }
+
+  void takeSample() {
+    usage.sampleProcesses(roleByPid);
+  }
+
+  void addFigures(BenchReport report, long eventCount) {
+    Map<String, Double> seconds = new TreeMap<>();
+    Map<String, Double> secondsPerMillion = new TreeMap<>();
+    usage
+        .getCpuSecondsByRole()
+        .forEach(
+            (role, value) -> {
+              seconds.put(role, roundFigure(value));
+              secondsPerMillion.put(role, roundFigure(value * 1e6 / eventCount));
+            });
+    report.putFigure("cpu_seconds", seconds);
+    report.putFigure("cpu_seconds_per_million_events", secondsPerMillion);
+    report.putFigure("resident_mb", usage.getMemoryByRole());
+  }
+}

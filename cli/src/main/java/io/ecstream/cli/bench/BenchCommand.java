@@ -1,0 +1,168 @@
+package io.ecstream.cli.bench;
+
+import io.ecstream.bench.run.BenchReport;
+import io.ecstream.bench.run.Benchmark;
+import io.ecstream.bench.run.FaultSpec;
+import io.ecstream.bench.run.LoadSpec;
+import io.ecstream.bench.run.TemporaryCluster;
+import io.ecstream.bench.workload.Workload;
+import io.ecstream.core.model.Job;
+import io.ecstream.launcher.ClusterDirectory;
+import io.ecstream.launcher.ClusterSpec;
+import io.ecstream.launcher.LocalCluster;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ClusterConfigFile;
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.config.NodeRole;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = {
+      "Measure throughput and latency under open-loop load while nodes fail.",
+      "Latency runs from an event's scheduled send time to its result at the subscriber; a refused"
+          + " or missing event is infinitely late. Every result is compared bit for bit with an"
+          + " uncoded run, and the command fails if one differs."
+    })
+public final class BenchCommand implements Callable<Integer> {
+  private static final List<String> CLUSTER_OPTIONS =
+      List.of("--processors", "--code", "--set", "--tls", "--directory", "--disk-roofline");
+
+  @Spec private CommandSpec spec;
+  @Mixin private LoadOptions loadOptions;
+  @Mixin private FaultOptions faultOptions;
+  @Mixin private TemporaryClusterOptions clusterOptions;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description =
+          "Use this running cluster and its job. Synthetic events train its model, so never name a"
+              + " production cluster. Nothing else may produce meanwhile.")
+  private @Nullable Path configFile;
+
+  @Option(
+      names = "--subscription",
+      paramLabel = "NAME",
+      description = "The subscription to consume; created if absent. Default: default.")
+  String subscription = "default";
+
+  @Option(
+      names = "--single-process",
+      description = "Run the load through the uncoded learner alone, without network or disk.")
+  boolean isSingleProcess;
+
+  @Option(
+      names = "--disk-roofline",
+      description = "Afterwards, measure how many events/s the disk can sync twice.")
+  boolean measuresDiskRoofline;
+
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Write a CSV with the results, latency and longest gap of every 100 ms.")
+  private @Nullable Path timelineFile;
+
+  @Option(names = "--json", description = "Print the figures as one JSON object.")
+  boolean printsJson;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    if (isSingleProcess) {
+      rejectOptions("--single-process", CLUSTER_OPTIONS);
+      rejectOptions("--single-process", List.of("--config", "--fault-count", "--fault-node"));
+      Job job = Workload.createJob(clusterOptions.featureCount);
+      LoadSpec load = loadOptions.createSpec(job, clusterOptions.sourceCount);
+      printReport(new Benchmark(load, this::printProgress).measureSingleProcess(job));
+    } else if (configFile != null) {
+      rejectOptions("--config", CLUSTER_OPTIONS);
+      rejectOptions("--config", List.of("--sources", "--features"));
+      printReport(measureRunningCluster(configFile));
+    } else {
+      measureNewCluster();
+    }
+    return 0;
+  }
+
+  private void measureNewCluster() throws IOException, InterruptedException, ExecutionException {
+    ClusterSpec clusterSpec = clusterOptions.createSpec();
+    LoadSpec load = loadOptions.createSpec(clusterSpec.job(), clusterSpec.sourceCount());
+    FaultSpec fault =
+        faultOptions.createSpec(
+            FaultSpec.Kind.KILL, clusterSpec.code().parityPieceCount(), load.duration());
+    Benchmark benchmark = new Benchmark(load, this::printProgress);
+    try (TemporaryCluster temporary =
+        new TemporaryCluster(clusterOptions.parentDirectory, clusterSpec, this::printProgress)) {
+      LocalCluster cluster = temporary.getCluster();
+      fault.validateNodes(cluster.getConfig());
+      temporary.startNodes();
+      BenchReport report = benchmark.measureLocalCluster(cluster, subscription, fault);
+      if (measuresDiskRoofline) {
+        cluster.stop();
+        benchmark.addDiskRoofline(report, clusterSpec.job(), temporary.getDirectory());
+      }
+      printReport(report);
+      if (!clusterOptions.keepsLogs) {
+        temporary.discardLogs();
+      }
+    }
+  }
+
+  private BenchReport measureRunningCluster(Path file)
+      throws IOException, InterruptedException, ExecutionException {
+    ClusterConfig config = ClusterConfigFile.read(file);
+    LoadSpec load = loadOptions.createSpec(config.job(), config.getNodes(NodeRole.SOURCE).size());
+    Benchmark benchmark = new Benchmark(load, this::printProgress);
+    Path absoluteFile = file.toAbsolutePath().normalize();
+    Path directory = Objects.requireNonNull(absoluteFile.getParent());
+    if (new ClusterDirectory(directory).getConfigFile().equals(absoluteFile)
+        && config.nodes().stream().allMatch(node -> HostPort.parse(node.address()).isLoopback())) {
+      FaultSpec fault =
+          faultOptions.createSpec(FaultSpec.Kind.NONE, config.parityPieceCount(), load.duration());
+      return benchmark.measureLocalCluster(LocalCluster.open(directory), subscription, fault);
+    }
+    if (faultOptions.isFaultRequested()) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "faults need a cluster that 'ecstream cluster start' runs on this machine; omit them");
+    }
+    return benchmark.measureRemoteCluster(config, subscription);
+  }
+
+  private void printReport(BenchReport report) throws IOException {
+    if (printsJson) {
+      FigurePrinter.printJson(spec.commandLine().getOut(), report.getFigures());
+    } else {
+      FigurePrinter.printText(spec.commandLine().getOut(), report.getFigures());
+    }
+    if (timelineFile != null) {
+      report.getTimeline().writeCsv(timelineFile);
+    }
+    FigurePrinter.requireNoViolation(report.getViolations(), loadOptions.seed);
+  }
+
+  private void rejectOptions(String mode, List<String> names) {
+    for (String name : names) {
+      if (spec.commandLine().getParseResult().hasMatchedOption(name)) {
+        throw new ParameterException(spec.commandLine(), name + " does not apply with " + mode);
+      }
+    }
+  }
+
+  private void printProgress(String line) {
+    spec.commandLine().getErr().println(line);
+  }
+}

@@ -1,0 +1,75 @@
+package io.ecstream.cli.bench;
+
+import io.ecstream.bench.run.FaultSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that describe the fault of a benchmark. */
+final class FaultOptions {
+  @Option(
+      names = "--fault",
+      paramLabel = "none|kill|pause",
+      description =
+          "What happens to the failing nodes mid-run. Default: kill, or none with --config.")
+  private FaultSpec.@Nullable Kind kind;
+
+  @Option(
+      names = "--fault-count",
+      paramLabel = "N",
+      description = "Failing processors per group. Default: R, or 0 with --fault-node.")
+  private @Nullable Integer processorsPerGroup;
+
+  @Option(
+      names = "--fault-node",
+      paramLabel = "ID",
+      split = ",",
+      description = "A failing node, such as source-0, sink-0 or controller-1. Repeatable.")
+  List<String> nodeIds = new ArrayList<>();
+
+  @Option(
+      names = "--fault-at",
+      paramLabel = "S",
+      description = "When the nodes fail. Default: after a third of the duration.")
+  private @Nullable Double failureSeconds;
+
+  @Option(
+      names = "--rejoin-at",
+      paramLabel = "S",
+      description =
+          "When they are restarted or resumed; a time past the duration keeps them down. Default:"
+              + " halfway from the failure to the end.")
+  private @Nullable Double rejoinSeconds;
+
+  /** Returns whether the user asked for a fault. */
+  boolean isFaultRequested() {
+    return kind == null
+        ? processorsPerGroup != null || !nodeIds.isEmpty()
+        : kind != FaultSpec.Kind.NONE;
+  }
+
+  FaultSpec createSpec(FaultSpec.Kind defaultKind, int parityPieceCount, Duration duration) {
+    Duration failureTime =
+        failureSeconds == null ? duration.dividedBy(3) : LoadOptions.toDuration(failureSeconds);
+    Duration rejoinTime =
+        rejoinSeconds == null
+            ? failureTime.plus(duration).dividedBy(2)
+            : LoadOptions.toDuration(rejoinSeconds);
+    if (failureTime.isNegative()
+        || failureTime.compareTo(duration) >= 0
+        || rejoinTime.compareTo(failureTime) <= 0) {
+      throw new IllegalArgumentException(
+          "--fault-at is %s and --rejoin-at is %s; expected a failure within the duration, and a later rejoin"
+              .formatted(failureTime.toMillis() / 1e3, rejoinTime.toMillis() / 1e3));
+    }
+    return new FaultSpec(
+        Objects.requireNonNullElse(kind, isFaultRequested() ? FaultSpec.Kind.KILL : defaultKind),
+        Objects.requireNonNullElse(processorsPerGroup, nodeIds.isEmpty() ? parityPieceCount : 0),
+        nodeIds,
+        failureTime,
+        rejoinTime.compareTo(duration) < 0 ? rejoinTime : null);
+  }
+}

@@ -1,0 +1,79 @@
+package io.ecstream.cli.bench;
+
+import io.ecstream.bench.run.LoadSpec;
+import io.ecstream.core.model.Job;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that describe the offered load. */
+final class LoadOptions {
+  @Option(names = "--rate", paramLabel = "N", description = "Events a second. Default: 100000.")
+  double eventsPerSecond = 100_000;
+
+  @Option(names = "--duration", paramLabel = "S", description = "Measured seconds. Default: 30.")
+  double durationSeconds = 30;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "S",
+      description =
+          "Seconds before that, checked but not measured. The rate rises during the first half."
+              + " Default: 10.")
+  double warmUpSeconds = 10;
+
+  @Option(
+      names = "--label-share",
+      paramLabel = "F",
+      description = "The share of events with a label. Default: 0.02.")
+  double labelShare = 0.02;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Determines the events and the processors that fail. Default: random.")
+  long seed = createSeed();
+
+  @Option(
+      names = "--producers",
+      paramLabel = "N",
+      description =
+          "Producers, spread evenly over the sources. Default: one per source and 600,000"
+              + " events/s.")
+  private @Nullable Integer producerCount;
+
+  @Option(
+      names = "--request-events",
+      paramLabel = "N",
+      description =
+          "The most events in a request; 1 sends single events. Default: a full micro-batch.")
+  private @Nullable Integer requestEvents;
+
+  static long createSeed() {
+    return ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+  }
+
+  static Duration toDuration(double seconds) {
+    return Duration.ofMillis(Math.round(seconds * 1000));
+  }
+
+  LoadSpec createSpec(Job job, int sourceCount) {
+    int maxEvents = job.getBatchEventLimit();
+    if (requestEvents != null && requestEvents > maxEvents) {
+      throw new IllegalArgumentException(
+          "--request-events is %d, but a micro-batch of this job has at most %d events"
+              .formatted(requestEvents, maxEvents));
+    }
+    return new LoadSpec(
+        eventsPerSecond,
+        toDuration(warmUpSeconds),
+        toDuration(durationSeconds),
+        labelShare,
+        seed,
+        Objects.requireNonNullElse(
+            producerCount, LoadSpec.chooseProducerCount(eventsPerSecond, sourceCount)),
+        Objects.requireNonNullElse(requestEvents, maxEvents));
+  }
+}
