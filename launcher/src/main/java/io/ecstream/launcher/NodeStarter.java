@@ -21,8 +21,8 @@ final class NodeStarter {
   /** Beside nodes that may be under load, one JVM starts at a time per this many cores. */
   private static final int CORES_PER_RESTART = 8;
 
-  /** Creating the cache takes about as much CPU time as it saves in this many starts. */
-  private static final int MIN_PROCESSOR_COUNT_FOR_CACHE = 20;
+  /** Creating the cache takes several seconds, which fewer starts do not recover. */
+  private static final int MIN_PROCESSOR_COUNT_FOR_CACHE = 100;
 
   private final ClusterDirectory directory;
   private final ClusterConfig config;
