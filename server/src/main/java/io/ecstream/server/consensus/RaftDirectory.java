@@ -1,11 +1,14 @@
 package io.ecstream.server.consensus;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -20,6 +23,8 @@ import org.slf4j.LoggerFactory;
 final class RaftDirectory {
   static final String DAMAGED_DIRECTORY_NAME = "damaged";
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftDirectory.class);
+  private static final Pattern TERM_FILE_PATTERN =
+      Pattern.compile("(#.*\\R)*term=\\d+\\RvotedFor=.*\\R");
 
   private final Path storageDirectory;
   private final Path groupDirectory;
@@ -40,7 +45,14 @@ final class RaftDirectory {
   void prepareLog() throws IOException {
     refuseOtherClusters();
     try {
-      verifySegments(verifySnapshots());
+      verifyTermFile();
+      long snapshotIndex = verifySnapshots();
+      if (verifySegments(snapshotIndex) <= snapshotIndex) {
+        // Ratis cannot append to a log that damage or a crash has cut below the snapshot.
+        for (LogSegmentPath segment : listSegments().reversed()) {
+          Files.delete(segment.getPath());
+        }
+      }
     } catch (CorruptedFileException damage) {
       Path damagedDirectory = storageDirectory.resolve(DAMAGED_DIRECTORY_NAME);
       LOGGER.error(
@@ -49,6 +61,12 @@ final class RaftDirectory {
           damage.getMessage());
       FileUtils.deleteFully(damagedDirectory);
       Files.move(groupDirectory, damagedDirectory);
+    }
+    // Ratis's copies of the membership have no checksum, and the configuration supplies it anyway.
+    for (Path file : DurableFiles.listDirectory(getLogDirectory())) {
+      if (file.endsWith("raft-meta.conf") || file.endsWith("raft-meta.bootstrap")) {
+        Files.delete(file);
+      }
     }
     // After a crash or a failed sync, the open segment may have entries only in the page cache.
     // Syncing again does not write them if the kernel has already reported their loss.
@@ -83,6 +101,16 @@ final class RaftDirectory {
     }
   }
 
+  /** The file has no checksum. A wrong term or vote in it is harmless under the admission floor. */
+  private void verifyTermFile() throws IOException {
+    Path file = getLogDirectory().resolve("raft-meta");
+    if (!DurableFiles.listDirectory(getLogDirectory()).isEmpty()
+        && !(Files.exists(file)
+            && TERM_FILE_PATTERN.matcher(Files.readString(file, ISO_8859_1)).matches())) {
+      throw new CorruptedFileException(file.toFile(), "expected the lines term= and votedFor=");
+    }
+  }
+
   /** Returns the last log index that a snapshot includes, or -1. */
   private long verifySnapshots() throws IOException {
     if (Files.exists(groupDirectory)) {
@@ -101,10 +129,11 @@ final class RaftDirectory {
     return lastIndex;
   }
 
-  private void verifySegments(long snapshotIndex) throws IOException {
+  /** Returns the index after the last readable entry. */
+  private long verifySegments(long snapshotIndex) throws IOException {
     List<LogSegmentPath> segments = listSegments();
     if (segments.isEmpty()) {
-      return;
+      return 0;
     }
     long nextIndex = Math.min(getStartIndex(segments.getFirst()), snapshotIndex + 1);
     for (LogSegmentPath segment : segments) {
@@ -112,12 +141,13 @@ final class RaftDirectory {
         throw new CorruptedFileException(
             segment.getPath().toFile(), "expected a segment that starts at index " + nextIndex);
       }
-      nextIndex = isOpen(segment) ? -1 : verifyClosedSegment(segment);
+      nextIndex = verifySegment(segment);
     }
+    return nextIndex;
   }
 
-  /** Returns the index after the segment's last entry. */
-  private static long verifyClosedSegment(LogSegmentPath segment) throws IOException {
+  /** Returns the index after the last readable entry; only an open segment may end early. */
+  private static long verifySegment(LogSegmentPath segment) throws IOException {
     int entryCount =
         LogSegment.readSegmentFile(
             segment.getPath().toFile(),
@@ -127,7 +157,7 @@ final class RaftDirectory {
             null,
             null);
     long nextIndex = getStartIndex(segment) + entryCount;
-    if (!segment.getPath().toString().endsWith("-" + (nextIndex - 1))) {
+    if (!isOpen(segment) && !segment.getPath().toString().endsWith("-" + (nextIndex - 1))) {
       throw new CorruptedFileException(
           segment.getPath().toFile(), "the entry at index " + nextIndex + " is unreadable");
     }

@@ -1,0 +1,191 @@
+package io.ecstream.server.consensus;
+
+import static io.ecstream.server.consensus.ControllerGroup.CONTROLLER_IDS;
+import static io.ecstream.server.consensus.ControllerGroup.SNAPSHOT_INTERVAL;
+import static io.ecstream.server.transport.SocketFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real three-controller groups in which controllers return with empty or old disks. */
+class AdmissionTest {
+  /** Long enough for the witness timeout and several elections. */
+  private static final long OBSERVATION_MILLIS = 2000;
+
+  private ControllerGroup group;
+
+  @BeforeEach
+  void startGroup(@TempDir Path directory) {
+    group = new ControllerGroup(directory);
+    group.startAll();
+    group.commitEntries(5);
+    group.waitForConvergence();
+  }
+
+  @AfterEach
+  void stopGroup() {
+    group.close();
+  }
+
+  /** The larger count makes the leader send a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 4 * SNAPSHOT_INTERVAL})
+  void refillsAnEmptyDiskUnderTheSameLeader(int entryCount) throws IOException {
+    group.commitEntries(entryCount);
+    List<String> followerIds = group.findFollowerIds();
+    for (String followerId : followerIds) {
+      group.stopController(followerId);
+      group.eraseDisk(followerId);
+      group.startAll();
+      group.waitForConvergence();
+    }
+
+    group.stopController(group.waitForLeader());
+    group.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 4 * SNAPSHOT_INTERVAL})
+  void refillsAnOldDiskUnderTheSameLeader(int entryCount) throws IOException {
+    String followerId = group.findFollowerIds().getFirst();
+    group.backUpDisk(followerId);
+    group.commitEntries(entryCount);
+    group.waitForConvergence();
+    group.stopController(followerId);
+    group.restoreDisk(followerId);
+
+    group.startAll();
+    group.waitForConvergence();
+    group.stopAll();
+    group.startAll();
+    group.waitForConvergence();
+  }
+
+  @Test
+  void waitsForTheOnlyDiskWithTheCommittedEntries() throws Exception {
+    leaveEntriesOnlyOnController2();
+
+    group.startController("controller-0");
+    group.startController("controller-1");
+    group.reportWitnesses(group.getCommittedEntries().size());
+
+    assertNoLeader("controller-0", "controller-1");
+    group.startController("controller-2");
+    group.waitForConvergence();
+  }
+
+  /** The same disks as in the preceding test, on servers whose gates admit everything. */
+  @Test
+  void losesCommittedEntriesWithoutTheRule() throws IOException {
+    leaveEntriesOnlyOnController2();
+    RecordedEntries entries = new RecordedEntries();
+
+    try (RaftMember first = startUngatedMember("controller-0", entries);
+        RaftMember second = startUngatedMember("controller-1", new RecordedEntries())) {
+      waitUntil(
+          "the two stale controllers commit",
+          () -> {
+            first.submitEntry(ByteString.copyFromUtf8("conflicting"));
+            second.submitEntry(ByteString.copyFromUtf8("conflicting"));
+            return entries.getEntries().contains("conflicting");
+          });
+    }
+
+    assertThat(entries.getEntries()).doesNotContain(group.getCommittedEntries().getLast());
+  }
+
+  @Test
+  void keepsALaggingControllerFromLeadingWithTheVoteOfAnEmptyOne() throws Exception {
+    group.stopController("controller-1");
+    group.commitEntries(5);
+    group.stopAll();
+    group.eraseDisk("controller-0");
+
+    group.startController("controller-0");
+    group.startController("controller-1");
+
+    assertNoLeader("controller-0", "controller-1");
+    group.startController("controller-2");
+    group.waitForConvergence();
+  }
+
+  @Test
+  void recoversFromASingleIntactDisk() throws IOException {
+    group.stopAll();
+    group.eraseDisk("controller-0");
+    group.eraseDisk("controller-1");
+
+    group.startAll();
+
+    group.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesWithTwoControllersOnceTheWitnessesVouch(boolean isDiskErased) throws Exception {
+    group.stopController("controller-2");
+    group.waitForConvergence();
+    group.stopController("controller-0");
+    if (isDiskErased) {
+      group.eraseDisk("controller-0");
+    }
+
+    group.startController("controller-0");
+
+    assertNoLeader("controller-0", "controller-1");
+    group.reportWitnesses(group.getCommittedEntries().size());
+    group.waitForConvergence();
+  }
+
+  @Test
+  void replacesAControllerAtANewAddress() throws IOException {
+    group.stopController("controller-2");
+    group.eraseDisk("controller-2");
+    group.assignAddress("controller-2");
+
+    group.startController("controller-2");
+    for (String nodeId : CONTROLLER_IDS.subList(0, 2)) {
+      group.stopController(nodeId);
+      group.startController(nodeId);
+      waitUntil(nodeId + " has rejoined", group.getController(nodeId)::isInQuorum);
+    }
+
+    group.waitForConvergence();
+    group.stopController("controller-0");
+    group.waitForConvergence();
+  }
+
+  /** Stops all, with entries that controller-1 never had and controller-0 has lost to a restore. */
+  private void leaveEntriesOnlyOnController2() throws IOException {
+    group.backUpDisk("controller-0");
+    group.stopController("controller-1");
+    group.commitEntries(5);
+    group.stopAll();
+    group.restoreDisk("controller-0");
+  }
+
+  private RaftMember startUngatedMember(String nodeId, RecordedEntries entries) throws IOException {
+    EntryDelivery delivery = new EntryDelivery(Runnable::run);
+    delivery.startDelivery(entries);
+    RaftMember member = new RaftMember(group.getSettings(nodeId), delivery);
+    member.getGate().setFloor(new AdmissionFloor(0, new LogPosition(0, 0)));
+    return member;
+  }
+
+  private void assertNoLeader(String... nodeIds) throws InterruptedException {
+    Thread.sleep(OBSERVATION_MILLIS);
+    for (String nodeId : nodeIds) {
+      assertThat(group.getController(nodeId).isLeader()).as(nodeId + " leads").isFalse();
+      assertThat(group.getController(nodeId).isInQuorum()).as(nodeId + " is in quorum").isFalse();
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package io.ecstream.server.consensus;
+
+import static io.ecstream.server.transport.SocketFixtures.allocateAddress;
+import static io.ecstream.server.transport.SocketFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.Network;
+import io.ecstream.server.security.CertificateGenerator;
+import io.ecstream.server.transport.SocketFixtures;
+import io.ecstream.server.wire.NodeMessage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Three controllers in this JVM, with real Raft ports and files, and small segments. */
+final class ControllerGroup implements AutoCloseable {
+  static final List<String> CONTROLLER_IDS =
+      List.of("controller-0", "controller-1", "controller-2");
+  static final List<String> WITNESS_IDS = List.of("source-0", "sink-0");
+  static final int SNAPSHOT_INTERVAL = 50;
+
+  private final Path directory;
+  private final Map<String, NodeConfig> nodes = new TreeMap<>();
+  private final Map<String, TestController> running = new ConcurrentHashMap<>();
+  private @Nullable Path tlsDirectory;
+  private List<String> committedEntries = List.of();
+  private int segmentBytes = 2048;
+  private int nextEntryNumber;
+
+  ControllerGroup(Path directory) {
+    this.directory = directory;
+    CONTROLLER_IDS.forEach(this::assignAddress);
+    WITNESS_IDS.forEach(nodeId -> nodes.put(nodeId, SocketFixtures.createNode(nodeId)));
+  }
+
+  void setSegmentBytes(int segmentBytes) {
+    this.segmentBytes = segmentBytes;
+  }
+
+  Path enableTls() {
+    tlsDirectory = directory.resolve("tls");
+    CertificateGenerator.writeCertificates(getConfig());
+    return tlsDirectory;
+  }
+
+  /** Gives the controller a new Raft address, which controllers see from their next start. */
+  void assignAddress(String nodeId) {
+    nodes.put(
+        nodeId,
+        new NodeConfig(
+            nodeId,
+            NodeRole.CONTROLLER,
+            allocateAddress(),
+            null,
+            allocateAddress(),
+            null,
+            directory.resolve(nodeId),
+            null));
+  }
+
+  ClusterConfig getConfig() {
+    return SocketFixtures.createConfig(tlsDirectory, nodes.values().toArray(NodeConfig[]::new));
+  }
+
+  RaftSettings getSettings(String nodeId) {
+    return new RaftSettings(getConfig(), nodeId, SNAPSHOT_INTERVAL, segmentBytes);
+  }
+
+  TestController getController(String nodeId) {
+    return Objects.requireNonNull(running.get(nodeId), nodeId);
+  }
+
+  List<String> getCommittedEntries() {
+    return committedEntries;
+  }
+
+  void startAll() {
+    CONTROLLER_IDS.stream().filter(id -> !running.containsKey(id)).forEach(this::startController);
+  }
+
+  void startController(String nodeId) {
+    running.put(nodeId, new TestController(getSettings(nodeId), createNetwork(nodeId)));
+  }
+
+  void stopController(String nodeId) {
+    Objects.requireNonNull(running.remove(nodeId), nodeId).close();
+  }
+
+  void stopAll() {
+    List.copyOf(running.keySet()).forEach(this::stopController);
+  }
+
+  String waitForLeader() {
+    List<String> leaderIds = new ArrayList<>();
+    waitUntil(
+        "a controller leads",
+        () ->
+            leaderIds.addAll(
+                running.keySet().stream().filter(id -> getController(id).isLeader()).toList()));
+    return leaderIds.getFirst();
+  }
+
+  List<String> findFollowerIds() {
+    String leaderId = waitForLeader();
+    return CONTROLLER_IDS.stream().filter(id -> !id.equals(leaderId)).toList();
+  }
+
+  /** Commits new entries, and checks that the leader has kept all earlier ones. */
+  void commitEntries(int entryCount) {
+    for (int index = 0; index < entryCount; index++) {
+      String entry = "entry-" + nextEntryNumber++;
+      Interval retryInterval = new Interval(2000);
+      waitUntil(entry + " is committed", () -> tryCommit(entry, retryInterval));
+    }
+  }
+
+  /**
+   * Waits until every running controller is in the quorum and has exactly the committed entries.
+   */
+  void waitForConvergence() {
+    commitEntries(1);
+    running.forEach(
+        (nodeId, controller) ->
+            waitUntil(
+                nodeId + " has caught up",
+                () -> controller.isInQuorum() && controller.getEntries().equals(committedEntries)));
+  }
+
+  void reportWitnesses(long appliedCount) {
+    for (String witnessId : WITNESS_IDS) {
+      running.values().forEach(controller -> controller.recordWitness(witnessId, appliedCount));
+    }
+  }
+
+  void eraseDisk(String nodeId) throws IOException {
+    FileUtils.deleteFully(directory.resolve(nodeId));
+  }
+
+  /** Restarts the controller, and copies its disk while it is stopped. */
+  void backUpDisk(String nodeId) throws IOException {
+    stopController(nodeId);
+    Path source = directory.resolve(nodeId);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve(nodeId + "-backup").resolve(source.relativize(path)));
+      }
+    }
+    startController(nodeId);
+    waitForConvergence();
+  }
+
+  void restoreDisk(String nodeId) throws IOException {
+    eraseDisk(nodeId);
+    Files.move(directory.resolve(nodeId + "-backup"), directory.resolve(nodeId));
+  }
+
+  Path getLogDirectory(String nodeId) {
+    RaftSettings settings = getSettings(nodeId);
+    return new RaftDirectory(settings.getStorageDirectory(), settings.createGroup().getGroupId())
+        .getLogDirectory();
+  }
+
+  @Override
+  public void close() {
+    stopAll();
+  }
+
+  private boolean tryCommit(String entry, Interval retryInterval) {
+    TestController leader = getController(waitForLeader());
+    List<String> entries = leader.getEntries();
+    if (entries.contains(entry)) {
+      assertThat(entries.subList(0, Math.min(entries.size(), committedEntries.size())))
+          .isEqualTo(committedEntries);
+      committedEntries = entries;
+      return true;
+    }
+    if (retryInterval.tryRestart(System.nanoTime())) {
+      leader.submitEntry(entry);
+    }
+    return false;
+  }
+
+  private Network createNetwork(String senderId) {
+    return new Network() {
+      @Override
+      public boolean send(String nodeId, NodeMessage message) {
+        TestController receiver = running.get(nodeId);
+        if (receiver != null) {
+          receiver.handleMessage(senderId, message);
+        }
+        return receiver != null;
+      }
+
+      @Override
+      public boolean isConnected(String nodeId) {
+        return running.containsKey(nodeId);
+      }
+    };
+  }
+}

@@ -1,0 +1,235 @@
+package io.ecstream.server.consensus;
+
+import static io.ecstream.server.consensus.ControllerGroup.CONTROLLER_IDS;
+import static io.ecstream.server.consensus.ControllerGroup.SNAPSHOT_INTERVAL;
+import static io.ecstream.server.transport.SocketFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.runtime.FatalNodeException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.UUID;
+import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replication, storage and access control of a real three-controller group. */
+class RatisConsensusTest {
+  private ControllerGroup group;
+
+  @BeforeEach
+  void createGroup(@TempDir Path directory) {
+    group = new ControllerGroup(directory);
+  }
+
+  @AfterEach
+  void stopGroup() {
+    group.close();
+  }
+
+  @Test
+  void survivesTheLossOfEachLeader() {
+    group.startAll();
+    group.waitForConvergence();
+    for (int round = 0; round < 3; round++) {
+      group.stopController(group.waitForLeader());
+      group.commitEntries(10);
+      group.startAll();
+      group.waitForConvergence();
+    }
+  }
+
+  @Test
+  void leavesTheQuorumWithoutAMajority() {
+    group.startAll();
+    group.waitForConvergence();
+    TestController leader = group.getController(group.waitForLeader());
+    group.findFollowerIds().forEach(group::stopController);
+
+    leader.submitEntry("uncommitted");
+
+    waitUntil("the leader notices", () -> !leader.isInQuorum() && !leader.isLeader());
+    assertThat(leader.getEntries()).doesNotContain("uncommitted");
+  }
+
+  @Test
+  void purgesTheLogAndRestartsFromASnapshot() throws IOException {
+    group.startAll();
+    group.commitEntries(6 * SNAPSHOT_INTERVAL);
+    group.waitForConvergence();
+    group.stopAll();
+
+    for (String nodeId : CONTROLLER_IDS) {
+      assertThat(DurableFiles.listDirectory(group.getLogDirectory(nodeId)))
+          .noneMatch(file -> file.toFile().getName().startsWith("log_0-"));
+    }
+    group.startAll();
+    group.waitForConvergence();
+    for (String nodeId : CONTROLLER_IDS) {
+      Path storageDirectory = group.getSettings(nodeId).getStorageDirectory();
+      assertThat(storageDirectory.resolve(RaftDirectory.DAMAGED_DIRECTORY_NAME)).doesNotExist();
+    }
+  }
+
+  @Test
+  void dropsAnOversizedEntry() {
+    group.startAll();
+    TestController leader = group.getController(group.waitForLeader());
+    String largestEntry = "x".repeat(RatisConsensus.MAX_ENTRY_BYTES);
+
+    leader.submitEntry(largestEntry + "x");
+    leader.submitEntry(largestEntry);
+
+    group.waitForConvergence();
+    assertThat(group.getCommittedEntries().stream().map(String::length))
+        .doesNotContain(RatisConsensus.MAX_ENTRY_BYTES + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log_inprogress_\\d+",
+        "log_\\d+-\\d+",
+        "snapshot\\.\\d+_\\d+",
+        "snapshot.*\\.md5",
+        "raft-meta",
+        "raft-meta\\.conf"
+      })
+  void repairsAFlippedBitFromThePeers(String fileNamePattern) throws IOException {
+    group.startAll();
+    group.commitEntries(2 * SNAPSHOT_INTERVAL + 10);
+    group.waitForConvergence();
+    group.stopAll();
+    Path logDirectory = group.getLogDirectory("controller-0");
+    for (Path directory : new Path[] {logDirectory, logDirectory.resolveSibling("sm")}) {
+      for (Path file : DurableFiles.listDirectory(directory)) {
+        if (file.toFile().getName().matches(fileNamePattern)) {
+          byte[] content = Files.readAllBytes(file);
+          int index = file.endsWith("raft-meta") ? Files.readString(file).indexOf("term=") + 5 : 20;
+          content[index] ^= 0x40;
+          Files.write(file, content);
+        }
+      }
+    }
+
+    group.startAll();
+
+    group.waitForConvergence();
+    group.stopController("controller-1");
+    group.waitForConvergence();
+  }
+
+  @Test
+  void repairsAnOpenSegmentThatIsDamagedBelowTheSnapshot() throws IOException {
+    group.setSegmentBytes(1 << 20);
+    group.startAll();
+    group.commitEntries(SNAPSHOT_INTERVAL + 10);
+    group.waitForConvergence();
+    group.stopAll();
+    for (Path file : DurableFiles.listDirectory(group.getLogDirectory("controller-0"))) {
+      if (file.toFile().getName().startsWith("log_inprogress_")) {
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 4] ^= 1;
+        Files.write(file, content);
+      }
+    }
+
+    group.startAll();
+
+    group.waitForConvergence();
+  }
+
+  @Test
+  void acknowledgesNothingWhileItsDiskFailsAndThenResumes() throws Exception {
+    group.startAll();
+    group.waitForConvergence();
+    TestController leader = group.getController(group.waitForLeader());
+    var followerIds = group.findFollowerIds();
+    group.stopController(followerIds.get(0));
+    Path logDirectory = group.getLogDirectory(followerIds.get(1));
+    Path movedDirectory = Files.move(logDirectory, logDirectory.resolveSibling("moved"));
+    Files.createFile(logDirectory);
+
+    leader.submitEntry("unsynced");
+
+    waitUntil("the leader loses its majority", () -> !leader.isInQuorum());
+    assertThat(leader.getEntries()).doesNotContain("unsynced");
+    group.startAll();
+    Thread.sleep(1500);
+    assertThat(group.getController(followerIds.get(1)).isInQuorum()).isFalse();
+
+    Files.delete(logDirectory);
+    Files.move(movedDirectory, logDirectory);
+    group.waitForConvergence();
+  }
+
+  @Test
+  void acceptsOnlyControllerCertificates() {
+    Path tlsDirectory = group.enableTls();
+    group.startAll();
+    group.waitForConvergence();
+
+    assertThat(callRaftPort(tlsDirectory, "controller-1"))
+        .isEqualTo(InboundFilter.REFUSED_BY_GATE.getCode());
+    for (String name : new String[] {"client", "admin", "source-0"}) {
+      assertThat(callRaftPort(tlsDirectory, name)).isEqualTo(Status.Code.PERMISSION_DENIED);
+    }
+  }
+
+  @Test
+  void reportsAnAddressInUse() throws IOException {
+    String address = group.getSettings("controller-0").getListenAddress();
+    try (ServerSocket _ =
+        new ServerSocket(HostPort.parse(address).port(), 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> group.startController("controller-0"))
+          .isInstanceOf(FatalNodeException.class)
+          .hasMessageContaining("raft_address " + address);
+    }
+  }
+
+  @Test
+  void refusesTheLogOfAnotherCluster() throws IOException {
+    Path storageDirectory = group.getSettings("controller-0").getStorageDirectory();
+    Files.createDirectories(storageDirectory.resolve(new UUID(1, 2).toString()));
+
+    assertThatThrownBy(() -> group.startController("controller-0"))
+        .isInstanceOf(FatalNodeException.class)
+        .hasMessageContaining("another cluster_id");
+  }
+
+  /** Sends a vote request that every floor forbids, with the certificate of {@code name}. */
+  private Status.Code callRaftPort(Path tlsDirectory, String name) {
+    ManagedChannel channel =
+        NettyChannelBuilder.forTarget(group.getSettings("controller-0").getListenAddress())
+            .proxyDetector(address -> null)
+            .sslContext(
+                Objects.requireNonNull(
+                    GrpcUtil.buildSslContextForClient(RaftTls.createConfig(tlsDirectory, name))))
+            .build();
+    try {
+      RaftServerProtocolServiceGrpc.newBlockingStub(channel)
+          .requestVote(RequestVoteRequestProto.getDefaultInstance());
+      return Status.Code.OK;
+    } catch (StatusRuntimeException exception) {
+      return exception.getStatus().getCode();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+}

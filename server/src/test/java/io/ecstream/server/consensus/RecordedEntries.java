@@ -1,0 +1,30 @@
+package io.ecstream.server.consensus;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A state machine whose state is the list of its entries, each one line of text. */
+final class RecordedEntries implements Consensus.StateMachine {
+  private final List<String> entries = new ArrayList<>();
+
+  synchronized List<String> getEntries() {
+    return List.copyOf(entries);
+  }
+
+  @Override
+  public synchronized void applyEntry(ByteString entry) {
+    entries.add(entry.toStringUtf8());
+  }
+
+  @Override
+  public synchronized ByteString createSnapshot() {
+    return ByteString.copyFromUtf8(String.join("\n", entries));
+  }
+
+  @Override
+  public synchronized void restoreSnapshot(ByteString snapshot) {
+    entries.clear();
+    entries.addAll(snapshot.toStringUtf8().lines().toList());
+  }
+}

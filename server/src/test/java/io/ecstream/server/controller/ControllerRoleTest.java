@@ -1,0 +1,284 @@
+package io.ecstream.server.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.consensus.Consensus;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.Network;
+import io.ecstream.server.simulation.Scheduler;
+import io.ecstream.server.simulation.SimulatedDisk;
+import io.ecstream.server.simulation.SimulatedProcess;
+import io.ecstream.server.transport.SocketFixtures;
+import io.ecstream.server.wire.ClusterDefinition;
+import io.ecstream.server.wire.FollowMetadata;
+import io.ecstream.server.wire.MetadataEntries;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.OpenSession;
+import io.ecstream.server.wire.Proposal;
+import io.ecstream.server.wire.Propose;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ControllerRoleTest {
+  private static final String SOURCE_ID = "source-0";
+
+  private final Scheduler scheduler = new Scheduler();
+  private final RecordingNetwork network = new RecordingNetwork();
+  private final ScriptedConsensus consensus = new ScriptedConsensus();
+  private final MetadataState expectedState = new MetadataState();
+  private final ControllerRole role = createRole();
+
+  @Test
+  void sendsTheEmptySnapshotThenPushesEachPollsProposalsTogether() {
+    assertThat(follow(0, true)).singleElement().matches(NodeMessage::hasMetadataSnapshot);
+    follow(0, false);
+
+    List<ByteString> proposals = List.of(commitProposal(10), commitProposal(20));
+    role.poll();
+
+    assertThat(network.takeMessages(SOURCE_ID))
+        .singleElement()
+        .extracting(NodeMessage::getMetadataEntries)
+        .isEqualTo(MetadataEntries.newBuilder().addAllProposals(proposals).build());
+  }
+
+  @Test
+  void repeatsOnlyOnceTheFollowerHasStalled() {
+    commitProposal(10);
+    long firstHash = expectedState.getHistoryHash();
+    follow(1, false);
+    ByteString lostProposal = commitProposal(20);
+    role.poll();
+    network.takeMessages(SOURCE_ID);
+    MetadataEntries.Builder position =
+        MetadataEntries.newBuilder().setAppliedCount(1).setHistoryHash(firstHash);
+
+    assertThat(follow(1, false).getFirst().getMetadataEntries()).isEqualTo(position.build());
+    assertThat(follow(1, false).getFirst().getMetadataEntries())
+        .isEqualTo(position.addProposals(lostProposal).build());
+  }
+
+  @Test
+  void skipsWhatTheFollowerHasFromAnotherController() {
+    follow(2, false);
+    commitProposal(10);
+    commitProposal(20);
+    role.poll();
+
+    assertThat(network.takeMessages(SOURCE_ID)).isEmpty();
+  }
+
+  @Test
+  void stopsPushingToASilentFollower() {
+    follow(0, false);
+    scheduler.runFor(Duration.ofSeconds(1));
+    commitProposal(10);
+    role.poll();
+
+    assertThat(network.takeMessages(SOURCE_ID)).isEmpty();
+  }
+
+  @Test
+  void withholdsASnapshotBelowTheRecordedCountAndLimitsTheirRate() {
+    commitProposal(10);
+    assertThat(follow(2, true)).singleElement().matches(NodeMessage::hasMetadataEntries);
+
+    commitProposal(10);
+    assertThat(follow(2, true).getFirst().getMetadataSnapshot())
+        .isEqualTo(expectedState.toSnapshot());
+    assertThat(follow(2, true)).singleElement().matches(NodeMessage::hasMetadataEntries);
+  }
+
+  @Test
+  void sendsASnapshotToAFollowerBelowTheTail() {
+    for (int index = 0; index < 20; index++) {
+      commitProposal(1 << 20);
+    }
+    follow(1, false);
+
+    assertThat(follow(1, false).getFirst().getMetadataSnapshot())
+        .isEqualTo(expectedState.toSnapshot());
+  }
+
+  @Test
+  void continuesTheHistoryOfARestoredSnapshot() {
+    expectedState.applyProposal(createProposal(10));
+    consensus.getStateMachine().restoreSnapshot(expectedState.toSnapshot().toByteString());
+    long restoredHash = expectedState.getHistoryHash();
+    commitProposal(20);
+
+    MetadataEntries entries = follow(1, false).getFirst().getMetadataEntries();
+
+    assertThat(entries.getHistoryHash()).isEqualTo(restoredHash);
+    assertThat(entries.getProposalsCount()).isEqualTo(1);
+    assertThat(consensus.getStateMachine().createSnapshot())
+        .isEqualTo(expectedState.toSnapshot().toByteString());
+  }
+
+  @Test
+  void isSilentOutsideAQuorumButRecordsRunningWitnesses() {
+    consensus.isInQuorum = false;
+
+    assertThat(follow(7, true)).isEmpty();
+    assertThat(consensus.witnessedCounts).isEmpty();
+    assertThat(follow(9, false)).isEmpty();
+    assertThat(consensus.witnessedCounts).containsExactly(Map.entry(SOURCE_ID, 9L));
+    assertThat(role.isHealthy()).isFalse();
+  }
+
+  @Test
+  void submitsARepeatedProposalAgainOnlyAfterATimeout() {
+    consensus.isLeader = true;
+    for (int attempt = 0; attempt < 3; attempt++) {
+      role.handleMessage(SOURCE_ID, createPropose(attempt > 0));
+      scheduler.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(consensus.submittedEntries).hasSize(2);
+  }
+
+  @Test
+  void forwardsOnlyRetriesAndOnlyOnce() {
+    role.handleMessage(SOURCE_ID, createPropose(false));
+    role.handleMessage(SOURCE_ID, createPropose(true));
+
+    assertThat(network.takeMessages("controller-0")).isEmpty();
+    assertThat(network.takeMessages("controller-1")).containsExactly(createPropose(false));
+    assertThat(network.takeMessages("controller-2")).containsExactly(createPropose(false));
+    assertThat(consensus.submittedEntries).isEmpty();
+  }
+
+  @Test
+  void ignoresAProcessor() {
+    consensus.isLeader = true;
+    role.handleMessage("processor-0", createPropose(false));
+
+    assertThat(consensus.submittedEntries).isEmpty();
+  }
+
+  @Test
+  void stopsIfTheClusterRecordedAnotherJob() {
+    ClusterDefinition.Builder definition =
+        ClusterDefinition.newBuilder().setFormatVersion(1).setJobFingerprint("another");
+    Proposal proposal =
+        Proposal.newBuilder()
+            .setOpenSession(OpenSession.newBuilder().setDefinition(definition))
+            .build();
+
+    assertThatThrownBy(() -> consensus.getStateMachine().applyEntry(proposal.toByteString()))
+        .isInstanceOf(FatalNodeException.class)
+        .hasMessageContaining("job");
+  }
+
+  private ControllerRole createRole() {
+    SplittableRandom random = new SplittableRandom(1);
+    return new ControllerRole(
+        new SimulatedProcess(
+            "controller-0", scheduler, random, network, new SimulatedDisk(random, 0)),
+        SocketFixtures.createConfig(
+            null,
+            Stream.of("controller-0", "controller-1", "controller-2", SOURCE_ID, "processor-0")
+                .map(nodeId -> SocketFixtures.createNode(nodeId, "127.0.0.1:1"))
+                .toArray(NodeConfig[]::new)),
+        consensus);
+  }
+
+  /** Sends the source's next FollowMetadata, and returns the answer. */
+  private List<NodeMessage> follow(long appliedCount, boolean needsSnapshot) {
+    scheduler.runFor(Duration.ofMillis(20));
+    FollowMetadata.Builder request =
+        FollowMetadata.newBuilder().setAppliedCount(appliedCount).setNeedsSnapshot(needsSnapshot);
+    role.handleMessage(SOURCE_ID, NodeMessage.newBuilder().setFollowMetadata(request).build());
+    return network.takeMessages(SOURCE_ID);
+  }
+
+  private ByteString commitProposal(int paddingBytes) {
+    ByteString proposal = createProposal(paddingBytes);
+    expectedState.applyProposal(proposal);
+    consensus.getStateMachine().applyEntry(proposal);
+    return proposal;
+  }
+
+  private static ByteString createProposal(int paddingBytes) {
+    return Proposal.newBuilder().setNodeId("x".repeat(paddingBytes)).build().toByteString();
+  }
+
+  private static NodeMessage createPropose(boolean isRetry) {
+    return NodeMessage.newBuilder()
+        .setPropose(Propose.newBuilder().setProposal(createProposal(10)).setIsRetry(isRetry))
+        .build();
+  }
+
+  private static final class RecordingNetwork implements Network {
+    private final Map<String, List<NodeMessage>> messages = new HashMap<>();
+
+    List<NodeMessage> takeMessages(String nodeId) {
+      return Objects.requireNonNullElse(messages.remove(nodeId), List.of());
+    }
+
+    @Override
+    public boolean send(String nodeId, NodeMessage message) {
+      return messages.computeIfAbsent(nodeId, key -> new ArrayList<>()).add(message);
+    }
+
+    @Override
+    public boolean isConnected(String nodeId) {
+      return true;
+    }
+  }
+
+  private static final class ScriptedConsensus implements Consensus {
+    final List<ByteString> submittedEntries = new ArrayList<>();
+    final Map<String, Long> witnessedCounts = new HashMap<>();
+    boolean isLeader;
+    boolean isInQuorum = true;
+    private @Nullable StateMachine stateMachine;
+
+    StateMachine getStateMachine() {
+      return Objects.requireNonNull(stateMachine);
+    }
+
+    @Override
+    public void start(StateMachine stateMachine) {
+      this.stateMachine = stateMachine;
+    }
+
+    @Override
+    public boolean isLeader() {
+      return isLeader;
+    }
+
+    @Override
+    public boolean isInQuorum() {
+      return isInQuorum;
+    }
+
+    @Override
+    public void submit(ByteString entry) {
+      submittedEntries.add(entry);
+    }
+
+    @Override
+    public void handleControlMessage(String senderId, ByteString message) {}
+
+    @Override
+    public void recordWitness(String nodeId, long appliedCount) {
+      witnessedCounts.put(nodeId, appliedCount);
+    }
+
+    @Override
+    public void poll() {}
+  }
+}
