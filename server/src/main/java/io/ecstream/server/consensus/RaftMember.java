@@ -112,6 +112,11 @@ final class RaftMember implements Closeable {
             || (recentFollowerCount > 0 && 2 * recentFollowerCount >= followers.size());
   }
 
+  String describeLeader() {
+    RaftPeerId leaderId = division.getInfo().getLeaderId();
+    return leaderId == null ? "none" : leaderId + " in term " + division.getInfo().getCurrentTerm();
+  }
+
   /** Returns why the member can do no more work, if that is so. */
   Optional<String> findFailure() {
     return Optional.ofNullable(logFailure.get())

@@ -20,6 +20,7 @@ final class RaftSupervisor implements Closeable {
   private final Thread thread;
   private volatile RaftMember member;
   private volatile boolean isClosed;
+  private String loggedLeader = "";
 
   /** Starts the first member, and throws if that fails. */
   RaftSupervisor(RaftSettings settings, EntryDelivery delivery) throws IOException {
@@ -55,11 +56,20 @@ final class RaftSupervisor implements Closeable {
           replaceMember();
         } else {
           member.refreshContact();
+          logLeaderChange();
           Thread.sleep(CHECK_PERIOD_MILLIS);
         }
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void logLeaderChange() {
+    String leader = member.describeLeader();
+    if (!leader.equals(loggedLeader)) {
+      loggedLeader = leader;
+      LOGGER.info("Leader: {}", leader);
     }
   }
 
