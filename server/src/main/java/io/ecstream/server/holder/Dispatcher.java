@@ -2,7 +2,6 @@ package io.ecstream.server.holder;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Environment;
-import io.ecstream.server.runtime.MemoryBudget;
 import io.ecstream.server.wire.Dispatch;
 import io.ecstream.server.wire.OrderedBatch;
 import java.util.HashMap;
@@ -29,7 +28,7 @@ final class Dispatcher {
 
   /** Drops the request if too many are in progress; the sink then repeats it. */
   void handleDispatch(String sinkId, Dispatch dispatch) {
-    if (activeBytes > MemoryBudget.QUEUE_BYTES) {
+    if (activeBytes > environment.getMaxQueueBytes()) {
       return;
     }
     long dispatchBytes =

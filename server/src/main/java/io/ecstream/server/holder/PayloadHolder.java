@@ -45,7 +45,7 @@ public final class PayloadHolder {
     this.environment = environment;
     this.replica = replica;
     repair = new PayloadRepair(environment);
-    store = new PayloadStore(log, this::handleLoss);
+    store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleLoss);
     dispatcher = new Dispatcher(environment, config.job().getFeatureCount(), store);
     unorderedIds = new LinkedHashSet<>(store.getRecordIds());
   }

@@ -1,7 +1,6 @@
 package io.ecstream.server.holder;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.runtime.MemoryBudget;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
@@ -40,6 +39,7 @@ final class PayloadStore {
   }
 
   private final RecordLog log;
+  private final long maxQueueBytes;
   private final Consumer<RecordId> lossListener;
   private final Map<RecordId, Entry> entries = new LinkedHashMap<>();
   private final Deque<Entry> cacheOrder = new ArrayDeque<>();
@@ -47,8 +47,9 @@ final class PayloadStore {
   private long unsyncedBytes;
 
   /** {@code lossListener} learns of records that failed to sync or turned out to be damaged. */
-  PayloadStore(RecordLog log, Consumer<RecordId> lossListener) {
+  PayloadStore(RecordLog log, long maxQueueBytes, Consumer<RecordId> lossListener) {
     this.log = log;
+    this.maxQueueBytes = maxQueueBytes;
     this.lossListener = lossListener;
     for (StoredRecord stored : log.takeRecoveredRecords()) {
       RecordReference key = Protobufs.parseMessage(RecordReference.parser(), stored.getKey());
@@ -76,7 +77,7 @@ final class PayloadStore {
       completion.accept(true);
     } else if (existing != null) {
       existing.syncWaiters.add(completion);
-    } else if (unsyncedBytes > MemoryBudget.QUEUE_BYTES) {
+    } else if (unsyncedBytes > maxQueueBytes) {
       completion.accept(false);
     } else {
       appendRecord(record, completion);
@@ -162,8 +163,7 @@ final class PayloadStore {
 
   private void trimCache() {
     while (!cacheOrder.isEmpty()
-        && (cachedBytes > MemoryBudget.QUEUE_BYTES
-            || cacheOrder.getFirst().cachedPayload == null)) {
+        && (cachedBytes > maxQueueBytes || cacheOrder.getFirst().cachedPayload == null)) {
       evictPayload(cacheOrder.removeFirst());
     }
   }

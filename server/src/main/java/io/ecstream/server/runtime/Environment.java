@@ -22,6 +22,14 @@ public interface Environment {
 
   MeterRegistry getMeterRegistry();
 
+  /**
+   * Returns the bound on one large in-memory queue or cache of a source or sink. A node has at most
+   * five, which leaves half the heap free.
+   */
+  default long getMaxQueueBytes() {
+    return Math.min(384L << 20, Runtime.getRuntime().maxMemory() / 10);
+  }
+
   /** Queues {@code task} for the role thread. Thread-safe. */
   void execute(Runnable task);
 

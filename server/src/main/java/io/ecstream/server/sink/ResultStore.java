@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.BacklogCharge;
-import io.ecstream.server.runtime.MemoryBudget;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
@@ -33,7 +32,6 @@ import org.slf4j.LoggerFactory;
 final class ResultStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultStore.class);
   private static final long WRITE_DELAY_NANOS = 500_000_000;
-  private static final long MAX_UNSYNCED_BYTES = MemoryBudget.QUEUE_BYTES;
   private static final int MAX_WRITING_BYTES = 8 << 20;
   private static final int MAX_READ_BYTES = 1 << 20;
 
@@ -56,6 +54,7 @@ final class ResultStore {
   }
 
   private final RecordLog log;
+  private final long maxUnsyncedBytes;
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Deque<Entry> writeQueue = new ArrayDeque<>();
   private long unsyncedBytes;
@@ -64,8 +63,9 @@ final class ResultStore {
   private long completeOffset;
   private long syncedOffset;
 
-  ResultStore(RecordLog log) {
+  ResultStore(RecordLog log, long maxUnsyncedBytes) {
     this.log = log;
+    this.maxUnsyncedBytes = maxUnsyncedBytes;
     for (StoredRecord stored : log.takeRecoveredRecords()) {
       ByteBuffer key = stored.getKey().asReadOnlyByteBuffer();
       Entry entry = new Entry(key.getLong(), key.getLong(), stored.getValueBytes());
@@ -82,7 +82,7 @@ final class ResultStore {
 
   /** Returns false while the disk is too far behind for more results. */
   boolean hasCapacity() {
-    return unsyncedBytes < MAX_UNSYNCED_BYTES;
+    return unsyncedBytes < maxUnsyncedBytes;
   }
 
   /** Returns the first retained offset that is not here. */
@@ -165,7 +165,7 @@ final class ResultStore {
       if (entry.unsynced != null) {
         boolean isDue =
             nowNanos - entry.queuedNanos >= WRITE_DELAY_NANOS
-                || unsyncedBytes > MAX_UNSYNCED_BYTES / 2;
+                || unsyncedBytes > maxUnsyncedBytes / 2;
         if (!isDue || writingBytes > MAX_WRITING_BYTES || !log.isWritable()) {
           return;
         }

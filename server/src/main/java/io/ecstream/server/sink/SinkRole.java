@@ -34,7 +34,7 @@ public final class SinkRole implements Role {
             .orElseThrow();
     Learner learner = new Learner(config.job());
     node = new HolderNode(environment, config, storage);
-    store = new ResultStore(storage.resultLog());
+    store = new ResultStore(storage.resultLog(), environment.getMaxQueueBytes());
     repair = new ResultRepair(environment, store, peerId);
     driver = new ScoringDriver(environment, config, node.getPeers(), learner, store, peerId);
     reporter = new CheckpointReporter(environment.getNodeId(), node.getReplica());

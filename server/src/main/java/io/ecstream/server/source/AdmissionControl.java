@@ -1,7 +1,6 @@
 package io.ecstream.server.source;
 
 import io.ecstream.server.runtime.Interval;
-import io.ecstream.server.runtime.MemoryBudget;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -16,10 +15,12 @@ final class AdmissionControl {
   private static final int RESERVE_DIVISOR = 4;
 
   private final long maxBacklogBytes;
+  private final long maxUncommittedBytes;
   private final Map<String, Long> recentBytesByProducer = new HashMap<>();
   private final Interval halfLife = new Interval(500);
 
-  AdmissionControl(long maxBacklogBytes) {
+  AdmissionControl(long maxBacklogBytes, long maxUncommittedBytes) {
+    this.maxUncommittedBytes = maxUncommittedBytes;
     this.maxBacklogBytes = maxBacklogBytes;
   }
 
@@ -34,7 +35,7 @@ final class AdmissionControl {
           "the backlog of %d bytes is near backlog.max_bytes (%d); subscribers must consume results first"
               .formatted(backlogBytes, maxBacklogBytes));
     }
-    if (exceedsBound(uncommittedBytes + requestBytes, recentBytes, MemoryBudget.QUEUE_BYTES)) {
+    if (exceedsBound(uncommittedBytes + requestBytes, recentBytes, maxUncommittedBytes)) {
       return Optional.of(
           "the source is overloaded: " + uncommittedBytes + " bytes await their commit");
     }

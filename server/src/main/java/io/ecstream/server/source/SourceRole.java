@@ -55,7 +55,7 @@ public final class SourceRole implements Role {
     replica = node.getReplica();
     payloadLog = storage.payloadLog();
     maxBacklogBytes = config.settings().maxBacklogBytes();
-    admission = new AdmissionControl(maxBacklogBytes);
+    admission = new AdmissionControl(maxBacklogBytes, environment.getMaxQueueBytes());
     replicator = new RecordReplicator(environment, config, node);
     batcher = new MicroBatcher(config.job().getBatchEventLimit(), this::storeBatch);
     committedCounter = environment.getMeterRegistry().counter("ecstream.source.committed.events");

@@ -97,7 +97,7 @@ final class FaultSchedule {
       }
       cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(400)));
       repairAllFaults();
-      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(50)));
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(50)));
     }
   }
 
@@ -108,7 +108,14 @@ final class FaultSchedule {
 
   private void runFailovers() {
     for (int round = 0; round < 3; round++) {
-      startFault(disableCoreNode());
+      if (random.nextInt(4) == 0) {
+        startFault(nodeFaults.disableNode(cluster.pickNode(NodeRole.SOURCE)));
+        startFault(nodeFaults.disableNode(cluster.pickNode(NodeRole.SINK)));
+      } else if (random.nextInt(4) == 0) {
+        startFault(random.nextBoolean() ? diskFaults.fillDisk() : diskFaults.failOperations());
+      } else {
+        startFault(disableCoreNode());
+      }
       cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1100, 1600)));
       repairAllFaults();
       cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(500, 1000)));

@@ -17,7 +17,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** What a seed chooses before the run: the kind of faults, the cluster and the job. */
-record Scenario(Kind kind, ClusterConfig config) {
+record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
+  /** A bound on in-memory queues that no run reaches. */
+  static final long AMPLE_QUEUE_BYTES = 384L << 20;
+
   /** Safety and convergence are checked in every kind; timing only where it is promised. */
   enum Kind {
     /** Any faults, overlapping. */
@@ -26,7 +29,7 @@ record Scenario(Kind kind, ClusterConfig config) {
     PROCESSOR_FAULTS,
     /** A subscriber stops while one producer floods (P7). */
     BACKPRESSURE,
-    /** One source, sink or controller fails at a time (P8). */
+    /** One source, sink, controller or disk fails at a time, or a source and a sink (P8). */
     FAILOVER
   }
 
@@ -72,7 +75,10 @@ record Scenario(Kind kind, ClusterConfig config) {
             List.of("first", "second").subList(0, random.nextInt(1, 3)),
             new Settings(maxBacklogBytes, plan, Settings.DEFAULTS.maxHedgeDelay()),
             null,
-            nodes));
+            nodes),
+        kind == Kind.CHAOS && random.nextBoolean()
+            ? 16L << random.nextInt(10, 15)
+            : AMPLE_QUEUE_BYTES);
   }
 
   static <T> T pickElement(RandomGenerator random, List<T> elements) {
@@ -81,7 +87,7 @@ record Scenario(Kind kind, ClusterConfig config) {
 
   @Override
   public String toString() {
-    return "%s, code %d+%d, %d processors, %d sources, %s, %s, %s loss"
+    return "%s, code %d+%d, %d processors, %d sources, %s, %s, %s loss, queues of %d bytes"
         .formatted(
             kind,
             config.dataPieceCount(),
@@ -90,7 +96,8 @@ record Scenario(Kind kind, ClusterConfig config) {
             config.getNodes(NodeRole.SOURCE).size(),
             config.settings(),
             config.job().optimizer().type(),
-            config.job().loss());
+            config.job().loss(),
+            maxQueueBytes);
   }
 
   private static Job drawJob(RandomGenerator random) {

@@ -14,14 +14,16 @@ final class SimulatedCluster {
   final Scheduler scheduler = new Scheduler();
   final RandomGenerator random;
   final ClusterConfig config;
+  final long maxQueueBytes;
   final SimulatedNetwork network;
   final CommittedHistory history;
   final SimulatedConsensusGroup consensus;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
 
-  SimulatedCluster(RandomGenerator random, ClusterConfig config) {
+  SimulatedCluster(RandomGenerator random, Scenario scenario) {
     this.random = random;
-    this.config = config;
+    config = scenario.config();
+    maxQueueBytes = scenario.maxQueueBytes();
     network = new SimulatedNetwork(scheduler, random);
     history = new CommittedHistory(config.job());
     int controllerCount = config.getNodes(NodeRole.CONTROLLER).size();

@@ -76,6 +76,7 @@ final class SimulatedNode {
             cluster.random,
             cluster.network.getEndpoint(config.id()),
             disk);
+    process.setMaxQueueBytes(cluster.maxQueueBytes);
     Role role;
     try {
       role = createRole(process);

@@ -39,6 +39,7 @@ public final class SimulatedProcess implements Environment {
   private boolean isPaused;
   private boolean isAlive = true;
   private int slowdownFactor = 1;
+  private long maxQueueBytes = Scenario.AMPLE_QUEUE_BYTES;
 
   public SimulatedProcess(
       String nodeId,
@@ -80,6 +81,15 @@ public final class SimulatedProcess implements Environment {
   /** Multiplies the duration of worker and disk tasks. */
   void setSlowdownFactor(int slowdownFactor) {
     this.slowdownFactor = slowdownFactor;
+  }
+
+  void setMaxQueueBytes(long maxQueueBytes) {
+    this.maxQueueBytes = maxQueueBytes;
+  }
+
+  @Override
+  public long getMaxQueueBytes() {
+    return maxQueueBytes;
   }
 
   @Override

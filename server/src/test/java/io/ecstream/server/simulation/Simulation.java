@@ -30,7 +30,7 @@ final class Simulation {
     this.seed = seed;
     SplittableRandom random = new SplittableRandom(seed);
     scenario = Scenario.draw(random);
-    cluster = new SimulatedCluster(random, scenario.config());
+    cluster = new SimulatedCluster(random, scenario);
     timing = new TimingChecker(cluster.scheduler, scenario.kind());
     workload = new Workload(cluster, scenario.kind(), timing);
     retention = new RetentionChecker(cluster, workload::getConsumedOffset);
@@ -79,7 +79,10 @@ final class Simulation {
     workload.stopInput();
     faults.repairAllFaults();
     workload.setSubscribersReading(false);
-    cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::crash);
+    // Not in every run, because restarting the processors could also end a stall.
+    if (cluster.random.nextBoolean()) {
+      cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::crash);
+    }
     awaitCondition("two copies of the payload", retention::hasTwoPayloadCopies);
 
     cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::start);

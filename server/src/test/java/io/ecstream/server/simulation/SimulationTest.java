@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,9 +39,9 @@ final class SimulationTest {
         try {
           eventCount += run.get().eventCount();
         } catch (ExecutionException e) {
-          failures.add(e.getCause());
-          System.out.println(
-              String.valueOf(e.getCause().getMessage()).lines().findFirst().orElse(""));
+          Throwable failure = Objects.requireNonNull(e.getCause());
+          failures.add(failure);
+          System.out.println(String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
         }
       }
       System.out.printf(

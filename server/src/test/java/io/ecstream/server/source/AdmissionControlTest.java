@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionControlTest {
   private static final long BOUND_BYTES = 1_000_000;
 
-  private final AdmissionControl admission = new AdmissionControl(BOUND_BYTES);
+  private final AdmissionControl admission = new AdmissionControl(BOUND_BYTES, 384L << 20);
 
   @Test
   void refusesAFloodingProducerBeforeAQuietOne() {
