@@ -20,12 +20,13 @@ public final class PeerMonitor {
   private static final long FIRST_PING_NANOS = 10_000_000;
   private static final long SUSPICION_NANOS = 20_000_000;
 
-  private record Silence(long startNanos, Interval pingInterval) {}
+  private record Silence(long startNanos, Interval pingInterval, Interval urgentPingInterval) {}
 
   private final Network network;
   private final Map<String, Silence> silences = new LinkedHashMap<>();
   private final Map<String, Long> penaltyEndNanos = new HashMap<>();
   private final Interval scanInterval = new Interval(4);
+  private boolean isPingUrgent;
 
   public PeerMonitor(Network network) {
     this.network = network;
@@ -34,7 +35,7 @@ public final class PeerMonitor {
   /** Notes that {@code peerId} owes a reply. */
   public void expectReply(String peerId, long nowNanos) {
     if (!silences.containsKey(peerId)) {
-      silences.put(peerId, new Silence(nowNanos, new Interval(50)));
+      silences.put(peerId, new Silence(nowNanos, new Interval(50), new Interval(8)));
     }
   }
 
@@ -57,16 +58,23 @@ public final class PeerMonitor {
         && network.isConnected(peerId);
   }
 
+  /** Pings the silent peers sooner, because work waits until one of them is available again. */
+  public void requestUrgentPings() {
+    isPingUrgent = true;
+  }
+
   public void poll(long nowNanos) {
     if (!scanInterval.tryRestart(nowNanos)) {
       return;
     }
     silences.forEach(
         (peerId, silence) -> {
+          Interval interval = isPingUrgent ? silence.urgentPingInterval() : silence.pingInterval();
           if (nowNanos - silence.startNanos() >= FIRST_PING_NANOS
-              && silence.pingInterval().tryRestart(nowNanos)) {
+              && interval.tryRestart(nowNanos)) {
             network.send(peerId, PING);
           }
         });
+    isPingUrgent = false;
   }
 }

@@ -58,6 +58,8 @@ final class ProcessorPool {
       }
     }
     if (selected.size() < dataPieceCount) {
+      // A suspected processor may have recovered since its last ping.
+      peers.requestUrgentPings();
       return Optional.empty();
     }
     // Suspected members get parity, whose loss costs no gradient and no decoding.
