@@ -29,13 +29,12 @@ final class AdmissionControl {
       String producerId, long requestBytes, long backlogBytes, long uncommittedBytes) {
     long recentBytes =
         recentBytesByProducer.merge(producerId, requestBytes, Long::sum) - requestBytes;
-    if (exceedsBound(
-        backlogBytes + uncommittedBytes + requestBytes, recentBytes, maxBacklogBytes)) {
+    if (exceedsBound(backlogBytes + uncommittedBytes, requestBytes, recentBytes, maxBacklogBytes)) {
       return Optional.of(
           "the backlog of %d bytes is near backlog.max_bytes (%d); subscribers must consume results first"
               .formatted(backlogBytes, maxBacklogBytes));
     }
-    if (exceedsBound(uncommittedBytes + requestBytes, recentBytes, maxUncommittedBytes)) {
+    if (exceedsBound(uncommittedBytes, requestBytes, recentBytes, maxUncommittedBytes)) {
       return Optional.of(
           "the source is overloaded: " + uncommittedBytes + " bytes await their commit");
     }
@@ -49,7 +48,11 @@ final class AdmissionControl {
     }
   }
 
-  private static boolean exceedsBound(long usedBytes, long recentBytes, long boundBytes) {
-    return usedBytes + Math.min(recentBytes, boundBytes / RESERVE_DIVISOR) > boundBytes;
+  /** A request that is alone always fits; otherwise its own retries could shut it out forever. */
+  private static boolean exceedsBound(
+      long usedBytes, long requestBytes, long recentBytes, long boundBytes) {
+    return usedBytes > 0
+        && usedBytes + requestBytes + Math.min(recentBytes, boundBytes / RESERVE_DIVISOR)
+            > boundBytes;
   }
 }

@@ -88,6 +88,10 @@ public final class SourceRole implements Role {
     }
     long chargedBytes =
         BacklogCharge.computeBatchCharge(request.payload().size(), range.getResultBytes());
+    if (chargedBytes > maxBacklogBytes) {
+      call.answerRequest(createOversizeResponse(range, chargedBytes));
+      return;
+    }
     Optional<String> refusalReason =
         followsRefusal
             ? Optional.of("an earlier request of this call was refused")
@@ -131,6 +135,16 @@ public final class SourceRole implements Role {
     return replica.isConnected()
         && payloadLog.isWritable()
         && !replicator.isStalled(environment.getNanoTime());
+  }
+
+  private ProduceResponse createOversizeResponse(ProducerRange range, long chargedBytes) {
+    return ProduceResponse.newBuilder()
+        .setStatus(ProduceResponse.Status.STATUS_INVALID)
+        .setFirstSequence(range.getFirstSequence())
+        .setMessage(
+            "the request needs %d bytes of backlog, but backlog.max_bytes is %d; raise it or send fewer events per request"
+                .formatted(chargedBytes, maxBacklogBytes))
+        .build();
   }
 
   private Optional<String> findRefusalReason(String producerId, long chargedBytes) {

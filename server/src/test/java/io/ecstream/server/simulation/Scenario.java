@@ -60,7 +60,8 @@ record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
     long maxBacklogBytes =
         switch (kind) {
           case CHAOS ->
-              pickElement(random, List.of(64L << 10, 256L << 10, 2L << 20, defaultBacklogBytes));
+              pickElement(
+                  random, List.of(16L << 10, 64L << 10, 256L << 10, 2L << 20, defaultBacklogBytes));
           case BACKPRESSURE -> random.nextLong(512 << 10, 2 << 20);
           case PROCESSOR_FAULTS, FAILOVER -> defaultBacklogBytes;
         };

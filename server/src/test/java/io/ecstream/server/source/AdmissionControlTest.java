@@ -22,6 +22,12 @@ class AdmissionControlTest {
   }
 
   @Test
+  void admitsTheRetryOfALargeRequestOnceTheBacklogIsEmpty() {
+    assertThat(admission.findRefusalReason("large", 900_000, 200_000, 0)).isPresent();
+    assertThat(admission.findRefusalReason("large", 900_000, 0, 0)).isEmpty();
+  }
+
+  @Test
   void admitsAProducerAgainAfterItHasSlowedDown() {
     assertThat(admission.findRefusalReason("flood", 700_000, 0, 0)).isEmpty();
     assertThat(admission.findRefusalReason("flood", 10_000, 800_000, 0)).isPresent();
