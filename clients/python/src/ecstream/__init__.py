@@ -1,0 +1,34 @@
+"""Client of ecstream: events in, predictions out, exactly once."""
+
+from ecstream.admin import AdminClient, Model, Subscription
+from ecstream.config import ClientConfig, TlsFiles
+from ecstream.errors import (
+    ClientError,
+    InvalidEventError,
+    OffsetReleasedError,
+    ProducerFencedError,
+    UnknownOutcomeError,
+    UnknownSubscriptionError,
+)
+from ecstream.events import Events
+from ecstream.producer import Producer
+from ecstream.results import Results
+from ecstream.subscriber import Subscriber
+
+__all__ = [
+    "AdminClient",
+    "ClientConfig",
+    "ClientError",
+    "Events",
+    "InvalidEventError",
+    "Model",
+    "OffsetReleasedError",
+    "Producer",
+    "ProducerFencedError",
+    "Results",
+    "Subscriber",
+    "Subscription",
+    "TlsFiles",
+    "UnknownOutcomeError",
+    "UnknownSubscriptionError",
+]

@@ -1,0 +1,150 @@
+"""Channels to the nodes of one role, and unary calls on whichever node answers."""
+
+import queue
+import secrets
+import time
+from collections.abc import Sequence
+from typing import Any, TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from ecstream.config import TlsFiles
+from ecstream.errors import ClientError, UnknownOutcomeError
+
+ResponseT = TypeVar("ResponseT", bound=Message)
+
+RETRY_DELAY_SECONDS = 0.02
+_HEDGE_DELAY_SECONDS = 0.2
+_ATTEMPT_TIMEOUT_SECONDS = 5
+_CHANNEL_OPTIONS = (
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 100),
+    # Despite its name, this is the timeout of a connection attempt.
+    ("grpc.min_reconnect_backoff_ms", 2000),
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.enable_retries", 0),
+    ("grpc.service_config_disable_resolution", 1),
+    ("grpc.max_receive_message_length", 256 << 20),
+)
+_RETRYABLE_CODES = frozenset(
+    {
+        grpc.StatusCode.OK,  # A node ended a stream.
+        grpc.StatusCode.UNAVAILABLE,
+        grpc.StatusCode.DEADLINE_EXCEEDED,
+        grpc.StatusCode.CANCELLED,
+        grpc.StatusCode.ABORTED,
+        grpc.StatusCode.RESOURCE_EXHAUSTED,
+        grpc.StatusCode.INTERNAL,
+        grpc.StatusCode.UNKNOWN,
+    }
+)
+
+
+class RejectionError(ClientError):
+    """A node answered a call with a status that a retry would not change."""
+
+    def __init__(self, message: str, code: grpc.StatusCode) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+def create_token() -> int:
+    """Returns a random nonzero number by which the cluster recognizes a repeated call."""
+    return secrets.randbits(64) | 1
+
+
+def is_retryable(call: grpc.Call) -> bool:
+    return call.code() in _RETRYABLE_CODES
+
+
+def describe_status(call: grpc.Call) -> str:
+    return f"{call.code().name}: {call.details()}"
+
+
+class Nodes:
+    def __init__(
+        self, role: str, addresses: Sequence[str], tls: TlsFiles | None, timeout_seconds: float
+    ) -> None:
+        if not addresses:
+            raise ValueError(f"{role}_addresses is empty")
+        self._role = role
+        self._addresses = list(addresses)
+        self._timeout_seconds = timeout_seconds
+        self._credentials = tls and grpc.ssl_channel_credentials(
+            tls.ca_certificate.read_bytes(),
+            tls.private_key.read_bytes(),
+            tls.certificate.read_bytes(),
+        )
+        self._channels = [self._create_channel(address) for address in addresses]
+        self._first_index = 0
+
+    def __len__(self) -> int:
+        return len(self._channels)
+
+    def describe_node(self, index: int) -> str:
+        return f"{self._role} {self._addresses[index]}"
+
+    def get_channel(self, index: int) -> grpc.Channel:
+        return self._channels[index]
+
+    def replace_connection(self, index: int) -> None:
+        self._channels[index].close()
+        self._channels[index] = self._create_channel(self._addresses[index])
+
+    def call(self, method: str, request: Message, response_type: type[ResponseT]) -> ResponseT:
+        """Makes an idempotent call of `method`, such as Ingest/GetJob.
+
+        While a node does not answer, the call is repeated on the next one without cancelling the
+        first, so a slow call still completes.
+        """
+        attempts: dict[int, Any] = {}
+        finished_indexes: queue.SimpleQueue[int] = queue.SimpleQueue()
+        failures = dict.fromkeys(range(len(self)), "no response")
+        deadline = time.monotonic() + self._timeout_seconds
+        next_index = self._first_index
+        try:
+            while time.monotonic() < deadline:
+                if next_index not in attempts:
+                    attempts[next_index] = self._start_attempt(next_index, method, request)
+                    attempts[next_index].add_done_callback(
+                        lambda _, index=next_index: finished_indexes.put(index)
+                    )
+                next_index = (next_index + 1) % len(self)
+                try:
+                    index = finished_indexes.get(timeout=_HEDGE_DELAY_SECONDS)
+                except queue.Empty:
+                    continue
+                attempt = attempts.pop(index)
+                if attempt.code() == grpc.StatusCode.OK:
+                    self._first_index = index
+                    return response_type.FromString(attempt.result())
+                failures[index] = describe_status(attempt)
+                if not is_retryable(attempt):
+                    message = f"{self.describe_node(index)} rejected {method}: {failures[index]}"
+                    raise RejectionError(message, attempt.code())
+                time.sleep(RETRY_DELAY_SECONDS)
+        finally:
+            for attempt in attempts.values():
+                attempt.cancel()
+        raise UnknownOutcomeError(
+            f"no node answered {method} within {self._timeout_seconds} s, so its outcome is "
+            "unknown; check that the cluster is running. "
+            + "; ".join(f"{self.describe_node(index)}: {text}" for index, text in failures.items())
+        )
+
+    def close(self) -> None:
+        for channel in self._channels:
+            channel.close()
+
+    def _start_attempt(self, index: int, method: str, request: Message) -> grpc.Future:
+        return (
+            self._channels[index]
+            .unary_unary(f"/ecstream.v1.{method}")
+            .future(request.SerializeToString(), timeout=_ATTEMPT_TIMEOUT_SECONDS)
+        )
+
+    def _create_channel(self, address: str) -> grpc.Channel:
+        if self._credentials is None:
+            return grpc.insecure_channel(f"dns:///{address}", _CHANNEL_OPTIONS)
+        return grpc.secure_channel(f"dns:///{address}", self._credentials, _CHANNEL_OPTIONS)

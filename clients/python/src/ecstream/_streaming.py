@@ -1,0 +1,96 @@
+"""Reading a response stream with a timeout, and detecting its silence."""
+
+import contextlib
+import queue
+import threading
+import time
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+import grpc
+
+ResponseT = TypeVar("ResponseT")
+
+TICK_SECONDS = 0.01
+SILENCE_TIMEOUT_SECONDS = 0.1
+# After this much silence, a new connection recovers sooner than TCP retransmission.
+CONNECTION_TIMEOUT_SECONDS = 2.0
+_MAX_TICK_CREDIT_SECONDS = 0.03
+
+
+class Clock:
+    """The time for failure detection.
+
+    A tick advances it by a bounded step, so that a pause of this process, or the time between two
+    calls of the client, is not mistaken for the silence of a node.
+    """
+
+    def __init__(self) -> None:
+        self.seconds = 0.0
+        self._last_tick = time.monotonic()
+
+    def tick(self) -> None:
+        now = time.monotonic()
+        self.seconds += min(now - self._last_tick, _MAX_TICK_CREDIT_SECONDS)
+        self._last_tick = now
+
+
+class ResponseReader(Generic[ResponseT]):
+    """Reads a call on its own thread. It keeps the last heartbeat and queues other responses.
+
+    It stops reading while `capacity` responses are queued, so flow control holds back the node.
+    """
+
+    def __init__(
+        self,
+        call: grpc.Call,
+        clock: Clock,
+        is_heartbeat: Callable[[ResponseT], bool],
+        capacity: int,
+    ) -> None:
+        self.call = call
+        self.heartbeat: ResponseT | None = None
+        self.has_ended = False
+        self._clock = clock
+        self._is_heartbeat = is_heartbeat
+        self._opened_seconds = self._heard_seconds = clock.seconds
+        self._responses: queue.Queue[ResponseT] = queue.Queue(capacity)
+        self._is_cancelled = False
+        threading.Thread(target=self._read_responses, name="ecstream-reader", daemon=True).start()
+
+    def get_age_seconds(self) -> float:
+        return self._clock.seconds - self._opened_seconds
+
+    def get_silence_seconds(self) -> float:
+        return self._clock.seconds - self._heard_seconds if self._responses.empty() else 0
+
+    def is_exhausted(self) -> bool:
+        """Returns whether the call has ended and every response is taken."""
+        return self.has_ended and self._responses.empty()
+
+    def take_responses(self, timeout_seconds: float) -> list[ResponseT]:
+        """Waits up to `timeout_seconds` for a response, and returns all that are queued."""
+        try:
+            first = self._responses.get(timeout=timeout_seconds)
+        except queue.Empty:
+            return []
+        self._heard_seconds = self._clock.seconds
+        return [first, *(self._responses.get() for _ in range(self._responses.qsize()))]
+
+    def cancel(self) -> None:
+        self._is_cancelled = True
+        self.call.cancel()
+        self.take_responses(0)  # Unblocks the thread if the queue is full.
+
+    def _read_responses(self) -> None:
+        # The owner reads the status from the call.
+        with contextlib.suppress(grpc.RpcError):
+            for response in self.call:
+                self._heard_seconds = self._clock.seconds
+                if self._is_cancelled:
+                    break
+                if self._is_heartbeat(response):
+                    self.heartbeat = response
+                else:
+                    self._responses.put(response)
+        self.has_ended = True

@@ -1,0 +1,126 @@
+"""Keeps one Subscribe call open, and moves it to another sink at the same offset."""
+
+import logging
+
+import grpc
+
+from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status, is_retryable
+from ecstream._streaming import SILENCE_TIMEOUT_SECONDS, Clock, ResponseReader
+from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
+from ecstream.results import count_results
+from ecstream.v1.ecstream_pb2 import ResultBatch, SubscribeRequest, SubscribeResponse
+
+_LOGGER = logging.getLogger("ecstream")
+_MAX_QUEUED_RESPONSES = 64
+_MAX_SILENCE_DOUBLINGS = 3
+_BACKOFF_RESET_SECONDS = 3
+
+
+class SubscribeSession:
+    """Runs on the polling thread. `request.first_offset` is the next offset to receive."""
+
+    def __init__(self, nodes: Nodes, request: SubscribeRequest) -> None:
+        self.request = request
+        self.is_receiving = False
+        self.failover_count = 0
+        self.problem = "no response"
+        self._nodes = nodes
+        self._clock = Clock()
+        self._index = 0
+        self._rejection_count = 0
+        self._silence_doubling_count = 0
+        self._reader = self._open_call()
+
+    def receive_batches(self, timeout_seconds: float) -> list[ResultBatch]:
+        """Returns the next batches, or none after `timeout_seconds`, which is at most a tick."""
+        # Read first: if nothing is queued afterwards, no result preceded this heartbeat.
+        heartbeat = self._reader.heartbeat
+        responses = self._reader.take_responses(timeout_seconds)
+        self._clock.tick()
+        batches = [batch for response in responses for batch in response.batches]
+        if batches:
+            self._accept_offset(batches[0].first_offset)
+            self._advance_offset(batches)
+            return batches
+        if heartbeat is not None and heartbeat.is_healthy:
+            self._accept_offset(heartbeat.next_offset)
+        self._check_call(is_unhealthy=heartbeat is not None and not heartbeat.is_healthy)
+        return []
+
+    def close(self) -> None:
+        self._reader.cancel()
+
+    def _accept_offset(self, offset: int) -> None:
+        self.is_receiving = True
+        self._rejection_count = 0
+        if not self.request.HasField("first_offset"):
+            self.request.first_offset = offset
+
+    def _advance_offset(self, batches: list[ResultBatch]) -> None:
+        offset = self.request.first_offset
+        for batch in batches:
+            if batch.first_offset != offset:
+                raise ClientError(
+                    f"{self._nodes.describe_node(self._index)} sent offset {batch.first_offset}, "
+                    f"expected {offset}"
+                )
+            offset += count_results(batch)
+        self.request.first_offset = offset
+
+    def _check_call(self, is_unhealthy: bool) -> None:
+        age_seconds = self._reader.get_age_seconds()
+        if age_seconds >= _BACKOFF_RESET_SECONDS:
+            self._silence_doubling_count = 0
+        silence_timeout_seconds = SILENCE_TIMEOUT_SECONDS * 2**self._silence_doubling_count
+        if self._reader.is_exhausted():
+            if age_seconds >= RETRY_DELAY_SECONDS:
+                self._handle_end(self._reader.call)
+        elif self._reader.get_silence_seconds() >= silence_timeout_seconds:
+            # A large response on a slow link looks like silence, so repeated timeouts get longer.
+            self._silence_doubling_count = min(
+                _MAX_SILENCE_DOUBLINGS, self._silence_doubling_count + 1
+            )
+            if self.is_receiving or self._silence_doubling_count == _MAX_SILENCE_DOUBLINGS:
+                self._nodes.replace_connection(self._index)
+            self._switch_sink("no heartbeat")
+        elif is_unhealthy and age_seconds >= SILENCE_TIMEOUT_SECONDS:
+            self._switch_sink("reports that it cannot make progress")
+
+    def _handle_end(self, call: grpc.Call) -> None:
+        # One sink may lag or have lost its disk, so a rejection is final only when it is repeated.
+        self._rejection_count += not is_retryable(call)
+        if self._rejection_count < len(self._nodes):
+            self._switch_sink(describe_status(call))
+            return
+        if call.code() == grpc.StatusCode.NOT_FOUND:
+            raise UnknownSubscriptionError(self.request.subscription)
+        is_released = call.code() == grpc.StatusCode.OUT_OF_RANGE
+        raise (OffsetReleasedError if is_released else ClientError)(
+            f"{self._nodes.describe_node(self._index)} rejected subscription "
+            f"{self.request.subscription!r}: {describe_status(call)}"
+        )
+
+    def _switch_sink(self, reason: str) -> None:
+        self.problem = f"{self._nodes.describe_node(self._index)}: {reason}"
+        if self.is_receiving:
+            self.is_receiving = False
+            self.failover_count += 1
+            _LOGGER.info(
+                "subscription %r switches sink after %s", self.request.subscription, self.problem
+            )
+        self._reader.cancel()
+        self._index = (self._index + 1) % len(self._nodes)
+        self._reader = self._open_call()
+
+    def _open_call(self) -> ResponseReader[SubscribeResponse]:
+        subscribe = self._nodes.get_channel(self._index).unary_stream(
+            "/ecstream.v1.Results/Subscribe",
+            SubscribeRequest.SerializeToString,
+            SubscribeResponse.FromString,
+        )
+        return ResponseReader(
+            subscribe(self.request),
+            self._clock,
+            lambda response: not response.batches,
+            _MAX_QUEUED_RESPONSES,
+        )

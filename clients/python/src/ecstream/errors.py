@@ -1,0 +1,40 @@
+"""The exceptions of the client."""
+
+
+class ClientError(Exception):
+    """A failure that retrying did not or cannot resolve."""
+
+
+class InvalidEventError(ValueError):
+    """Events that the job cannot accept. Nothing of the call was sent."""
+
+
+class UnknownOutcomeError(ClientError):
+    """The client stopped waiting for an answer. The operation may or may not have taken effect."""
+
+
+class ProducerFencedError(ClientError):
+    """Another instance opened the producer id.
+
+    Of this instance's events, exactly those below `committed_sequence` are committed.
+    """
+
+    def __init__(self, producer_id: str, committed_sequence: int) -> None:
+        super().__init__(
+            f"another instance opened producer id {producer_id!r}; the events from sequence "
+            f"{committed_sequence} on were not committed. Give each concurrent producer its own id"
+        )
+        self.committed_sequence = committed_sequence
+
+
+class UnknownSubscriptionError(ClientError):
+    """The cluster has no subscription of the given name."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(
+            f"subscription {name!r} does not exist; see 'ecstream subscription list|create'"
+        )
+
+
+class OffsetReleasedError(ClientError):
+    """The requested offset is no longer retained, because every subscription has consumed it."""

@@ -1,0 +1,158 @@
+"""Sending events."""
+
+import math
+import random
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Self
+
+import pandas as pd
+
+from ecstream._nodes import Nodes, create_token
+from ecstream._produce_session import PendingRequest, ProduceSession
+from ecstream.config import ClientConfig
+from ecstream.errors import ClientError
+from ecstream.events import Events
+from ecstream.v1 import ecstream_pb2 as messages
+
+_MAX_CURSOR_BYTES = 4096
+
+
+class Producer:
+    """Sends events exactly once and in order. Not thread-safe.
+
+    Creating it opens `producer_id`, which fences every earlier instance of that id. To resume their
+    input, continue from `committed_sequence` or `cursor`.
+    """
+
+    def __init__(self, config: ClientConfig, producer_id: str) -> None:
+        self._nodes = Nodes("source", config.source_addresses, config.tls, config.timeout_seconds)
+        self._producer_id = producer_id
+        self._is_closed = False
+        try:
+            self._job = self._nodes.call(
+                "Ingest/GetJob", messages.GetJobRequest(), messages.JobDescription
+            )
+            opening = self._open_epoch()
+        except BaseException:
+            self._nodes.close()
+            raise
+        self._epoch = opening.epoch
+        source_index = random.SystemRandom().randrange(len(self._nodes))
+        self._session = ProduceSession(self._nodes, producer_id, opening, source_index)
+
+    @property
+    def feature_names(self) -> list[str]:
+        """The job's features, in the order that the columns of an array must have."""
+        return [feature.name for feature in self._job.features]
+
+    @property
+    def committed_sequence(self) -> int:
+        """The number of events known to be committed under this id, in all its instances."""
+        return self._session.committed_sequence
+
+    @property
+    def cursor(self) -> bytes:
+        """The last cursor known to be committed; empty if there is none."""
+        return self._session.cursor
+
+    @property
+    def refusal_count(self) -> int:
+        return self._session.refusal_count
+
+    @property
+    def failover_count(self) -> int:
+        return self._session.failover_count
+
+    def send(
+        self,
+        events: Events | pd.DataFrame,
+        cursor: bytes | Callable[[int], bytes] | None = None,
+        timeout_seconds: float = math.inf,
+    ) -> int:
+        """Commits `events` through refusals and failovers, and returns `committed_sequence`.
+
+        They are cut into pipelined requests, each of which commits by itself. Any exception after
+        the validation, KeyboardInterrupt included, closes the producer: open it again to learn how
+        many events were committed.
+
+        Args:
+            events: a frame has the columns of `Events.convert_frame`.
+            cursor: a position in your input, of at most 4096 bytes. Bytes are committed with the
+                last request. A function gives the cursor of each request, from the number of
+                `events` up to its end. Other requests repeat the previous cursor.
+            timeout_seconds: the longest wait for the next commit.
+
+        Raises:
+            InvalidEventError: nothing was sent.
+            ProducerFencedError: another instance opened the producer id.
+            UnknownOutcomeError: the timeout expired.
+        """
+        if self._is_closed:
+            raise ClientError(f"producer {self._producer_id!r} is closed; open it again")
+        if isinstance(events, pd.DataFrame):
+            events = Events.convert_frame(events, self.feature_names)
+        events.validate_values(self._job)
+        requests = list(self._create_requests(events, cursor))
+        try:
+            self._session.commit_requests(requests, timeout_seconds)
+        except BaseException:
+            # Requests may still commit, so their sequence numbers must not be used again.
+            self.close()
+            raise
+        return self.committed_sequence
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._session.close()
+        self._nodes.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _open_epoch(self) -> messages.OpenProducerResponse:
+        request = messages.OpenProducerRequest(
+            producer_id=self._producer_id, owner_token=create_token()
+        )
+        while True:
+            response = self._nodes.call(
+                "Ingest/OpenProducer", request, messages.OpenProducerResponse
+            )
+            if response.is_opened:
+                return response
+            request.expected_epoch = response.epoch
+
+    def _create_requests(
+        self, events: Events, cursor: bytes | Callable[[int], bytes] | None
+    ) -> Iterator[PendingRequest]:
+        first_sequence = self.committed_sequence
+
+        def create_message(start: int, end: int, request_cursor: bytes) -> messages.ProduceRequest:
+            request = messages.ProduceRequest(
+                producer_id=self._producer_id,
+                epoch=self._epoch,
+                first_sequence=first_sequence + start,
+                cursor=request_cursor,
+            )
+            events.encode_rows(start, end, request.events)
+            return request
+
+        for start in range(0, len(events), self._job.max_request_events):
+            end = min(start + self._job.max_request_events, len(events))
+            if callable(cursor):
+                request_cursor = cursor(end)
+            else:
+                request_cursor = self.cursor if cursor is None or end < len(events) else cursor
+            if not isinstance(request_cursor, bytes) or len(request_cursor) > _MAX_CURSOR_BYTES:
+                raise ValueError(
+                    f"cursor must be at most {_MAX_CURSOR_BYTES} bytes, "
+                    f"found {request_cursor!r:.80}"
+                )
+            yield PendingRequest(
+                first_sequence + end,
+                request_cursor,
+                partial(create_message, start, end, request_cursor),
+            )

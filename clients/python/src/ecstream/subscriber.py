@@ -1,0 +1,120 @@
+"""Reading results."""
+
+import math
+import time
+from typing import Self
+
+import grpc
+
+from ecstream._nodes import Nodes, RejectionError
+from ecstream._streaming import TICK_SECONDS
+from ecstream._subscribe_session import SubscribeSession
+from ecstream.config import ClientConfig
+from ecstream.errors import ClientError, UnknownSubscriptionError
+from ecstream.results import Results
+from ecstream.v1 import ecstream_pb2 as messages
+
+
+class Subscriber:
+    """Reads results in offset order, without a gap or a repeat. Not thread-safe.
+
+    It starts at `first_offset`, or else at the subscription's committed position. Results are
+    retained until they are committed, so commit an offset only after the results below it are
+    durable on your side.
+
+    Raises:
+        UnknownSubscriptionError: `subscription` does not exist.
+        OffsetReleasedError: `first_offset` is no longer retained.
+    """
+
+    def __init__(
+        self, config: ClientConfig, subscription: str = "default", first_offset: int | None = None
+    ) -> None:
+        request = messages.SubscribeRequest(subscription=subscription, first_offset=first_offset)
+        self._nodes = Nodes("sink", config.sink_addresses, config.tls, config.timeout_seconds)
+        self._session = SubscribeSession(self._nodes, request)
+        self._batches: list[messages.ResultBatch] = []
+        self._is_closed = False
+        try:
+            self._await_acceptance(config.timeout_seconds)
+        except BaseException:
+            self.close()
+            raise
+
+    @property
+    def next_offset(self) -> int:
+        """The offset of the first result that `poll` has not returned."""
+        return (self._batches[0] if self._batches else self._session.request).first_offset
+
+    @property
+    def failover_count(self) -> int:
+        return self._session.failover_count
+
+    def poll(self, timeout_seconds: float = math.inf, min_count: int = 1) -> Results:
+        """Waits for `min_count` results, and returns all that have arrived.
+
+        After `timeout_seconds` it returns fewer, possibly none. While no sink is reachable it keeps
+        reconnecting.
+        """
+        self._check_open()
+        deadline = time.monotonic() + timeout_seconds
+        first_offset = self.next_offset
+        while self._session.request.first_offset - first_offset < min_count:
+            remaining_seconds = max(0.0, deadline - time.monotonic())
+            self._receive_batches(min(TICK_SECONDS, remaining_seconds))
+            if remaining_seconds == 0:
+                break
+        results = Results(first_offset, self._batches)
+        self._batches = []
+        return results
+
+    def commit(self, next_offset: int) -> None:
+        """Records that every offset below `next_offset` is durably consumed."""
+        self._check_open()
+        if not 0 <= next_offset <= self.next_offset:
+            raise ValueError(
+                f"next_offset must be 0 to {self.next_offset}, the end of the polled results, "
+                f"found {next_offset}"
+            )
+        name = self._session.request.subscription
+        request = messages.CommitPositionRequest(subscription=name, next_offset=next_offset)
+        try:
+            self._nodes.call("Results/CommitPosition", request, messages.Subscription)
+        except RejectionError as error:
+            if error.code == grpc.StatusCode.NOT_FOUND:
+                raise UnknownSubscriptionError(name) from error
+            raise
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._session.close()
+        self._nodes.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise ClientError("the subscriber is closed; open it again")
+
+    def _receive_batches(self, timeout_seconds: float) -> None:
+        try:
+            self._batches += self._session.receive_batches(timeout_seconds)
+        except BaseException:
+            # An interruption may have dropped received results, which would leave a gap.
+            self.close()
+            raise
+
+    def _await_acceptance(self, timeout_seconds: float) -> None:
+        deadline = time.monotonic() + timeout_seconds
+        while not self._session.is_receiving:
+            if time.monotonic() >= deadline:
+                raise ClientError(
+                    f"no sink accepted subscription {self._session.request.subscription!r} within "
+                    f"{timeout_seconds} s; check that the cluster is running. "
+                    f"{self._session.problem}"
+                )
+            self._receive_batches(TICK_SECONDS)

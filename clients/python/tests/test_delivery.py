@@ -1,0 +1,145 @@
+"""Exactly-once delivery through a real cluster with mutual TLS."""
+
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pandas as pd
+import pytest
+from local_cluster import FEATURE_NAMES, LocalCluster, generate_frame, start_cluster
+
+from ecstream import (
+    AdminClient,
+    ClientError,
+    Events,
+    InvalidEventError,
+    OffsetReleasedError,
+    Producer,
+    ProducerFencedError,
+    Subscriber,
+    UnknownOutcomeError,
+    UnknownSubscriptionError,
+)
+
+TIMEOUT_SECONDS = 120
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    directory = tmp_path_factory.mktemp("delivery")
+    with start_cluster(directory, "--tls", "--set", "backlog.max_bytes=64MiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def subscriber(cluster: LocalCluster) -> Iterator[Subscriber]:
+    with Subscriber(cluster.read_config()) as subscriber:
+        yield subscriber
+
+
+def assert_delivered_once(subscriber: Subscriber, frame: pd.DataFrame) -> None:
+    parts = []
+    end_offset = subscriber.next_offset + len(frame)
+    while subscriber.next_offset < end_offset:
+        results = subscriber.poll(TIMEOUT_SECONDS)
+        assert len(results) > 0
+        parts.append(results.to_frame())
+        subscriber.commit(results.next_offset)
+    columns = ["stream", "event_id", "label"]
+    pd.testing.assert_frame_equal(pd.concat(parts, ignore_index=True)[columns], frame[columns])
+    assert len(subscriber.poll(0.2)) == 0
+
+
+def test_frames_and_arrays_arrive_in_order(cluster: LocalCluster, subscriber: Subscriber) -> None:
+    frame = generate_frame(5_000, seed=1)
+    tail = frame.iloc[1_234:]
+    with Producer(cluster.read_config(), "order") as producer:
+        assert producer.feature_names == FEATURE_NAMES
+        assert producer.send(frame.iloc[:0]) == 0
+        with pytest.raises(InvalidEventError):
+            producer.send(frame.assign(label=2))
+        assert producer.send(frame.iloc[:1_234]) == 1_234
+        events = Events(tail["stream"], tail["event_id"], tail[FEATURE_NAMES], tail["label"])
+        assert producer.send(events) == 5_000
+
+    assert_delivered_once(subscriber, frame)
+
+
+def test_a_successor_resumes_and_fences(cluster: LocalCluster, subscriber: Subscriber) -> None:
+    frame = generate_frame(3_000, seed=2)
+    with Producer(cluster.read_config(), "fenced") as first:
+        first.send(frame.iloc[:1_100], cursor=lambda count: b"row %d" % count)
+        with Producer(cluster.read_config(), "fenced") as second:
+            assert (second.committed_sequence, second.cursor) == (1_100, b"row 1100")
+            with pytest.raises(ProducerFencedError, match="from sequence 1100 on"):
+                first.send(frame.iloc[1_100:])
+            second.send(frame.iloc[second.committed_sequence :])
+
+    assert_delivered_once(subscriber, frame)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["pause", "kill"])
+@pytest.mark.parametrize("node_id", ["source-0", "source-1", "sink-0"])
+def test_a_node_fails_during_a_send(
+    cluster: LocalCluster, subscriber: Subscriber, node_id: str, fault: signal.Signals
+) -> None:
+    frame = generate_frame(200_000, seed=3)
+    pid = cluster.get_pids()[node_id]
+    with (
+        Producer(cluster.read_config(), f"{node_id}-{fault.name}") as producer,
+        ThreadPoolExecutor() as executor,
+    ):
+        sending = executor.submit(producer.send, frame, timeout_seconds=TIMEOUT_SECONDS)
+        while producer.committed_sequence == 0 and not sending.done():
+            time.sleep(0.001)
+        with cluster.inject_fault([pid], fault):
+            assert_delivered_once(subscriber, frame)
+            assert sending.result() == len(frame)
+
+
+def test_a_full_backlog_times_out_and_the_send_is_resumed(
+    cluster: LocalCluster, subscriber: Subscriber
+) -> None:
+    frame = generate_frame(2_500_000, seed=4)
+    with Producer(cluster.read_config(), "flood") as producer:
+        with pytest.raises(UnknownOutcomeError, match="is unknown; open the producer again"):
+            producer.send(frame, timeout_seconds=2)
+        with pytest.raises(ClientError, match="is closed"):
+            producer.send(frame)
+
+    with Producer(cluster.read_config(), "flood") as producer, ThreadPoolExecutor() as executor:
+        remainder = frame.iloc[producer.committed_sequence :]
+        sending = executor.submit(producer.send, remainder, timeout_seconds=TIMEOUT_SECONDS)
+        assert_delivered_once(subscriber, frame)
+        assert sending.result() == len(frame)
+        assert producer.refusal_count > 0
+
+
+def test_subscriptions_retain_results_until_committed(cluster: LocalCluster) -> None:
+    config = cluster.read_config()
+    with AdminClient(cluster.read_config("admin")) as admin, Producer(config, "audit") as producer:
+        position = admin.create_subscription("audit", start_at_end=True).position
+        producer.send(Events("s", np.arange(10), np.zeros((10, len(FEATURE_NAMES)))))
+        for name, next_offset in (("default", position + 10), ("audit", position + 4)):
+            with Subscriber(config, name) as subscriber:
+                subscriber.poll(TIMEOUT_SECONDS, min_count=10)
+                subscriber.commit(next_offset)
+
+        with Subscriber(config, "audit") as subscriber:
+            assert subscriber.poll(TIMEOUT_SECONDS).event_ids.tolist() == [4, 5, 6, 7, 8, 9]
+        with pytest.raises(OffsetReleasedError):
+            Subscriber(config, "audit", first_offset=position)
+        assert ("audit", position + 4, 6) in admin.list_subscriptions()
+        admin.delete_subscription("audit")
+        with pytest.raises(UnknownSubscriptionError):
+            Subscriber(config, "audit")
+
+
+def test_the_client_certificate_cannot_administer(cluster: LocalCluster) -> None:
+    with (
+        AdminClient(cluster.read_config()) as admin,
+        pytest.raises(ClientError, match="PERMISSION_DENIED"),
+    ):
+        admin.create_subscription("forbidden")
