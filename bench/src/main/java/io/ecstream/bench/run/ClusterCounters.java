@@ -19,7 +19,7 @@ record ClusterCounters(Map<NodeConfig, MetricsSnapshot> snapshots) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterCounters.class);
   private static final String PREFIX = "ecstream_";
   private static final String SENT_BYTES = "transport_sent_bytes_total";
-  private static final String HEDGES = "sink_hedges_total";
+  private static final String HEDGES = "sink_hedged_batches_total";
   private static final String UPDATES = "sink_updates_total{plan=\"%s\"}";
 
   static ClusterCounters scrapeNodes(ClusterConfig config) {
@@ -50,7 +50,7 @@ record ClusterCounters(Map<NodeConfig, MetricsSnapshot> snapshots) {
     double updateCount = Math.max(1, codedCount + lookaheadCount);
     report.putFigure("coded_plan_share", roundFigure(codedCount / updateCount));
     report.putFigure("lookahead_plan_share", roundFigure(lookaheadCount / updateCount));
-    report.putFigure("hedge_count", Math.round(sink.getOrDefault(HEDGES, 0.0)));
+    report.putFigure("hedged_batch_count", Math.round(sink.getOrDefault(HEDGES, 0.0)));
     report.putFigure("counters", increasesByRole);
   }
 
