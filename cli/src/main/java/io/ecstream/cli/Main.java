@@ -6,6 +6,7 @@ import io.ecstream.cli.cluster.ClusterCommand;
 import io.ecstream.cli.cluster.NodeCommand;
 import io.ecstream.cli.consume.ConsumeCommand;
 import io.ecstream.cli.job.JobCommand;
+import io.ecstream.cli.kafka.KafkaCommand;
 import io.ecstream.cli.model.ModelCommand;
 import io.ecstream.cli.produce.ProduceCommand;
 import io.ecstream.cli.replay.ReplayCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       ModelCommand.class,
       ReplayCommand.class,
       BenchCommand.class,
+      KafkaCommand.class,
     })
 public final class Main {
   @Option(

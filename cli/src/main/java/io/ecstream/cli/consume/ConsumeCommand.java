@@ -23,7 +23,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -36,12 +35,7 @@ import picocli.CommandLine.Spec;
 public final class ConsumeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConfigOption configOption;
-
-  @Option(
-      names = "--subscription",
-      paramLabel = "NAME",
-      description = "The subscription to read and advance. Default: default.")
-  private String subscriptionName = "default";
+  @Mixin private SubscriptionOptions subscriptionOptions;
 
   @Option(
       names = "--output",
@@ -49,18 +43,8 @@ public final class ConsumeCommand implements Callable<Integer> {
       description = "The file to create or continue. Default: standard output.")
   private @Nullable Path outputFile;
 
-  @Option(
-      names = "--count",
-      paramLabel = "N",
-      description = "Exit after offset N-1 is written. Default: run until stopped.")
-  private long endOffset = Long.MAX_VALUE;
-
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    if (endOffset < 0) {
-      throw new ParameterException(
-          spec.commandLine(), "--count must not be negative, found " + endOffset);
-    }
     ClientConfig config = ClientConfigs.create(configOption.readConfig());
     Subscription subscription = fetchSubscription(config);
     if (outputFile == null || outputFile.toString().equals("-")) {
@@ -81,14 +65,14 @@ public final class ConsumeCommand implements Callable<Integer> {
     try (AdminClient admin = new AdminClient(config)) {
       List<Subscription> subscriptions = admin.listSubscriptions().getSubscriptionsList();
       return subscriptions.stream()
-          .filter(subscription -> subscription.getName().equals(subscriptionName))
+          .filter(subscription -> subscription.getName().equals(subscriptionOptions.getName()))
           .findAny()
           .orElseThrow(
               () ->
                   new IllegalArgumentException(
                       "subscription '%s' does not exist; pass one of %s with --subscription, or run 'ecstream subscription create'"
                           .formatted(
-                              subscriptionName,
+                              subscriptionOptions.getName(),
                               subscriptions.stream().map(Subscription::getName).toList())));
     }
   }
@@ -108,11 +92,16 @@ public final class ConsumeCommand implements Callable<Integer> {
     long position = subscription.getPosition();
     if (position > 0) {
       errors.println(
-          "Subscription '" + subscriptionName + "' continues at offset " + position + ".");
+          "Subscription '"
+              + subscriptionOptions.getName()
+              + "' continues at offset "
+              + position
+              + ".");
     }
-    try (Subscriber subscriber = Subscriber.open(config, subscriptionName, position);
+    try (Subscriber subscriber = Subscriber.open(config, subscriptionOptions.getName(), position);
         ProgressReporter progress = new ProgressReporter(errors, "results written")) {
-      new ResultCopier(subscriber, writer, outputSync).copyResults(endOffset, progress);
+      new ResultCopier(subscriber, writer, outputSync)
+          .copyResults(subscriptionOptions.getEndOffset(), progress);
       progress.printSummary();
     }
   }

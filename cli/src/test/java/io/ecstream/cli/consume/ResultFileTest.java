@@ -59,7 +59,7 @@ class ResultFileTest {
         joinRows(1) + "1,0", 3, "offsets 0 to 0, but the subscription continues at offset 3");
     assertRefusal(joinRows(0) + ROWS.get(3), 1, "offsets 3 to 3");
     assertRefusal(joinRows(1) + ROWS.get(3), 0, "does not have offset 1");
-    assertRefusal(joinRows(4) + "4,1,1,e,14,0,0.5\n", 0, "the cluster has only 4 results");
+    assertRefusal(joinRows(4) + "4,1,1,e,14,0,0.5\n", 3, "the cluster has only 4 results");
     assertRefusal(joinRows(2).replace("0.5", "0.6") + "2,1", 0, "differs from the cluster's");
   }
 

@@ -1,0 +1,107 @@
+package io.ecstream.cli.kafka;
+
+import io.ecstream.cli.ConfigOption;
+import io.ecstream.cli.ProgressReporter;
+import io.ecstream.cli.consume.SubscriptionOptions;
+import io.ecstream.client.Producer;
+import io.ecstream.kafka.ConnectorListener;
+import io.ecstream.kafka.ImportOptions;
+import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.KafkaExporter;
+import io.ecstream.kafka.KafkaImporter;
+import io.ecstream.launcher.ClientConfigs;
+import java.io.IOException;
+import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code ecstream kafka}. */
+@Command(
+    name = "kafka",
+    description = "Import events from Kafka and export results to it, exactly once.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class KafkaCommand {
+  @Spec private CommandSpec spec;
+
+  @Command(
+      name = "import",
+      description = {
+        "Send the JSON records of a topic as events.",
+        "Killed and run again, it continues after the committed events."
+      })
+  void importTopic(
+      @Mixin ConfigOption configOption,
+      @Mixin KafkaOptions kafkaOptions,
+      @Option(
+              names = "--producer-id",
+              paramLabel = "ID",
+              description = "Holds the partitions' offsets in the cluster. Default: kafka-TOPIC.")
+          @Nullable String producerId,
+      @Option(names = "--until-end", description = "Exit after the records present at the start.")
+          boolean stopsAtEnd,
+      @Option(names = "--skip-invalid", description = "Report an invalid record and continue.")
+          boolean skipsInvalid,
+      @Option(
+              names = "--skip-deleted",
+              description = "Report records that Kafka deleted before their import, and continue.")
+          boolean skipsDeleted,
+      @Option(
+              names = "--allow-absent-features",
+              description = "Treat an absent feature as a missing value.")
+          boolean allowsAbsent)
+      throws IOException, InterruptedException {
+    KafkaClients kafka = kafkaOptions.createClients();
+    String id = producerId != null ? producerId : "kafka-" + kafkaOptions.topic;
+    ImportOptions options =
+        new ImportOptions(kafkaOptions.topic, stopsAtEnd, skipsInvalid, skipsDeleted, allowsAbsent);
+    PrintWriter errors = spec.commandLine().getErr();
+    try (Producer producer = Producer.open(ClientConfigs.create(configOption.readConfig()), id);
+        ProgressReporter progress = new ProgressReporter(errors, "events acknowledged")) {
+      progress.setProblemSupplier(() -> producer.getStatus().problem());
+      KafkaImporter.importTopic(kafka, producer, options, new PrintingListener(progress, errors));
+      progress.printSummary();
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = {
+        "Write results to a topic as JSON records, in transactions.",
+        "Killed and run again, it continues with no gap or repeat for read_committed consumers."
+      })
+  void exportResults(
+      @Mixin ConfigOption configOption,
+      @Mixin KafkaOptions kafkaOptions,
+      @Mixin SubscriptionOptions subscriptionOptions)
+      throws IOException, InterruptedException {
+    PrintWriter errors = spec.commandLine().getErr();
+    try (ProgressReporter progress = new ProgressReporter(errors, "results exported")) {
+      new KafkaExporter(
+              kafkaOptions.topic,
+              subscriptionOptions.getName(),
+              new PrintingListener(progress, errors))
+          .exportResults(
+              kafkaOptions.createClients(),
+              ClientConfigs.create(configOption.readConfig()),
+              subscriptionOptions.getEndOffset());
+      progress.printSummary();
+    }
+  }
+
+  private record PrintingListener(ProgressReporter progress, PrintWriter errors)
+      implements ConnectorListener {
+    @Override
+    public void onCommit(long recordCount) {
+      progress.addCount(recordCount);
+    }
+
+    @Override
+    public void onSkip(String problem) {
+      errors.println("skipped: " + problem);
+    }
+  }
+}

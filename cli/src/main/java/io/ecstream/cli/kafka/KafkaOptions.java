@@ -1,0 +1,50 @@
+package io.ecstream.cli.kafka;
+
+import io.ecstream.kafka.KafkaClients;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The mixin that selects a Kafka cluster and a topic. */
+final class KafkaOptions {
+  @Option(
+      names = "--bootstrap-server",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "Kafka brokers, separated by commas.")
+  private String bootstrapServers;
+
+  @Option(
+      names = "--topic",
+      required = true,
+      paramLabel = "NAME",
+      description = "An existing topic.")
+  String topic;
+
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "Properties for Kafka's clients, such as those of TLS and SASL.")
+  private @Nullable Path propertiesFile;
+
+  KafkaClients createClients() throws IOException {
+    // At the default level, each client logs its whole configuration.
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
+    Map<String, String> settings = new HashMap<>();
+    if (propertiesFile != null) {
+      Properties properties = new Properties();
+      try (Reader reader = Files.newBufferedReader(propertiesFile)) {
+        properties.load(reader);
+      }
+      properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
+    }
+    settings.put("bootstrap.servers", bootstrapServers);
+    return new KafkaClients(settings);
+  }
+}

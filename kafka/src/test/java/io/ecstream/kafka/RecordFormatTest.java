@@ -1,0 +1,100 @@
+package io.ecstream.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ecstream.client.Event;
+import io.ecstream.client.Producer;
+import io.ecstream.client.Result;
+import io.ecstream.protocol.InvalidEventException;
+import io.ecstream.protocol.v1.JobDescription;
+import java.io.IOException;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecordFormatTest {
+  private static final JobDescription JOB =
+      JobDescription.newBuilder()
+          .addFeatures(JobDescription.Feature.newBuilder().setName("x").setScale(1))
+          .addFeatures(JobDescription.Feature.newBuilder().setName("y").setScale(1))
+          .build();
+  private static final String VALUE =
+      """
+      {"y": null, "other": {"x": [7]}, "x": 0.1, "event_id": 9007199254740993, "stream": "Köln",
+       "label": true, "sample_weight": 2}
+      """;
+
+  @Test
+  void decodesFieldsByName() {
+    assertThat(new EventDecoder(JOB, false).decodeEvent(null, VALUE.getBytes(UTF_8)))
+        .usingRecursiveComparison()
+        .isEqualTo(new Event("Köln", 9007199254740993L, 1, 2, new double[] {0.1, Double.NaN}));
+  }
+
+  @Test
+  void appliesTheDefaultsOfAbsentFields() {
+    Event event =
+        new EventDecoder(JOB, true)
+            .decodeEvent("key".getBytes(UTF_8), "{\"event_id\": 1, \"y\": NaN}".getBytes(UTF_8));
+
+    assertThat(event)
+        .usingRecursiveComparison()
+        .isEqualTo(Event.createUnlabelled("key", 1, Double.NaN, Double.NaN));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0.1 | "0.1" | is "0.1", expected a number
+          0.1 | 1e999 | is Infinity
+          "y" | "Y" | --allow-absent-features
+          "y" | "x" | occurs twice
+          "stream" | "name" | the key is not UTF-8 text
+          "event_id" | "id" | is absent
+          9007199254740993 | 1.5 | expected a 64-bit integer
+          9007199254740993 | 99999999999999999999 | expected a 64-bit integer
+          true | 0.5 | label is 0.5
+          2} | -2} | sample_weight is -2.0
+          2} | 2 | invalid JSON
+          2} | 2}{} | one event per record
+          """)
+  void namesTheFaultOfAnInvalidRecord(String original, String replacement, String expectedMessage) {
+    byte[] value = VALUE.replace(original, replacement).getBytes(UTF_8);
+
+    assertThatThrownBy(() -> new EventDecoder(JOB, false).decodeEvent(null, value))
+        .isInstanceOf(InvalidEventException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void encodesAResult() throws IOException {
+    byte[] value = ResultJson.encodeResult(new Result(7, 3, 2, "a\"b", -1, Double.NaN, 1e-260));
+
+    assertThat(new String(value, UTF_8))
+        .isEqualTo(
+            """
+            {"offset":7,"batch":3,"model_version":2,"stream":"a\\"b","event_id":-1,"label":null,\
+            "probability":1.0E-260}\
+            """);
+    assertThat(ResultJson.decodeOffset(value)).isEqualTo(7);
+  }
+
+  @Test
+  void fitsTheMostPartitionsIntoACursorOfOneTopic() {
+    TopicPosition position = new TopicPosition(new Uuid(1, 2));
+    for (int partition = 0; partition < TopicPosition.MAX_PARTITION_COUNT; partition++) {
+      position.addPartition(Long.MAX_VALUE - partition);
+    }
+    TopicPosition loaded = new TopicPosition(new Uuid(1, 2));
+
+    assertThat(position.toCursor().size()).isLessThanOrEqualTo(Producer.MAX_CURSOR_BYTES);
+    assertThat(loaded.loadCursor(position.toCursor())).isTrue();
+    assertThat(loaded.getNextOffset(499)).isEqualTo(Long.MAX_VALUE - 499);
+    assertThat(new TopicPosition(new Uuid(1, 3)).loadCursor(position.toCursor())).isFalse();
+  }
+}
