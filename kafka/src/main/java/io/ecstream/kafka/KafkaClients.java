@@ -55,7 +55,10 @@ public final class KafkaClients {
 
   static TopicDescription describeTopic(Admin admin, String topic) throws InterruptedException {
     try {
-      return awaitResult(admin.describeTopics(List.of(topic)).allTopicNames()).values().iterator().next();
+      return awaitResult(admin.describeTopics(List.of(topic)).allTopicNames())
+          .values()
+          .iterator()
+          .next();
     } catch (UnknownTopicOrPartitionException e) {
       throw new UnknownTopicOrPartitionException(
           "Kafka topic '%s' does not exist; create it, or correct --topic".formatted(topic), e);

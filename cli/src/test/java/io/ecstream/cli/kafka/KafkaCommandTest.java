@@ -196,7 +196,9 @@ class KafkaCommandTest {
         .contains("partition 0: Kafka deleted offsets 1 to 1", "--skip-deleted");
     runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
     assertThat(listEventIds(exportRemainingResults())).containsExactly(1L, 3L);
-    assertThat(runForFailure(listArguments("import", outputTopic, "--producer-id=kafka-" + inputTopic)))
+    assertThat(
+            runForFailure(
+                listArguments("import", outputTopic, "--producer-id=kafka-" + inputTopic)))
         .contains("events of another input");
     assertThat(runForFailure(listArguments("import", "absent"))).contains("does not exist");
   }
