@@ -44,8 +44,8 @@ class DataCommandsTest {
   private long firstOffset;
 
   @BeforeAll
-  static void startCluster() throws Exception {
-    cluster = new SmallCluster();
+  static void startCluster(@TempDir Path clusterDirectory) throws Exception {
+    cluster = new SmallCluster(clusterDirectory);
     config = cluster.getConfigOption();
   }
 

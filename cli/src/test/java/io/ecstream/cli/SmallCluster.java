@@ -1,6 +1,6 @@
 package io.ecstream.cli;
 
-import io.ecstream.cli.run.TemporaryCluster;
+import io.ecstream.bench.run.TemporaryCluster;
 import io.ecstream.client.AdminClient;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
@@ -10,6 +10,7 @@ import io.ecstream.launcher.CodeParameters;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** A real cluster of code 2+1, for a job with the features x and y. */
@@ -20,8 +21,9 @@ public final class SmallCluster implements Closeable {
   private final TemporaryCluster temporary;
   private final AdminClient admin;
 
-  public SmallCluster() throws IOException, InterruptedException {
-    temporary = TemporaryCluster.start(new ClusterSpec(JOB, 3, new CodeParameters(2, 1)));
+  public SmallCluster(Path directory) throws IOException, InterruptedException {
+    temporary = new TemporaryCluster(directory, new ClusterSpec(JOB, 3, new CodeParameters(2, 1)), _ -> {});
+ temporary.startNodes();
     admin = new AdminClient(ClientConfigs.createAdmin(temporary.getCluster().getConfig()));
   }
 

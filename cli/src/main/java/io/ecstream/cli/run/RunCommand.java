@@ -2,6 +2,7 @@ package io.ecstream.cli.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ecstream.bench.run.TemporaryCluster;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
@@ -81,11 +82,12 @@ public final class RunCommand implements Callable<Integer> {
             : inferenceOptions.inferJob(inputFile, csvOptions, errors);
     ClusterSpec clusterSpec =
         new ClusterSpec(job, Objects.requireNonNullElse(processorCount, code.getGroupSize()), code);
-    errors.printf(
-        "Starting a temporary cluster with %s processors.%n", clusterSpec.processorCount());
+    Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
     try (OutputStream output = openOutput(outputFile);
         OutputStream modelOutput = openOutput(modelFile);
-        TemporaryCluster temporary = TemporaryCluster.start(clusterSpec)) {
+        TemporaryCluster temporary = new TemporaryCluster(parentDirectory, clusterSpec, errors::println)) {
+ temporary.startNodes();
+ temporary.discardLogs();
       ClusterConfig config = temporary.getCluster().getConfig();
       QualityReport report = processEvents(config, new ResultCsvWriter(output));
       try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {

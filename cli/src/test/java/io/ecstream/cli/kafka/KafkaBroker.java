@@ -15,7 +15,7 @@ record KafkaBroker(JavaProcess process, String address) implements AutoCloseable
   static KafkaBroker start(Path directory) throws IOException, InterruptedException {
     String address;
     String controllerAddress;
-    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         ServerSocket second = new ServerSocket(0, 1, first.getInetAddress())) {
       address = "127.0.0.1:" + first.getLocalPort();
       controllerAddress = "127.0.0.1:" + second.getLocalPort();

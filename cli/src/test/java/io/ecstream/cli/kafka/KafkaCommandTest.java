@@ -61,7 +61,7 @@ class KafkaCommandTest {
   static void startServers() throws Exception {
     System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
     broker = KafkaBroker.start(directory);
-    cluster = new SmallCluster();
+    cluster = new SmallCluster(directory);
     admin = Admin.create(Map.of("bootstrap.servers", broker.address()));
     producer = createProducer(Map.of("bootstrap.servers", broker.address()));
   }
