@@ -22,8 +22,9 @@ public final class SmallCluster implements Closeable {
   private final AdminClient admin;
 
   public SmallCluster(Path directory) throws IOException, InterruptedException {
-    temporary = new TemporaryCluster(directory, new ClusterSpec(JOB, 3, new CodeParameters(2, 1)), _ -> {});
- temporary.startNodes();
+    temporary =
+        new TemporaryCluster(directory, new ClusterSpec(JOB, 3, new CodeParameters(2, 1)), _ -> {});
+    temporary.startNodes();
     admin = new AdminClient(ClientConfigs.createAdmin(temporary.getCluster().getConfig()));
   }
 

@@ -85,9 +85,10 @@ public final class RunCommand implements Callable<Integer> {
     Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
     try (OutputStream output = openOutput(outputFile);
         OutputStream modelOutput = openOutput(modelFile);
-        TemporaryCluster temporary = new TemporaryCluster(parentDirectory, clusterSpec, errors::println)) {
- temporary.startNodes();
- temporary.discardLogs();
+        TemporaryCluster temporary =
+            new TemporaryCluster(parentDirectory, clusterSpec, errors::println)) {
+      temporary.startNodes();
+      temporary.discardLogs();
       ClusterConfig config = temporary.getCluster().getConfig();
       QualityReport report = processEvents(config, new ResultCsvWriter(output));
       try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {
