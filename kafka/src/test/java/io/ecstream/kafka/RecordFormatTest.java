@@ -30,7 +30,8 @@ class RecordFormatTest {
   @Test
   void decodesFieldsByName() {
     assertThat(new EventDecoder(JOB, false).decodeEvent(null, VALUE.getBytes(UTF_8)))
-        .usingRecursiveComparison().withComparatorForType(Double::compare, Double.class)
+        .usingRecursiveComparison()
+        .withComparatorForType(Double::compare, Double.class)
         .isEqualTo(new Event("Köln", 9007199254740993L, 1, 2, new double[] {0.1, Double.NaN}));
   }
 
@@ -41,7 +42,8 @@ class RecordFormatTest {
             .decodeEvent("key".getBytes(UTF_8), "{\"event_id\": 1, \"y\": NaN}".getBytes(UTF_8));
 
     assertThat(event)
-        .usingRecursiveComparison().withComparatorForType(Double::compare, Double.class)
+        .usingRecursiveComparison()
+        .withComparatorForType(Double::compare, Double.class)
         .isEqualTo(Event.createUnlabelled("key", 1, Double.NaN, Double.NaN));
   }
 
