@@ -36,8 +36,16 @@ final class RaftMember implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
   private static final int CONTACT_TIMEOUT_MILLIS = 2 * RaftSettings.MAX_ELECTION_TIMEOUT_MILLIS;
 
+  static {
+    // Ratis would call System.exit when it cannot listen. Loading ExitUtils also replaces the
+    // process's handler of uncaught exceptions, which has to stay.
+    Thread.UncaughtExceptionHandler processHandler = Thread.getDefaultUncaughtExceptionHandler();
+    ExitUtils.disableSystemExit();
+    Thread.setDefaultUncaughtExceptionHandler(processHandler);
+  }
+
   private final AdmissionGate gate = new AdmissionGate();
-  private final AtomicReference<@Nullable Throwable> logFailure = new AtomicReference<>();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final List<Thread> proberThreads = new ArrayList<>();
   private final ClientId clientId = ClientId.randomId();
   private final RaftStateMachine stateMachine;
@@ -48,17 +56,11 @@ final class RaftMember implements Closeable {
 
   /** Verifies and opens the log, and listens. The member takes no part until its gate opens. */
   RaftMember(RaftSettings settings, EntryDelivery delivery) throws IOException {
-    // Otherwise Ratis calls System.exit when it cannot listen.
-    ExitUtils.disableSystemExit();
     RaftGroup group = settings.createGroup();
     RaftDirectory directory = new RaftDirectory(settings.getStorageDirectory(), group.getGroupId());
     directory.prepareLog();
     stateMachine =
-        new RaftStateMachine(
-            delivery,
-            directory,
-            settings.snapshotInterval(),
-            cause -> logFailure.compareAndSet(null, cause));
+        new RaftStateMachine(delivery, directory, settings.snapshotInterval(), this::recordFailure);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(settings.nodeId()))
@@ -66,6 +68,7 @@ final class RaftMember implements Closeable {
             .setStateMachine(stateMachine)
             .setProperties(settings.createProperties())
             .setParameters(settings.createParameters(gate))
+            .setThreadGroup(createThreadGroup())
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     try {
@@ -119,7 +122,7 @@ final class RaftMember implements Closeable {
 
   /** Returns why the member can do no more work, if that is so. */
   Optional<String> findFailure() {
-    return Optional.ofNullable(logFailure.get())
+    return Optional.ofNullable(failure.get())
         .map(Throwable::toString)
         .or(
             () ->
@@ -165,6 +168,21 @@ final class RaftMember implements Closeable {
     isInContact = false;
     proberThreads.forEach(Thread::interrupt);
     server.close();
+  }
+
+  private void recordFailure(Throwable cause) {
+    failure.compareAndSet(null, cause);
+  }
+
+  /** A Ratis thread that dies, as some do once the log has failed, ends only this member. */
+  private ThreadGroup createThreadGroup() {
+    return new ThreadGroup("raft") {
+      @Override
+      public void uncaughtException(Thread thread, Throwable exception) {
+        LOGGER.warn("Thread {} has failed", thread.getName(), exception);
+        recordFailure(exception);
+      }
+    };
   }
 
   private RaftStatus buildStatus() {

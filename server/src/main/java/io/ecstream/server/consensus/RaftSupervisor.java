@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftSupervisor implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
-  private static final long CHECK_PERIOD_MILLIS = 5;
+  private static final long CHECK_PERIOD_MILLIS = 10;
   private static final long RESTART_DELAY_MILLIS = 1000;
 
   private final RaftSettings settings;

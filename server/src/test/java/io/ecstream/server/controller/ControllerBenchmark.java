@@ -27,7 +27,8 @@ import java.util.stream.Stream;
  */
 final class ControllerBenchmark implements Role {
   private static final long PROPOSAL_PERIOD_NANOS = 4_000_000;
-  private static final long REPORTED_STALL_NANOS = 20_000_000;
+  private static final long REPORTED_STALL_NANOS = 50_000_000;
+  private static final int COLD_PROPOSAL_COUNT = 1000;
   private static final Queue<Long> LATENCY_NANOS = new ConcurrentLinkedQueue<>();
 
   private final String nodeId;
@@ -55,15 +56,8 @@ final class ControllerBenchmark implements Role {
         .flatMap(role -> config.getNodeIds(role).stream())
         .forEach(nodeId -> new ControllerBenchmark(config, nodeId));
     Thread.sleep(Long.parseLong(arguments[1]) * 1000);
-    double[] millis = LATENCY_NANOS.stream().mapToDouble(nanos -> nanos / 1e6).sorted().toArray();
-    int count = millis.length;
-    System.out.printf(
-        "%d proposals: p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.1f ms%n",
-        count,
-        millis[count / 2],
-        millis[count * 99 / 100],
-        millis[count * 999 / 1000],
-        millis[count - 1]);
+    printLatencies("cold", LATENCY_NANOS.stream().limit(COLD_PROPOSAL_COUNT));
+    printLatencies("warm", LATENCY_NANOS.stream().skip(COLD_PROPOSAL_COUNT));
     System.exit(0);
   }
 
@@ -116,6 +110,19 @@ final class ControllerBenchmark implements Role {
   @Override
   public boolean isHealthy() {
     return true;
+  }
+
+  private static void printLatencies(String phase, Stream<Long> latencyNanos) {
+    double[] millis = latencyNanos.mapToDouble(nanos -> nanos / 1e6).sorted().toArray();
+    int count = millis.length;
+    System.out.printf(
+        "%s, %d proposals: p50 %.2f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms%n",
+        phase,
+        count,
+        millis[count / 2],
+        millis[count * 99 / 100],
+        millis[count * 999 / 1000],
+        millis[count - 1]);
   }
 
   /** Returns a proposal without effect: 0.1 to 5 KB, and one in 2,000 of 200 KB. */
