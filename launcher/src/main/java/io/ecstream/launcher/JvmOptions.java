@@ -17,6 +17,7 @@ final class JvmOptions {
           "--sun-misc-unsafe-memory-access=allow",
           "-Dorg.slf4j.simpleLogger.showDateTime=true",
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+          "-Dio.netty.leakDetection.level=disabled",
           "-XX:+ExitOnOutOfMemoryError",
           // The performance counters are a mapped file, and a write to it stalls on a busy disk.
           "-XX:-UsePerfData");
@@ -38,6 +39,9 @@ final class JvmOptions {
           case SOURCE, SINK -> createDataNodeOptions(config, node);
           case PROCESSOR -> createProcessorOptions(config, node);
         });
+    if (node.role() == NodeRole.PROCESSOR) {
+      options.addAll(createCompilerDirectiveOptions());
+    }
     options.addAll(getOverrides(node.role()));
     return options;
   }
@@ -72,6 +76,18 @@ final class JvmOptions {
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:CICompilerCount=2",
         "-XX:ReservedCodeCacheSize=48m");
+  }
+
+  /**
+   * Limits the optimizing compiler to the numeric kernels. On the rest it would spend seconds of
+   * CPU time in every processor, during the first minute of load (journal/transport.md).
+   */
+  private static List<String> createCompilerDirectiveOptions() {
+    return Installation.findLibraryDirectory()
+        .map(directory -> directory.resolve("processor-compiler-directives.json"))
+        .map(
+            file -> List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + file))
+        .orElse(List.of());
   }
 
   private static long countNodesOnHost(ClusterConfig config, NodeConfig node, Set<NodeRole> roles) {

@@ -62,6 +62,7 @@ final class NodeAssembly {
 
   private void startProcessor() {
     KernelWarmUp.warmUpProcessor(config.job(), getCode());
+    ProcessorWarmUp.warmUpMessagePath(config, process.getExecutors());
     process.startRole(new ProcessorRole(environment, config));
   }
 

@@ -65,6 +65,10 @@ final class NodeProcess {
     return node;
   }
 
+  NodeExecutors getExecutors() {
+    return executors;
+  }
+
   Environment getEnvironment() {
     return environment;
   }

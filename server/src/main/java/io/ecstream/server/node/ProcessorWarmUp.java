@@ -1,0 +1,89 @@
+package io.ecstream.server.node;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.processor.ProcessorRole;
+import io.ecstream.server.runtime.Network;
+import io.ecstream.server.runtime.NodeExecutors;
+import io.ecstream.server.runtime.ProcessEnvironment;
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.transport.InMemoryConnection;
+import io.ecstream.server.wire.ModelVersion;
+import io.ecstream.server.wire.ModelVersions;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.Piece;
+import io.ecstream.server.wire.Pieces;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+
+/**
+ * Loads and compiles a processor's message path, with a temporary role and no socket. Otherwise the
+ * first piece waits for class loading (journal/transport.md).
+ */
+final class ProcessorWarmUp implements Network {
+  /** Above the 200 invocations after which the JIT compiles a method. */
+  private static final int ROUND_COUNT = 300;
+
+  private static final String NODE_ID = "warm-up";
+
+  private final InMemoryConnection connection;
+  private final Role role;
+
+  private ProcessorWarmUp(ClusterConfig config, NodeExecutors executors) {
+    role =
+        new ProcessorRole(
+            new ProcessEnvironment(NODE_ID, executors, this, new SimpleMeterRegistry()), config);
+    connection = new InMemoryConnection(message -> role.handleMessage(NODE_ID, message));
+  }
+
+  static void warmUpMessagePath(ClusterConfig config, NodeExecutors executors) {
+    ProcessorWarmUp warmUp = new ProcessorWarmUp(config, executors);
+    int featureCount = config.job().getFeatureCount();
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      warmUp.send(NODE_ID, createPieces(round, featureCount));
+      warmUp.send(NODE_ID, createModelVersions(round, featureCount));
+      warmUp.connection.deliverMessages();
+      warmUp.role.poll();
+    }
+    warmUp.connection.close();
+  }
+
+  @Override
+  public boolean send(String nodeId, NodeMessage message) {
+    return connection.offerMessage(message);
+  }
+
+  @Override
+  public boolean isConnected(String nodeId) {
+    return true;
+  }
+
+  private static NodeMessage createPieces(int batch, int featureCount) {
+    return NodeMessage.newBuilder()
+        .setPieces(
+            Pieces.newBuilder()
+                .setSinkId(NODE_ID)
+                .setDispatchId(batch)
+                .addPieces(
+                    Piece.newBuilder()
+                        .setBatch(batch)
+                        .setRows(encodeZeros(featureCount))
+                        .setLabels(encodeZeros(1))))
+        .build();
+  }
+
+  private static NodeMessage createModelVersions(int batch, int featureCount) {
+    return NodeMessage.newBuilder()
+        .setModelVersions(
+            ModelVersions.newBuilder()
+                .setDispatchId(batch)
+                .addVersions(
+                    ModelVersion.newBuilder()
+                        .addBatches(batch)
+                        .setCoefficients(encodeZeros(featureCount + 1))))
+        .build();
+  }
+
+  private static ByteString encodeZeros(int valueCount) {
+    return ByteString.copyFrom(new byte[valueCount * Double.BYTES]);
+  }
+}
