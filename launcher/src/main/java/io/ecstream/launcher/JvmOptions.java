@@ -23,7 +23,7 @@ final class JvmOptions {
           "-XX:-UsePerfData");
 
   private static final long MIN_HEAP_MIB = 768;
-  private static final long MAX_HEAP_MIB = 6144;
+  private static final long MAX_HEAP_MIB = 4096;
 
   /** The heaps of a host's sources and sinks together get at most 1/3 of its memory. */
   private static final int MEMORY_PER_HEAP_RATIO = 3;
@@ -35,7 +35,7 @@ final class JvmOptions {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     options.addAll(
         switch (node.role()) {
-          case CONTROLLER -> List.of("-XX:+UseZGC", "-Xms128m", "-Xmx768m");
+          case CONTROLLER -> List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xms512m", "-Xmx512m");
           case SOURCE, SINK -> createDataNodeOptions(config, node);
           case PROCESSOR -> createProcessorOptions(config, node);
         });
@@ -60,7 +60,8 @@ final class JvmOptions {
     return List.of(
         "--add-modules=jdk.incubator.vector",
         "-XX:+UseZGC",
-        "-XX:-ZUncommit",
+        "-XX:+AlwaysPreTouch",
+        "-Xms" + heapMib + "m",
         "-Xmx" + heapMib + "m");
   }
 
