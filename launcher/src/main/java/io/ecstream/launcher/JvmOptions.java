@@ -76,6 +76,8 @@ final class JvmOptions {
         "-Xmx256m",
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:CICompilerCount=2",
+        // Returns the memory that the compilers have freed, about 10 MB.
+        "-XX:TrimNativeHeapInterval=10000",
         "-XX:ReservedCodeCacheSize=48m");
   }
 
