@@ -1,6 +1,7 @@
 package io.ecstream.cli;
 
 import io.ecstream.cli.bench.BenchCommand;
+import io.ecstream.cli.bench.ChaosCommand;
 import io.ecstream.cli.bench.DemoCommand;
 import io.ecstream.cli.cluster.ClusterCommand;
 import io.ecstream.cli.cluster.NodeCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.ScopeType;
       ReplayCommand.class,
       BenchCommand.class,
       KafkaCommand.class,
+      ChaosCommand.class,
     })
 public final class Main {
   @Option(

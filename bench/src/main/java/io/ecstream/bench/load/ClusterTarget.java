@@ -5,7 +5,6 @@ import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerOptions;
-import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
 import io.ecstream.client.UnknownOutcomeException;
 import io.ecstream.core.model.Learner;
@@ -31,20 +30,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterTarget implements LoadTarget {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterTarget.class);
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
-  private static final long COMMIT_INTERVAL_NANOS = 100_000_000;
 
   /** Shared by the producers: half a second of the highest rates. */
   private static final long TOTAL_WINDOW_BYTES = 512L << 20;
 
   private final StartState startState;
-  private final Subscriber subscriber;
+  private final CommittingSubscriber subscriber;
   private final List<Producer> producers = new ArrayList<>();
-  private long lastCommitNanos = System.nanoTime();
 
   private ClusterTarget(StartState startState, Subscriber subscriber) {
     this.startState = startState;
-    this.subscriber = subscriber;
+    this.subscriber = new CommittingSubscriber(subscriber);
   }
 
   /**
@@ -95,10 +91,7 @@ public final class ClusterTarget implements LoadTarget {
 
   @Override
   public List<ResultBatch> pollResults() throws InterruptedException {
-    if (System.nanoTime() - lastCommitNanos >= COMMIT_INTERVAL_NANOS) {
-      commitPosition();
-    }
-    return subscriber.poll(POLL_TIMEOUT).stream().map(ResultColumns::getMessage).toList();
+    return subscriber.pollResults();
   }
 
   @Override
@@ -110,14 +103,8 @@ public final class ClusterTarget implements LoadTarget {
         LOGGER.warn(e.getMessage());
       }
     }
-    commitPosition();
-    subscriber.close();
-  }
 
-  /** A failed commit needs no handling: the next one supersedes it. */
-  private void commitPosition() {
-    lastCommitNanos = System.nanoTime();
-    var _ = subscriber.commitAsync(subscriber.getNextOffset());
+    subscriber.close();
   }
 
   private static StartState readStartState(ClusterConfig config, String subscription)

@@ -2,12 +2,10 @@ package io.ecstream.bench.load;
 
 import io.ecstream.bench.check.StartState;
 import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.protocol.v1.ResultBatch;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The system under load. Each producer sends from its own thread, and one thread polls. */
-public interface LoadTarget extends AutoCloseable {
+public interface LoadTarget extends ResultSource, AutoCloseable {
   /** How a request came to be acknowledged. */
   enum Acknowledgement {
     ACCEPTED,
@@ -19,9 +17,6 @@ public interface LoadTarget extends AutoCloseable {
   /** Sends one request, and blocks while the target takes no more. */
   CompletableFuture<Acknowledgement> sendRequest(int producer, EventColumns events)
       throws InterruptedException;
-
-  /** Returns the next results as soon as there are any, or none after a short timeout. */
-  List<ResultBatch> pollResults() throws InterruptedException;
 
   @Override
   void close();

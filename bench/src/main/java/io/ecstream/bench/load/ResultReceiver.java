@@ -28,12 +28,12 @@ public final class ResultReceiver {
   private volatile boolean isStopRequested;
   private volatile boolean hasStopped;
 
-  /** Polls {@code target} until {@link #requestStop}. */
-  public void receiveResults(LoadTarget target, RunClock clock) throws InterruptedException {
+  /** Polls {@code source} until {@link #requestStop}. */
+  public void receiveResults(ResultSource source, RunClock clock) throws InterruptedException {
     try {
       long eventCount = 0;
       while (!isStopRequested) {
-        List<ResultBatch> batches = target.pollResults();
+        List<ResultBatch> batches = source.pollResults();
         long timeNanos = clock.getNanos();
         for (ResultBatch batch : batches) {
           receipts.put(new Receipt(timeNanos, batch));

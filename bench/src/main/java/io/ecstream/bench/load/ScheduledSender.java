@@ -6,14 +6,19 @@ import io.ecstream.bench.workload.EventIds;
 import io.ecstream.bench.workload.SendSchedule;
 import io.ecstream.bench.workload.Workload;
 import io.ecstream.protocol.v1.EventColumns;
+import java.time.Duration;
 
 /**
- * Generates events on schedule: a request leaves when it is full, or 1 ms after the previous one.
- * No event leaves early, and a delay here does not move the schedule, so it counts as latency.
+ * Generates events on schedule: a request leaves when it is full, or {@code sendInterval} after the
+ * previous one. No event leaves early, and a delay here does not move the schedule, so it counts as
+ * latency.
  */
 public record ScheduledSender(
-    Workload workload, SendSchedule schedule, RunClock clock, int requestEvents) {
-  private static final long SEND_INTERVAL_NANOS = 1_000_000;
+    Workload workload,
+    SendSchedule schedule,
+    RunClock clock,
+    int requestEvents,
+    Duration sendInterval) {
 
   /** Takes the requests of one producer, and may block. */
   public interface RequestConsumer {
@@ -38,7 +43,7 @@ public record ScheduledSender(
           sequence,
           EventGenerator.generateEvents(workload, firstEventId, (int) (dueSequence - sequence)));
       sequence = dueSequence;
-      nextSendNanos = nowNanos + SEND_INTERVAL_NANOS;
+      nextSendNanos = nowNanos + sendInterval.toNanos();
     }
   }
 }

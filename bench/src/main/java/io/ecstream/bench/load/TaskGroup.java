@@ -22,11 +22,15 @@ public final class TaskGroup implements AutoCloseable {
   /** Returns whether a task still runs; throws if one has failed. */
   public boolean isRunning() throws ExecutionException {
     boolean isRunning = threads.stream().anyMatch(Thread::isAlive);
+    throwIfFailed();
+    return isRunning;
+  }
+
+  public void throwIfFailed() throws ExecutionException {
     Throwable failure = firstFailure.get();
     if (failure != null) {
       throw new ExecutionException(failure);
     }
-    return isRunning;
   }
 
   /** Waits until every task has ended or one has failed. */

@@ -49,18 +49,31 @@ public record FaultSpec(
   public List<String> selectNodes(ClusterConfig config, long seed) {
     validateNodes(config);
     List<String> selectedIds = new ArrayList<>(nodeIds);
-    Random random = new Random(seed);
-    for (List<NodeConfig> group :
+    selectedIds.addAll(chooseProcessors(config, processorsPerGroup, new Random(seed)));
+    return kind == Kind.NONE ? List.of() : selectedIds.stream().distinct().toList();
+  }
+
+  /** Returns the ids of {@code countPerGroup} random processors of every group. */
+  public static List<String> chooseProcessors(
+      ClusterConfig config, int countPerGroup, Random random) {
+    List<String> chosenIds = new ArrayList<>();
+    for (List<String> group : listGroups(config)) {
+      List<String> members = new ArrayList<>(group);
+      Collections.shuffle(members, random);
+      members.stream().limit(countPerGroup).forEach(chosenIds::add);
+    }
+    return chosenIds;
+  }
+
+  /** Returns the processor ids of each group. */
+  public static List<List<String>> listGroups(ClusterConfig config) {
+    return List.copyOf(
         config.getNodes(NodeRole.PROCESSOR).stream()
             .collect(
                 Collectors.groupingBy(
                     node -> Objects.requireNonNull(node.group()),
                     TreeMap::new,
-                    Collectors.toCollection(ArrayList::new)))
-            .values()) {
-      Collections.shuffle(group, random);
-      group.stream().limit(processorsPerGroup).forEach(node -> selectedIds.add(node.id()));
-    }
-    return kind == Kind.NONE ? List.of() : selectedIds.stream().distinct().toList();
+                    Collectors.mapping(NodeConfig::id, Collectors.toList())))
+            .values());
   }
 }

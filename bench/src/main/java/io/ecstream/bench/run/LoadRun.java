@@ -24,6 +24,7 @@ final class LoadRun {
   /** Events that are still unsent this long after the schedule's end count as missing. */
   private static final Duration SEND_OVERTIME = Duration.ofSeconds(10);
 
+  private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
   private static final long PROGRESS_INTERVAL_NANOS = 2_000_000_000L;
 
@@ -86,7 +87,7 @@ final class LoadRun {
   }
 
   private void sendEvents(int producer, RunClock clock) throws InterruptedException {
-    new ScheduledSender(workload, schedule, clock, spec.requestEvents())
+    new ScheduledSender(workload, schedule, clock, spec.requestEvents(), SEND_INTERVAL)
         .sendEvents(producer, (sequence, events) -> sendRequest(producer, sequence, events, clock));
   }
 

@@ -1,0 +1,67 @@
+package io.ecstream.bench.chaos;
+
+import io.ecstream.bench.run.FaultSpec;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+
+/** Faults that kill or pause processes. Each returns with its processes running again. */
+record ProcessFaults(FaultContext context) {
+
+  /** Fails nodes that the cluster must do without: output has to resume before they return. */
+  void failTolerably(List<String> nodeIds, boolean isKill)
+      throws IOException, ExecutionException, InterruptedException {
+    stopNodes(nodeIds, isKill);
+    context.sleepRandomly();
+    context.clients().awaitResults();
+    restoreNodes(nodeIds);
+  }
+
+  /** Fails nodes without which output may wait. */
+  void failTemporarily(List<String> nodeIds, boolean isKill)
+      throws IOException, InterruptedException {
+    stopNodes(nodeIds, isKill);
+    context.sleepRandomly();
+    restoreNodes(nodeIds);
+  }
+
+  void restartInTurn() throws IOException, ExecutionException, InterruptedException {
+    List<NodeConfig> nodes = new ArrayList<>(context.getConfig().nodes());
+    nodes.removeIf(node -> node.role() == NodeRole.PROCESSOR);
+    Collections.shuffle(nodes, context.random());
+    List<List<String>> steps = new ArrayList<>();
+    nodes.forEach(node -> steps.add(List.of(node.id())));
+    List<List<String>> groups = FaultSpec.listGroups(context.getConfig());
+    int stepSize = Math.max(1, context.getConfig().parityPieceCount());
+    for (int index = 0; index < groups.getFirst().size(); index += stepSize) {
+      int firstIndex = index;
+      steps.add(
+          groups.stream()
+              .flatMap(group -> group.stream().skip(firstIndex).limit(stepSize))
+              .toList());
+    }
+    for (List<String> nodeIds : steps) {
+      stopNodes(nodeIds, /* isKill= */ true);
+      restoreNodes(nodeIds);
+      context.probe().awaitRecovery();
+    }
+  }
+
+  void stopNodes(List<String> nodeIds, boolean isKill) throws IOException, InterruptedException {
+    context.reportAction(isKill ? "kill" : "pause", nodeIds);
+    if (isKill) {
+      context.cluster().killNodes(nodeIds);
+    } else {
+      context.cluster().pauseNodes(nodeIds);
+    }
+  }
+
+  void restoreNodes(List<String> nodeIds) throws IOException, InterruptedException {
+    context.cluster().resumeNodes(nodeIds);
+    context.cluster().startNodes(nodeIds);
+  }
+}

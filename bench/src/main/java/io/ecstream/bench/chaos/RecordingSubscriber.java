@@ -1,0 +1,58 @@
+package io.ecstream.bench.chaos;
+
+import io.ecstream.bench.check.ResultChecker;
+import io.ecstream.bench.load.CommittingSubscriber;
+import io.ecstream.bench.load.ResultReceiver;
+import io.ecstream.bench.load.TaskGroup;
+import io.ecstream.bench.measure.RunClock;
+import io.ecstream.bench.measure.Timeline;
+import io.ecstream.bench.workload.EventIds;
+import java.util.concurrent.ExecutionException;
+
+/** The main subscriber, which reads, checks and records every result of the run. */
+final class RecordingSubscriber implements AutoCloseable {
+  private final CommittingSubscriber subscriber;
+  private final ResultChecker checker;
+  private final Timeline timeline;
+  private final ResultReceiver receiver = new ResultReceiver();
+  private final ResultHistory history = new ResultHistory();
+  private final TaskGroup tasks = new TaskGroup();
+
+  RecordingSubscriber(CommittingSubscriber subscriber, ResultChecker checker, RunClock clock) {
+    this.subscriber = subscriber;
+    this.checker = checker;
+    timeline = new Timeline(clock.getNanos());
+    tasks.startTask("result-receiver", () -> receiver.receiveResults(subscriber, clock));
+    tasks.startTask("result-checker", () -> receiver.consumeReceipts(this::recordReceipt));
+  }
+
+  /** Throws if the subscriber has failed. */
+  ResultHistory getHistory() throws ExecutionException {
+    tasks.throwIfFailed();
+    return history;
+  }
+
+  Timeline getTimeline() {
+    return timeline;
+  }
+
+  /** Stops reading, and returns the history of what was checked until then. */
+  ResultHistory stopReading() {
+    tasks.close();
+    checker.close();
+    return history;
+  }
+
+  @Override
+  public void close() {
+    tasks.close();
+    subscriber.close();
+  }
+
+  /** Some event is always due under the steady load, so the whole of every gap counts. */
+  private void recordReceipt(ResultReceiver.Receipt receipt) {
+    checker.checkBatch(receipt.batch());
+    timeline.recordArrival(receipt.timeNanos(), Long.MIN_VALUE);
+    history.addBatch(receipt.batch(), EventIds.readEventIds(receipt.batch()));
+  }
+}
