@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
@@ -36,7 +37,8 @@ public final class GatedRpcType implements RpcType {
       public RaftServerRpc newRaftServerRpc(RaftServer server) {
         return new GatedServerRpc(
             (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(server),
-            parameters.getNonNull(GATE_PARAMETER, AdmissionGate.class));
+            parameters.getNonNull(GATE_PARAMETER, AdmissionGate.class),
+            new AtomicLong());
       }
 
       @Override

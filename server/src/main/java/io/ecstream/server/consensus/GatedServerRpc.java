@@ -3,6 +3,7 @@ package io.ecstream.server.consensus;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -18,15 +19,20 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 
-/** Ratis's gRPC endpoint, except that this controller asks for votes only if the gate allows it. */
-record GatedServerRpc(GrpcServicesImpl grpc, AdmissionGate gate) implements RaftServerRpc {
-  /** Returns the ungated endpoint of {@code server}. */
-  static GrpcServicesImpl unwrapEndpoint(RaftServer server) {
-    return ((GatedServerRpc) server.getServerRpc()).grpc();
+/**
+ * Ratis's gRPC endpoint, except that this controller asks for votes only if the gate allows it.
+ *
+ * @param voteRequestCount counts the attempts, allowed or not
+ */
+record GatedServerRpc(GrpcServicesImpl grpc, AdmissionGate gate, AtomicLong voteRequestCount)
+    implements RaftServerRpc {
+  static GatedServerRpc fromServer(RaftServer server) {
+    return (GatedServerRpc) server.getServerRpc();
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    voteRequestCount.incrementAndGet();
     if (!gate.allowsRequest(request)) {
       throw new IOException("the admission floor forbids this controller's candidacy");
     }

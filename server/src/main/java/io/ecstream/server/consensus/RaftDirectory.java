@@ -2,16 +2,20 @@ package io.ecstream.server.consensus;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
@@ -24,7 +28,7 @@ final class RaftDirectory {
   static final String DAMAGED_DIRECTORY_NAME = "damaged";
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftDirectory.class);
   private static final Pattern TERM_FILE_PATTERN =
-      Pattern.compile("(#.*\\R)*term=\\d+\\RvotedFor=.*\\R");
+      Pattern.compile("(#.*\\R)*term=(?<term>\\d{1,18})\\RvotedFor=.*\\R");
 
   private final Path storageDirectory;
   private final Path groupDirectory;
@@ -45,14 +49,7 @@ final class RaftDirectory {
   void prepareLog() throws IOException {
     refuseOtherClusters();
     try {
-      verifyTermFile();
-      long snapshotIndex = verifySnapshots();
-      if (verifySegments(snapshotIndex) <= snapshotIndex) {
-        // Ratis cannot append to a log that damage or a crash has cut below the snapshot.
-        for (LogSegmentPath segment : listSegments().reversed()) {
-          Files.delete(segment.getPath());
-        }
-      }
+      repairTermFile(verifyEntries().getTerm());
     } catch (CorruptedFileException damage) {
       Path damagedDirectory = storageDirectory.resolve(DAMAGED_DIRECTORY_NAME);
       LOGGER.error(
@@ -101,67 +98,80 @@ final class RaftDirectory {
     }
   }
 
-  /** The file has no checksum. A wrong term or vote in it is harmless under the admission floor. */
-  private void verifyTermFile() throws IOException {
-    Path file = getLogDirectory().resolve("raft-meta");
-    if (!DurableFiles.listDirectory(getLogDirectory()).isEmpty()
-        && !(Files.exists(file)
-            && TERM_FILE_PATTERN.matcher(Files.readString(file, ISO_8859_1)).matches())) {
-      throw new CorruptedFileException(file.toFile(), "expected the lines term= and votedFor=");
+  /** Returns the last entry of the log or of a snapshot, whichever is later. */
+  private TermIndex verifyEntries() throws IOException {
+    TermIndex snapshotEnd = verifySnapshots();
+    TermIndex logEnd = verifySegments(snapshotEnd.getIndex());
+    if (logEnd.getIndex() >= snapshotEnd.getIndex()) {
+      return logEnd;
     }
+    // Ratis cannot append to a log that damage or a crash has cut below the snapshot.
+    for (LogSegmentPath segment : listSegments().reversed()) {
+      Files.delete(segment.getPath());
+    }
+    return snapshotEnd;
   }
 
-  /** Returns the last log index that a snapshot includes, or -1. */
-  private long verifySnapshots() throws IOException {
+  /** Returns the last entry that a snapshot includes. */
+  private TermIndex verifySnapshots() throws IOException {
     if (Files.exists(groupDirectory)) {
       // A crash in the middle of a snapshot installation leaves none.
       Files.createDirectories(getSnapshotDirectory());
     }
-    long lastIndex = -1;
+    TermIndex lastEntry = TermIndex.INITIAL_VALUE;
     for (Path file : DurableFiles.listDirectory(getSnapshotDirectory())) {
       if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches()) {
         SnapshotStore.readSnapshot(file);
-        long index =
-            SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()).getIndex();
-        lastIndex = Math.max(lastIndex, index);
+        TermIndex end = SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile());
+        lastEntry = end.getIndex() > lastEntry.getIndex() ? end : lastEntry;
       }
     }
-    return lastIndex;
+    return lastEntry;
   }
 
-  /** Returns the index after the last readable entry. */
-  private long verifySegments(long snapshotIndex) throws IOException {
+  /** Returns the last readable entry. Only the open segment may end in an unreadable one. */
+  private TermIndex verifySegments(long snapshotIndex) throws IOException {
+    AtomicReference<TermIndex> lastEntry = new AtomicReference<>(TermIndex.INITIAL_VALUE);
     List<LogSegmentPath> segments = listSegments();
-    if (segments.isEmpty()) {
-      return 0;
-    }
-    long nextIndex = Math.min(getStartIndex(segments.getFirst()), snapshotIndex + 1);
+    long nextIndex =
+        segments.isEmpty() ? 0 : Math.min(getStartIndex(segments.getFirst()), snapshotIndex + 1);
     for (LogSegmentPath segment : segments) {
+      File file = segment.getPath().toFile();
       if (getStartIndex(segment) != nextIndex) {
-        throw new CorruptedFileException(
-            segment.getPath().toFile(), "expected a segment that starts at index " + nextIndex);
+        throw new CorruptedFileException(file, "expected a segment from index " + nextIndex);
       }
-      nextIndex = verifySegment(segment);
+      nextIndex +=
+          LogSegment.readSegmentFile(
+              file,
+              segment.getStartEnd(),
+              RaftSettings.MAX_LOG_ENTRY_SIZE,
+              CorruptionPolicy.WARN_AND_RETURN,
+              /* raftLogMetrics= */ null,
+              entry -> lastEntry.set(TermIndex.valueOf(entry)));
+      if (!isOpen(segment) && !file.getName().endsWith("-" + (nextIndex - 1))) {
+        throw new CorruptedFileException(
+            file, "the entry at index " + nextIndex + " is unreadable");
+      }
     }
-    return nextIndex;
+    return Objects.requireNonNull(lastEntry.get());
   }
 
-  /** Returns the index after the last readable entry; only an open segment may end early. */
-  private static long verifySegment(LogSegmentPath segment) throws IOException {
-    int entryCount =
-        LogSegment.readSegmentFile(
-            segment.getPath().toFile(),
-            segment.getStartEnd(),
-            RaftSettings.MAX_LOG_ENTRY_SIZE,
-            CorruptionPolicy.WARN_AND_RETURN,
-            null,
-            null);
-    long nextIndex = getStartIndex(segment) + entryCount;
-    if (!isOpen(segment) && !segment.getPath().toString().endsWith("-" + (nextIndex - 1))) {
-      throw new CorruptedFileException(
-          segment.getPath().toFile(), "the entry at index " + nextIndex + " is unreadable");
+  /**
+   * Ratis's file of term and vote has no checksum, and a write to a full disk leaves it empty. The
+   * admission floor covers a forgotten vote, so any term that is not below the log's will do.
+   */
+  private void repairTermFile(long logTerm) throws IOException {
+    if (DurableFiles.listDirectory(getLogDirectory()).isEmpty()) {
+      return;
     }
-    return nextIndex;
+    Path file = getLogDirectory().resolve("raft-meta");
+    Matcher content =
+        TERM_FILE_PATTERN.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+    if (!content.matches() || Long.parseLong(content.group("term")) < logTerm) {
+      LOGGER.warn("{} is damaged or outdated; continuing from the log's term {}", file, logTerm);
+      byte[] replacement = ("term=" + logTerm + "\nvotedFor=\n").getBytes(ISO_8859_1);
+      DurableFiles.replaceFile(file, output -> output.write(replacement));
+    }
   }
 
   private List<LogSegmentPath> listSegments() throws IOException {

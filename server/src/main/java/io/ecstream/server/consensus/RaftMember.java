@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
@@ -80,7 +81,7 @@ final class RaftMember implements Closeable {
     }
     for (RaftPeer peer : group.getPeers()) {
       if (!peer.getId().equals(server.getId())) {
-        PeerProber prober = new PeerProber(GatedServerRpc.unwrapEndpoint(server), peer.getId());
+        PeerProber prober = new PeerProber(GatedServerRpc.fromServer(server).grpc(), peer.getId());
         proberThreads.add(
             Thread.ofPlatform().name("raft-probe-" + peer.getId()).daemon().start(prober));
       }
@@ -113,6 +114,13 @@ final class RaftMember implements Closeable {
     isInContact =
         isRecent(role.getFollowerInfo().getLeaderInfo())
             || (recentFollowerCount > 0 && 2 * recentFollowerCount >= followers.size());
+  }
+
+  /** Returns the number of votes requested so far if this is a candidate, and nothing otherwise. */
+  OptionalLong findCandidacyProgress() {
+    return division.getInfo().isCandidate()
+        ? OptionalLong.of(GatedServerRpc.fromServer(server).voteRequestCount().get())
+        : OptionalLong.empty();
   }
 
   String describeLeader() {

@@ -2,7 +2,9 @@ package io.ecstream.server.consensus;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +16,7 @@ final class RaftSupervisor implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
   private static final long CHECK_PERIOD_MILLIS = 10;
   private static final long RESTART_DELAY_MILLIS = 1000;
+  private static final long CANDIDACY_TIMEOUT_MILLIS = 2000;
 
   private final RaftSettings settings;
   private final EntryDelivery delivery;
@@ -21,6 +24,8 @@ final class RaftSupervisor implements Closeable {
   private volatile RaftMember member;
   private volatile boolean isClosed;
   private String loggedLeader = "";
+  private OptionalLong candidacyProgress = OptionalLong.empty();
+  private long stalledCheckCount;
 
   /** Starts the first member, and throws if that fails. */
   RaftSupervisor(RaftSettings settings, EntryDelivery delivery) throws IOException {
@@ -50,7 +55,7 @@ final class RaftSupervisor implements Closeable {
   private void superviseMembers() {
     try {
       while (!isClosed) {
-        Optional<String> failure = member.findFailure();
+        Optional<String> failure = member.findFailure().or(this::findStalledCandidacy);
         if (failure.isPresent()) {
           LOGGER.error("Leaving the quorum until the Raft log can be reopened: {}", failure.get());
           replaceMember();
@@ -63,6 +68,17 @@ final class RaftSupervisor implements Closeable {
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** A candidate that fails to store its term stops asking for votes, and stays a candidate. */
+  private Optional<String> findStalledCandidacy() {
+    OptionalLong progress = member.findCandidacyProgress();
+    boolean isStalled = progress.isPresent() && progress.equals(candidacyProgress);
+    candidacyProgress = progress;
+    stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
+    return stalledCheckCount * CHECK_PERIOD_MILLIS > CANDIDACY_TIMEOUT_MILLIS
+        ? Optional.of("its election has stopped, which a failed write of the term causes")
+        : Optional.empty();
   }
 
   private void logLeaderChange() {
@@ -78,14 +94,25 @@ final class RaftSupervisor implements Closeable {
       try {
         member.close();
         Thread.sleep(RESTART_DELAY_MILLIS);
+        verifyFreeSpace();
         member = new RaftMember(settings, delivery);
         return;
       } catch (IOException | RuntimeException exception) {
         LOGGER.warn(
-            "Cannot reopen the Raft log in {}; check the disk's free space: {}",
+            "Cannot reopen the Raft log in {}; trying again: {}",
             settings.getStorageDirectory(),
             exception.toString());
       }
+    }
+  }
+
+  /** A member without room for a segment and a copy of one could win an election and then fail. */
+  private void verifyFreeSpace() throws IOException {
+    long usableBytes = Files.getFileStore(settings.getStorageDirectory()).getUsableSpace();
+    long requiredBytes = 2L * settings.segmentBytes();
+    if (usableBytes < requiredBytes) {
+      throw new IOException(
+          "the disk has %d free bytes; free at least %d".formatted(usableBytes, requiredBytes));
     }
   }
 }

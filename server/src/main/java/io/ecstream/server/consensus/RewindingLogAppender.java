@@ -17,7 +17,7 @@ final class RewindingLogAppender extends GrpcLogAppender {
 
   @Override
   public GrpcServicesImpl getServerRpc() {
-    return GatedServerRpc.unwrapEndpoint(getServer().getRaftServer());
+    return GatedServerRpc.fromServer(getServer().getRaftServer()).grpc();
   }
 
   @Override

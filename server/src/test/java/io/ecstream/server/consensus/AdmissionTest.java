@@ -76,7 +76,7 @@ class AdmissionTest {
 
     group.startController("controller-0");
     group.startController("controller-1");
-    group.reportWitnesses(group.getCommittedEntries().size());
+    group.reportWitnesses();
 
     assertNoLeader("controller-0", "controller-1");
     group.startController("controller-2");
@@ -142,7 +142,7 @@ class AdmissionTest {
     group.startController("controller-0");
 
     assertNoLeader("controller-0", "controller-1");
-    group.reportWitnesses(group.getCommittedEntries().size());
+    group.vouchUntilElection();
     group.waitForConvergence();
   }
 

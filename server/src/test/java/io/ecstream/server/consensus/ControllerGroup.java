@@ -139,9 +139,19 @@ final class ControllerGroup implements AutoCloseable {
                 () -> controller.isInQuorum() && controller.getEntries().equals(committedEntries)));
   }
 
-  void reportWitnesses(long appliedCount) {
-    for (String witnessId : WITNESS_IDS) {
-      running.values().forEach(controller -> controller.recordWitness(witnessId, appliedCount));
+  /** Makes every witness report the committed entries until a leader exists. */
+  void vouchUntilElection() {
+    waitUntil(
+        "a controller leads",
+        () -> {
+          reportWitnesses();
+          return running.values().stream().anyMatch(TestController::isLeader);
+        });
+  }
+
+  void reportWitnesses() {
+    for (TestController controller : running.values()) {
+      WITNESS_IDS.forEach(id -> controller.recordWitness(id, committedEntries.size()));
     }
   }
 

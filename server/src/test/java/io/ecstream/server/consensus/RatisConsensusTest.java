@@ -13,6 +13,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.apache.ratis.grpc.GrpcUtil;
@@ -160,7 +162,7 @@ class RatisConsensusTest {
     group.startAll();
     group.waitForConvergence();
     TestController leader = group.getController(group.waitForLeader());
-    var followerIds = group.findFollowerIds();
+    List<String> followerIds = group.findFollowerIds();
     group.stopController(followerIds.get(0));
     Path logDirectory = group.getLogDirectory(followerIds.get(1));
     Path movedDirectory = Files.move(logDirectory, logDirectory.resolveSibling("moved"));
@@ -176,6 +178,42 @@ class RatisConsensusTest {
 
     Files.delete(logDirectory);
     Files.move(movedDirectory, logDirectory);
+    group.waitForConvergence();
+  }
+
+  @Test
+  void keepsTheLogWhenAFullDiskHasEmptiedEveryTermFile() throws IOException {
+    group.startAll();
+    group.stopController(group.waitForLeader());
+    group.startAll();
+    group.waitForConvergence();
+    group.stopAll();
+    for (String nodeId : CONTROLLER_IDS) {
+      Files.write(group.getLogDirectory(nodeId).resolve("raft-meta"), new byte[0]);
+    }
+
+    group.startAll();
+
+    group.waitForConvergence();
+  }
+
+  @Test
+  void electsALeaderAfterEveryCandidateHasFailedToStoreItsTerm() throws Exception {
+    group.startAll();
+    group.waitForConvergence();
+    List<Path> obstacles = new ArrayList<>();
+    for (String followerId : group.findFollowerIds()) {
+      Path temporaryFile = group.getLogDirectory(followerId).resolve("raft-meta.tmp");
+      obstacles.add(Files.createDirectory(temporaryFile));
+    }
+    group.stopController(group.waitForLeader());
+    Thread.sleep(1000);
+
+    for (Path obstacle : obstacles) {
+      Files.deleteIfExists(obstacle);
+    }
+
+    group.vouchUntilElection();
     group.waitForConvergence();
   }
 
