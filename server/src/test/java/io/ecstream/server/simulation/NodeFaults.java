@@ -1,5 +1,6 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.simulation.SimulatedNetwork.Conditions;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +47,8 @@ final class NodeFaults {
 
   Fault slowDownNode(SimulatedNode node) {
     Optional<SimulatedProcess> process = node.findInstance().map(SimulatedNode.Instance::process);
-    int factor = 4 << random.nextInt(7);
+    // A processor has no disk, so its slowest task is much shorter.
+    int factor = 4 << random.nextInt(node.config.role() == NodeRole.PROCESSOR ? 12 : 7);
     process.ifPresent(target -> target.setSlowdownFactor(factor));
     return new Fault(
         "slow down " + node + " " + factor + " times",

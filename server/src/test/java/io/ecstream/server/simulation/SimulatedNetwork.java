@@ -35,11 +35,15 @@ public final class SimulatedNetwork {
   /** Each blocks the traffic from a sender to a receiver, in that direction only. */
   private final List<BiPredicate<String, String>> partitions = new ArrayList<>();
 
+  /** Whether a partition resets connections, or drops packets silently. */
+  private final boolean closesBlockedConnections;
+
   private Conditions conditions = Conditions.HEALTHY;
 
   public SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
     this.scheduler = scheduler;
     this.random = random;
+    closesBlockedConnections = random.nextInt(4) == 0;
   }
 
   /** Returns the network as node {@code senderId} sees it. */
@@ -57,10 +61,10 @@ public final class SimulatedNetwork {
         return true;
       }
 
-      /** A partition drops packets silently, so it leaves connections open. */
       @Override
       public boolean isConnected(String receiverId) {
-        return receivers.containsKey(receiverId);
+        return receivers.containsKey(receiverId)
+            && (!closesBlockedConnections || isReachable(senderId, receiverId));
       }
     };
   }

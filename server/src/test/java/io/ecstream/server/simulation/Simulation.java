@@ -15,7 +15,12 @@ final class Simulation {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
 
   /** What two runs of one seed have in common. */
-  record Summary(long eventCount, long scheduledTaskCount, long historyHash) {}
+  record Summary(
+      Kind kind,
+      long longestGapNanos,
+      long eventCount,
+      long scheduledTaskCount,
+      long historyHash) {}
 
   private final long seed;
   private final Scenario scenario;
@@ -58,6 +63,8 @@ final class Simulation {
           e);
     }
     return new Summary(
+        scenario.kind(),
+        timing.getLongestGapNanos(),
         cluster.history.getExpectedResults().getEndOffset(),
         cluster.scheduler.getScheduledEventCount(),
         cluster.history.getState().getHistoryHash());
@@ -66,7 +73,9 @@ final class Simulation {
   /** Chaos may also hit a cluster during its first start. */
   private void startCluster() {
     cluster.getAllNodes().forEach(SimulatedNode::start);
-    if (scenario.kind() != Kind.CHAOS || cluster.random.nextInt(4) > 0) {
+    if (scenario.kind() == Kind.CHAOS) {
+      cluster.scheduler.runFor(Duration.ofMillis(cluster.random.nextInt(1500)));
+    } else {
       int clientCount = workload.producers.size() + workload.subscribers.size();
       awaitCondition(
           "progress of every client", () -> timing.getActiveClientCount() == clientCount);

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +30,7 @@ final class SimulationTest {
             "simulation.threads",
             Math.min(MAX_DEFAULT_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
     List<Throwable> failures = new ArrayList<>();
-    long eventCount = 0;
+    List<Simulation.Summary> summaries = new ArrayList<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       List<Future<Simulation.Summary>> runs =
           LongStream.rangeClosed(
@@ -37,17 +39,19 @@ final class SimulationTest {
               .toList();
       for (Future<Simulation.Summary> run : runs) {
         try {
-          eventCount += run.get().eventCount();
+          summaries.add(run.get());
         } catch (ExecutionException e) {
           Throwable failure = Objects.requireNonNull(e.getCause());
           failures.add(failure);
           System.out.println(String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
         }
       }
-      System.out.printf(
-          "%d of %d seeds failed; the others checked %d events%n",
-          failures.size(), runs.size(), eventCount);
     }
+    System.out.printf(
+        "%d of %d seeds failed%n", failures.size(), failures.size() + summaries.size());
+    summaries.stream()
+        .collect(Collectors.groupingBy(Simulation.Summary::kind, TreeMap::new, Collectors.toList()))
+        .forEach(SimulationTest::printTotals);
     if (!failures.isEmpty()) {
       throw new AssertionError(failures.getFirst().getMessage(), failures.getFirst().getCause());
     }
@@ -60,5 +64,15 @@ final class SimulationTest {
       assertThat(summary.eventCount()).isPositive();
       assertThat(new Simulation(seed).run()).isEqualTo(summary);
     }
+  }
+
+  private static void printTotals(Scenario.Kind kind, List<Simulation.Summary> summaries) {
+    System.out.printf(
+        "%s: %d seeds passed, %d events checked, longest gap %.1f ms%n",
+        kind,
+        summaries.size(),
+        summaries.stream().mapToLong(Simulation.Summary::eventCount).sum(),
+        summaries.stream().mapToLong(Simulation.Summary::longestGapNanos).max().orElseThrow()
+            / 1e6);
   }
 }

@@ -17,6 +17,7 @@ final class TimingChecker implements ModelProducer.Listener {
   private final Map<String, Long> lastProgressNanos = new TreeMap<>();
   private final List<String> refusedProducerIds = new ArrayList<>();
   private boolean isChecking;
+  private long longestGapNanos;
 
   TimingChecker(Scheduler scheduler, Kind kind) {
     this.scheduler = scheduler;
@@ -26,6 +27,11 @@ final class TimingChecker implements ModelProducer.Listener {
   /** Returns the number of producers and subscribers that have made progress. */
   int getActiveClientCount() {
     return lastProgressNanos.size();
+  }
+
+  /** Returns the longest time that a client went without progress during the faults. */
+  long getLongestGapNanos() {
+    return longestGapNanos;
   }
 
   void startChecking() {
@@ -77,6 +83,7 @@ final class TimingChecker implements ModelProducer.Listener {
 
   private void checkGap(String progress, long previousNanos) {
     long gapNanos = scheduler.getNowNanos() - previousNanos;
+    longestGapNanos = Math.max(longestGapNanos, gapNanos);
     if (kind == Kind.PROCESSOR_FAULTS && gapNanos > MAX_PAUSE_NANOS) {
       throw Invariant.P5_NO_PAUSE.createViolation(describeGap(progress, gapNanos));
     }

@@ -20,9 +20,9 @@ final class Workload {
       producers.add(new ModelProducer(cluster, QUIET_PRODUCER_ID, generator, timing, 100_000_000));
     } else {
       // Output gaps count as pauses under P5, so input must not have long ones of its own.
-      long maxMeanGapNanos = kind == Kind.PROCESSOR_FAULTS ? 4_000_001 : 40_000_000;
+      long maxMeanGapNanos = kind == Kind.PROCESSOR_FAULTS ? 4_000_000 : 40_000_000;
       for (int index = cluster.random.nextInt(3); index >= 0; index--) {
-        long meanGapNanos = cluster.random.nextLong(4_000_000, maxMeanGapNanos);
+        long meanGapNanos = cluster.random.nextLong(1_000_000, maxMeanGapNanos);
         producers.add(
             new ModelProducer(cluster, "producer-" + index, generator, timing, meanGapNanos));
       }
