@@ -59,6 +59,25 @@ final class FaultSchedule {
       cluster.scheduler.runFor(Duration.ofMillis(gapMillis));
       remainingMillis -= gapMillis;
     }
+    if (random.nextBoolean()) {
+      destroyRetainedData();
+    }
+  }
+
+  /** Data is normally released before a disk fault can hit it, so this lets it accumulate first. */
+  private void destroyRetainedData() {
+    repairAllFaults();
+    startFault(stopSubscriber());
+    cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1000)));
+    cluster.getNodes(NodeRole.PROCESSOR).forEach(node -> startFault(nodeFaults.killNode(node)));
+    for (int round = 0; round < 4; round++) {
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(400)));
+      repairFault(startFault(diskFaults.destroyData()));
+      if (random.nextBoolean()) {
+        repairFault(
+            startFault(nodeFaults.cutPower(cluster.getNodes(NodeRole.SOURCE, NodeRole.SINK))));
+      }
+    }
   }
 
   private List<Supplier<Fault>> listChaosFaults() {
