@@ -2,13 +2,15 @@ package io.ecstream.server.scoring;
 
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.runtime.PeerMonitor;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SequencedCollection;
 
 /**
  * Dispatches again what will not finish otherwise: at once if its holder or more than r of its
  * processors are suspected, and after the hedge delay if output has stopped. Hedges draw on a
- * budget, so that overload cannot feed itself; the oldest micro-batch is exempt.
+ * budget, so that overload cannot feed itself; the oldest micro-batches are exempt.
  */
 final class HedgeControl {
   private static final long CHECK_PERIOD_NANOS = 1_000_000;
@@ -18,6 +20,8 @@ final class HedgeControl {
   private static final int MAX_BACKOFF_SHIFT = 3;
   private static final double MAX_BUDGET_BATCHES = 512;
   private static final double BUDGET_PER_BATCH = 0.1;
+  private static final int MAX_FOLLOWING_BATCHES = 64;
+  private static final int MAX_FOLLOWING_BYTES = 1500 << 10;
   private static final double ROUND_TRIP_GAIN = 1.0 / 16;
   private static final int ROUND_TRIPS_PER_DELAY = 8;
 
@@ -89,6 +93,9 @@ final class HedgeControl {
               && nowNanos - task.waitStartNanos >= backoffNanos
               && (isOldest || task.isModelSent || !attempt.hasManifests);
       checkTask(task, attempt, isOldest, isOverdue, nowNanos);
+      if (isOldest && isOverdue && task.attempt != attempt) {
+        hedgeFollowingTasks(tasks, backoffNanos, nowNanos);
+      }
       checkedAttempt = task.attempt;
     }
   }
@@ -115,6 +122,27 @@ final class HedgeControl {
       budgetBatches = Math.max(0, budgetBatches - hedgedCount);
       metrics.hedgedBatches().increment(hedgedCount);
     }
+  }
+
+  /**
+   * Hedges a bounded run behind the oldest task, outside the budget. Whatever lost the oldest has
+   * probably lost these too, and finding that out for each in turn would cost a hedge delay each.
+   */
+  private void hedgeFollowingTasks(Collection<BatchTask> tasks, long minWaitNanos, long nowNanos) {
+    List<BatchTask> staleTasks = new ArrayList<>();
+    long staleBytes = 0;
+    for (BatchTask task : tasks) {
+      if (task.attempt != null
+          && task.lacksInput()
+          && nowNanos - task.waitStartNanos >= minWaitNanos) {
+        staleBytes += task.position.getRecord().getPayloadBytes();
+        if (staleTasks.size() == MAX_FOLLOWING_BATCHES || staleBytes > MAX_FOLLOWING_BYTES) {
+          break;
+        }
+        staleTasks.add(task);
+      }
+    }
+    metrics.hedgedBatches().increment(sender.dispatchTasks(staleTasks, nowNanos));
   }
 
   void penalizeHolder(Attempt attempt, long nowNanos) {
