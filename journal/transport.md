@@ -88,6 +88,7 @@ consecutive rounds of 1,500 pieces:
 | C1 only | 746, 340, 373, 320, 273, 220 | 82 |
 | C2 for `io.ecstream.core` only, two runs | 840, 366, 286, 213, 213, 140; 746, 260, 273, 206, 240, 233 | 91, 92 |
 | The same, with `ProcessorWarmUp` and no leak detection | 620, 253, 180, 206, 193, 166 | 94 |
+| The same, with the ahead-of-time cache and native heap trimming | 513, 253, 246, 186, 200, 160 | 84 |
 
 C2 compiles Netty and protobuf after a few thousand messages, which is in the first minute of load
 and in all processors at once. A compiler directive now limits it to the kernels, which C1 alone

@@ -2,6 +2,7 @@ package io.ecstream.server.node;
 
 import io.ecstream.server.config.ConfigException;
 import io.ecstream.server.runtime.FatalNodeException;
+import java.io.UncheckedIOException;
 
 /** Reports an uncaught exception and halts, because the state of the node is then unknown. */
 final class FailureHandler implements Thread.UncaughtExceptionHandler {
@@ -10,7 +11,9 @@ final class FailureHandler implements Thread.UncaughtExceptionHandler {
   @Override
   public void uncaughtException(Thread thread, Throwable failure) {
     try {
-      if (failure instanceof FatalNodeException || failure instanceof ConfigException) {
+      if (failure instanceof FatalNodeException
+          || failure instanceof ConfigException
+          || failure instanceof UncheckedIOException) {
         System.err.println("ecstream: " + failure.getMessage());
       } else {
         System.err.print("ecstream: thread " + thread.getName() + " failed: ");
