@@ -1,0 +1,59 @@
+package io.ecstream.peer.flink.driver;
+
+import static io.ecstream.peer.flink.common.RecordFormat.BATCH_SIZE;
+import static io.ecstream.peer.flink.common.RecordFormat.EVENT_BYTES;
+import static io.ecstream.peer.flink.common.RecordFormat.EVENT_RECORD_BYTES;
+
+import io.ecstream.peer.flink.common.KafkaSettings;
+import io.ecstream.peer.flink.common.Settings;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** The open-loop load of one input partition. */
+final class EventProducer {
+  private static final int BATCH_BYTES = 4 << 20;
+
+  private final Workload workload;
+  private final int partition;
+  private final int partitionCount = Settings.getInt("PARTITION_COUNT");
+
+  /** Beyond this backlog, retention could delete events that the job has not read. */
+  private final long maxPendingCount =
+      (long) (0.7 * ((long) Settings.getInt("RETENTION_MIB") << 20) / EVENT_BYTES);
+
+  private final KafkaProducer<byte[], byte[]> producer =
+      new KafkaProducer<>(
+          KafkaSettings.createProducerProperties(BATCH_BYTES),
+          new ByteArraySerializer(),
+          new ByteArraySerializer());
+
+  EventProducer(Workload workload, int partition) {
+    this.workload = workload;
+    this.partition = partition;
+    producer.partitionsFor(KafkaSettings.INPUT_TOPIC);
+  }
+
+  /** Sends each micro-batch when its last event is due. A failed send leaves results missing. */
+  void sendEvents(Step step, StepRecorder recorder) {
+    // send() copies the value into the record accumulator, so the array is reusable.
+    byte[] record = new byte[EVENT_RECORD_BYTES];
+    for (long batchNumber = partition;
+        batchNumber < step.getBatchCount() && !recorder.isOverloaded();
+        batchNumber += partitionCount) {
+      workload.writeBatch(step, batchNumber, record);
+      recorder.sleepUntil(step.getSendNanos((batchNumber + 1) * BATCH_SIZE - 1));
+      recorder.recordSentBatch();
+      producer.send(
+          new ProducerRecord<>(KafkaSettings.INPUT_TOPIC, partition, null, record),
+          (metadata, exception) -> {
+            if (exception != null) {
+              System.err.println("send to partition " + partition + " failed: " + exception);
+            }
+          });
+      if (recorder.getPendingCount() > maxPendingCount) {
+        recorder.markOverloaded();
+      }
+    }
+  }
+}
