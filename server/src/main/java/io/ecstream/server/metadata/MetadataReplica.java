@@ -11,7 +11,10 @@ import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.Gauge;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class MetadataReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataReplica.class);
   private static final long CONTACT_TIMEOUT_NANOS = 150_000_000;
+  private static final int MAX_EARLY_MESSAGES = 16;
   private static final long SILENCE_WARNING_NANOS = 10_000_000_000L;
 
   private final Environment environment;
@@ -32,6 +36,11 @@ public final class MetadataReplica {
   private final CommandChannel commandChannel;
   private final Interval followInterval = new Interval(20);
   private final Interval warningInterval = new Interval(30_000);
+
+  /** Messages that overtook an earlier one. A controller repeats any that are dropped. */
+  private final Queue<MetadataEntries> earlyEntries =
+      new PriorityQueue<>(Comparator.comparingLong(MetadataEntries::getAppliedCount));
+
   private MetadataState state = new MetadataState();
   private boolean hasSnapshot;
   private long lastContactNanos;
@@ -77,10 +86,21 @@ public final class MetadataReplica {
   }
 
   public void handleEntries(MetadataEntries entries) {
-    long skippedCount = state.getAppliedCount() - entries.getAppliedCount();
-    if (!hasSnapshot || skippedCount < 0) {
+    if (!hasSnapshot) {
       return;
     }
+    earlyEntries.add(entries);
+    while (!earlyEntries.isEmpty()
+        && earlyEntries.element().getAppliedCount() <= state.getAppliedCount()) {
+      applyEntries(earlyEntries.remove());
+    }
+    if (earlyEntries.size() > MAX_EARLY_MESSAGES) {
+      earlyEntries.clear();
+    }
+  }
+
+  private void applyEntries(MetadataEntries entries) {
+    long skippedCount = state.getAppliedCount() - entries.getAppliedCount();
     if (skippedCount == 0 && entries.getHistoryHash() != state.getHistoryHash()) {
       throw HistoryGuard.createContradiction(state.getAppliedCount());
     }
