@@ -42,7 +42,8 @@ final class RetentionChecker {
                 !node.hasUnassessedDamage()
                     && node.payloadLedger.getLostKeys().stream()
                         .allMatch(history.getState()::isRecordObsolete)
-                    && node.resultLedger.getLostKeys().stream().allMatch(this::isConsumed));
+                    && node.resultLedger.getLostKeys().stream()
+                        .allMatch(offset -> getEndOffset(offset) <= getRetainedOffset()));
   }
 
   boolean hasTwoPayloadCopies() {
@@ -54,7 +55,7 @@ final class RetentionChecker {
   }
 
   boolean hasTwoResultCopies() {
-    return history.getExpectedResults().getResultsFrom(consumedOffset.getAsLong()).stream()
+    return history.getExpectedResults().getResultsFrom(getRetainedOffset()).stream()
         .allMatch(
             batch ->
                 sinks.stream().allMatch(sink -> sink.resultLedger.isHeld(batch.getFirstOffset())));
@@ -83,9 +84,8 @@ final class RetentionChecker {
   private void checkBacklogBound() {
     long payloadBytes =
         streamRetainedBatches().mapToLong(batch -> batch.getRecord().getPayloadBytes()).sum();
-    long retainedOffset = history.getState().getSubscriptions().getRetainedOffset();
     long resultBytes =
-        history.getExpectedResults().getResultsFrom(retainedOffset).stream()
+        history.getExpectedResults().getResultsFrom(getRetainedOffset()).stream()
             .mapToLong(ResultBatch::getSerializedSize)
             .sum();
     long backlogBytes = Math.max(payloadBytes + resultBytes, history.getState().getBacklogBytes());
@@ -121,8 +121,16 @@ final class RetentionChecker {
   }
 
   private boolean isConsumed(long firstOffset) {
+    return getEndOffset(firstOffset) <= consumedOffset.getAsLong();
+  }
+
+  private long getRetainedOffset() {
+    return history.getState().getSubscriptions().getRetainedOffset();
+  }
+
+  private long getEndOffset(long firstOffset) {
     ResultBatch batch = history.getExpectedResults().getBatchAt(firstOffset);
-    return firstOffset + Columns.countEvents(batch.getEvents()) <= consumedOffset.getAsLong();
+    return firstOffset + Columns.countEvents(batch.getEvents());
   }
 
   private Stream<OrderedBatch> streamRetainedBatches() {

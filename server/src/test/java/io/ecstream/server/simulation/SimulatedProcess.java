@@ -78,9 +78,12 @@ public final class SimulatedProcess implements Environment {
     schedulePass();
   }
 
-  /** Multiplies the duration of worker and disk tasks. */
+  /** Multiplies the delay of the role thread and the duration of worker and disk tasks. */
   void setSlowdownFactor(int slowdownFactor) {
     this.slowdownFactor = slowdownFactor;
+    // A pass that was scheduled under the old factor must not prolong the fault.
+    isPassScheduled = false;
+    schedulePass();
   }
 
   void setMaxQueueBytes(long maxQueueBytes) {

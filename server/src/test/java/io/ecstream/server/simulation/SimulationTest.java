@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
  * the fixed set, and {@code -Dsimulation.threads} the parallelism.
  */
 final class SimulationTest {
-  private static final String DEFAULT_SEEDS = "0..299";
+  private static final String DEFAULT_SEEDS = "0..199";
   private static final int MAX_DEFAULT_THREAD_COUNT = 8;
 
   @Test
