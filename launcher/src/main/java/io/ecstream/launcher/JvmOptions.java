@@ -1,9 +1,11 @@
 package io.ecstream.launcher;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.ecstream.core.model.Job;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.processor.ProcessorRole;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,15 @@ final class JvmOptions {
 
   /** The heaps of a host's sources and sinks together get at most 1/3 of its memory. */
   private static final int MEMORY_PER_HEAP_RATIO = 3;
+
+  /** The young generation, the code's own objects, a message of 8 MiB and free space. */
+  private static final long PROCESSOR_BASE_HEAP_MIB = 64;
+
+  /** The size of a parity piece per byte of a data piece, if values span every exponent. */
+  private static final int MAX_PARITY_EXPANSION = 40;
+
+  /** The frame, the parsed message and the next frame. */
+  private static final int PIECE_COPY_COUNT = 3;
 
   private JvmOptions() {}
 
@@ -70,15 +81,30 @@ final class JvmOptions {
     long coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / processorCount);
     return List.of(
         "-XX:+UseSerialGC",
-        // The heap grows beyond its initial size only while pieces wait for their model version.
-        "-Xms24m",
-        "-Xmn8m",
-        "-Xmx256m",
+        // Survivor spaces of 4 MB hold the pieces in flight, so that they are not promoted.
+        "-Xms32m",
+        "-Xmn16m",
+        "-XX:SurvivorRatio=2",
+        "-XX:TargetSurvivorRatio=90",
+        "-Xmx" + computeProcessorHeapMib(config) + "m",
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:CICompilerCount=2",
         // Returns the memory that the compilers have freed, about 10 MB.
         "-XX:TrimNativeHeapInterval=10000",
         "-XX:ReservedCodeCacheSize=48m");
+  }
+
+  /**
+   * Returns the smallest safe maximum: the serial collector expands the heap to its maximum before
+   * it collects the old generation, so the maximum is the resident size after a long backlog.
+   */
+  private static long computeProcessorHeapMib(ClusterConfig config) {
+    Job job = config.job();
+    long pieceRowCount = Math.ceilDiv(job.getBatchEventLimit(), config.dataPieceCount());
+    long pieceBytes = pieceRowCount * job.getFeatureCount() * Double.BYTES;
+    long variableBytes =
+        ProcessorRole.MAX_WAITING_BYTES + PIECE_COPY_COUNT * MAX_PARITY_EXPANSION * pieceBytes;
+    return PROCESSOR_BASE_HEAP_MIB + Math.ceilDiv(variableBytes, 1 << 20);
   }
 
   /**

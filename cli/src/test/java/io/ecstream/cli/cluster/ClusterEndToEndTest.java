@@ -100,7 +100,8 @@ class ClusterEndToEndTest {
     Files.writeString(
         configFile, Files.readString(configFile).replace("max_events: 100", "max_events: 101"));
 
-    assertThat(runner.runExpectingFailure("cluster start cluster")).contains("job");
+    assertThat(runner.runExpectingFailure("cluster start cluster"))
+        .contains("is not the job that this cluster recorded");
   }
 
   @Test
