@@ -84,6 +84,7 @@ full. That is the worst case for memory. C1 only:
 would do so on every processor to which it is dispatched again. Kept: Serial, survivor spaces of 4 MB,
 and the smallest maximum that is safe for the job, 99 MiB for 40 features and 8+2. To stay below
 128 MB through a backlog as well, the bound on waiting pieces has to shrink; the maximum follows it.
+Without a backlog, 10 processors at 75,000 events/s had 101 MB resident (at most 103) after a minute.
 
 ## The whole cluster
 
