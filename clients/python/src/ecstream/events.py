@@ -55,13 +55,15 @@ class Events:
         if missing_names:
             raise InvalidEventError(f"the frame lacks the columns {missing_names}")
         streams = frame["stream"]
-        features = np.empty((len(feature_names), len(frame)))
-        for index, name in enumerate(feature_names):
-            features[index] = _convert_column(frame, name)
+        converted_columns = {
+            name: _convert_column(frame, name)
+            for name in feature_names
+            if frame[name].dtype != np.float64
+        }
         return cls(
             (streams.astype(str) if pd.api.types.is_integer_dtype(streams) else streams).tolist(),
             frame["event_id"].to_numpy(),
-            features.T,
+            frame[list(feature_names)].assign(**converted_columns).to_numpy(),
             *(
                 _convert_column(frame, name) if name in frame.columns else None
                 for name in ("label", "sample_weight")
@@ -172,11 +174,13 @@ def _encode_streams(
         if isinstance(streams, str):
             name = streams.encode()
             return name * event_count, np.full(event_count, len(name))
-        names = list(map(str.encode, streams))
+        names = list(streams)
+        concatenation = "".join(names).encode()
     except (TypeError, UnicodeEncodeError) as error:
         raise InvalidEventError(f"every stream must be a str of valid Unicode: {error}") from error
     if len(names) != event_count:
         raise InvalidEventError(
             f"streams has {len(names)} names, expected {event_count}, as many as event_ids"
         )
-    return b"".join(names), np.fromiter(map(len, names), np.int64, event_count)
+    lengths = map(len, names) if concatenation.isascii() else map(len, map(str.encode, names))
+    return concatenation, np.fromiter(lengths, np.int64, event_count)
