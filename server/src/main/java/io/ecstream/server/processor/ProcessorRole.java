@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProcessorRole implements Role {
   /** The bound on the pieces and versions that wait. */
-  public static final int MAX_WAITING_BYTES = 32 << 20;
+  public static final int MAX_WAITING_BYTES = 12 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final long EXPIRY_NANOS = 5_000_000_000L;

@@ -4,7 +4,9 @@ import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.runtime.PeerMonitor;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedCollection;
 
 /**
@@ -30,6 +32,7 @@ final class HedgeControl {
   private final ScoringMetrics metrics;
   private final int dataPieceCount;
   private final long maxDelayNanos;
+  private final Map<String, Long> deliveryNanosByHolder = new HashMap<>();
   private double budgetBatches = MAX_BUDGET_BATCHES;
   private double roundTripNanos = 1e6;
   private long lastProgressNanos;
@@ -58,6 +61,9 @@ final class HedgeControl {
   void recordDecodable(BatchTask task, long nowNanos) {
     roundTripNanos += ROUND_TRIP_GAIN * (nowNanos - task.waitStartNanos - roundTripNanos);
     task.waitStartNanos = nowNanos;
+    if (task.attempt != null) {
+      deliveryNanosByHolder.put(task.attempt.holderId, nowNanos);
+    }
     expectMissingReplies(task, nowNanos);
   }
 
@@ -112,7 +118,10 @@ final class HedgeControl {
         expectMissingReplies(task, nowNanos);
       }
     }
-    if (isOldest && isOverdue && (!attempt.hasManifests || task.replyCount == 0)) {
+    if (isOldest
+        && isOverdue
+        && (!attempt.hasManifests || task.replyCount == 0)
+        && !isHolderDelivering(attempt.holderId, nowNanos)) {
       penalizeHolder(attempt, nowNanos);
     }
     if ((isOverdue || isAttemptFutile(task, attempt, nowNanos))
@@ -143,6 +152,12 @@ final class HedgeControl {
       }
     }
     metrics.hedgedBatches().increment(sender.dispatchTasks(staleTasks, nowNanos));
+  }
+
+  /** A holder that has completed other micro-batches within the hedge delay is only behind. */
+  private boolean isHolderDelivering(String holderId, long nowNanos) {
+    Long deliveryNanos = deliveryNanosByHolder.get(holderId);
+    return deliveryNanos != null && nowNanos - deliveryNanos < maxDelayNanos / 2;
   }
 
   void penalizeHolder(Attempt attempt, long nowNanos) {

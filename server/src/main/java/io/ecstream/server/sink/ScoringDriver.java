@@ -5,9 +5,11 @@ import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.scoring.ScoringPipeline;
 import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.DriverHeartbeat;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ResultShipment;
 import io.micrometer.core.instrument.Gauge;
@@ -20,14 +22,15 @@ import org.slf4j.LoggerFactory;
  * compute the same function, so two drivers at once only waste work and there is no election.
  *
  * <ul>
- *   <li>Standby to driving: committed micro-batches have waited {@link #TAKEOVER_NANOS} without
- *       progress of either sink. The first sink also starts as the driver.
+ *   <li>Standby to driving: no heartbeat of a driver for {@link #SILENCE_NANOS}, or committed
+ *       micro-batches have waited {@link #TAKEOVER_NANOS} without progress of either sink.
  *   <li>Driving to standby: the other sink is ahead, or level and first. Both cannot hold at once.
  * </ul>
  */
 final class ScoringDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScoringDriver.class);
-  private static final long TAKEOVER_NANOS = 70_000_000;
+  private static final long SILENCE_NANOS = 70_000_000;
+  private static final long TAKEOVER_NANOS = 300_000_000;
   private static final long STALL_NANOS = 200_000_000;
 
   private final Environment environment;
@@ -43,7 +46,9 @@ final class ScoringDriver {
   private Checkpoint position = Checkpoint.getDefaultInstance();
 
   private Checkpoint peerPosition = Checkpoint.getDefaultInstance();
+  private final Interval heartbeatInterval = new Interval(10);
   private boolean hasPolled;
+  private long peerHeartbeatNanos;
   private long ownProgressNanos;
   private long peerProgressNanos;
 
@@ -105,7 +110,20 @@ final class ScoringDriver {
     }
   }
 
+  void handleHeartbeat(DriverHeartbeat heartbeat, long nowNanos) {
+    peerHeartbeatNanos = nowNanos;
+    // A lead counts only in a shipment: this sink must compute results whose shipment was lost.
+    if (heartbeat.getNextBatch() == position.getNextBatch()
+        && !isFirstSink
+        && !isStalled(nowNanos)) {
+      stopDriving();
+    }
+  }
+
   void poll(BatchOrder order, long nowNanos) {
+    if (!hasPolled) {
+      peerHeartbeatNanos = nowNanos;
+    }
     adoptCheckpoints(order.getCheckpoint(), nowNanos);
     if (position.getNextBatch() >= order.getNextBatch() || !hasPolled) {
       ownProgressNanos = nowNanos;
@@ -113,7 +131,7 @@ final class ScoringDriver {
     boolean isOverdue =
         nowNanos - ownProgressNanos > TAKEOVER_NANOS
             && nowNanos - peerProgressNanos > TAKEOVER_NANOS;
-    if (pipeline == null && (isOverdue || (isFirstSink && !hasPolled))) {
+    if (pipeline == null && (isOverdue || nowNanos - peerHeartbeatNanos > SILENCE_NANOS)) {
       LOGGER.info("Driving the processors from micro-batch {}", position.getNextBatch());
       pipeline = new ScoringPipeline(environment, config, peers, learner, position);
     }
@@ -122,6 +140,13 @@ final class ScoringDriver {
       pipeline
           .poll(order, store.hasCapacity(), nowNanos)
           .ifPresent(shipment -> emitResults(shipment, nowNanos));
+      if (heartbeatInterval.tryRestart(nowNanos)) {
+        DriverHeartbeat.Builder heartbeat =
+            DriverHeartbeat.newBuilder().setNextBatch(position.getNextBatch());
+        environment
+            .getNetwork()
+            .send(peerId, NodeMessage.newBuilder().setDriverHeartbeat(heartbeat).build());
+      }
     }
   }
 

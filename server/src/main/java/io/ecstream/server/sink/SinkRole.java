@@ -57,6 +57,7 @@ public final class SinkRole implements Role {
     switch (message.getKindCase()) {
       case MANIFESTS, PIECE_REPLIES -> driver.handleProcessingMessage(message);
       case RESULT_SHIPMENT -> driver.handleShipment(message.getResultShipment(), nowNanos);
+      case DRIVER_HEARTBEAT -> driver.handleHeartbeat(message.getDriverHeartbeat(), nowNanos);
       case FETCH_RESULTS -> repair.handleFetchResults(message.getFetchResults());
       case FETCHED_RESULTS -> repair.handleFetchedResults(message.getFetchedResults(), nowNanos);
       default -> {}

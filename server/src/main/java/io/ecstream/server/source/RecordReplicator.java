@@ -2,32 +2,34 @@ package io.ecstream.server.source;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.holder.HolderNode;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.source.CopyTargets.Target;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.StoreOutcome;
 import io.ecstream.server.wire.StoreRecord;
 import io.micrometer.core.instrument.Counter;
-import java.util.ArrayList;
+import io.micrometer.core.instrument.Timer;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Syncs each new record on this source and on one other node: the next source, or a sink while no
- * other source keeps up. Records finish in the order in which they started.
+ * Syncs each new record on this source and on one other node: see {@link CopyTargets}. Records
+ * finish in the order in which they started.
  */
 final class RecordReplicator {
-  /** How long a copy may lag behind this node's own sync before it is also sent elsewhere. */
-  private static final long HEDGE_NANOS = 40_000_000;
+  /** How long after this node's own sync a target may confirm nothing before it is replaced. */
+  private static final long SILENCE_NANOS = 50_000_000;
 
-  private static final long PENALTY_NANOS = 500_000_000;
+  /** How long a target that confirms other records may take for one, before it counts as lost. */
+  private static final long LOSS_NANOS = 400_000_000;
+
   private static final long STALL_NANOS = 250_000_000;
   private static final long ABANDON_NANOS = 2_000_000_000;
 
@@ -37,7 +39,7 @@ final class RecordReplicator {
     final Consumer<RecordReference> completion;
     boolean isSyncedLocally;
     boolean hasFailedLocally;
-    @Nullable String targetId;
+    @Nullable Target target;
     long waitStartNanos;
     @Nullable String remoteHolderId;
 
@@ -46,25 +48,34 @@ final class RecordReplicator {
       this.startNanos = startNanos;
       this.completion = completion;
     }
+
+    void assignTarget(@Nullable Target newTarget) {
+      if (target != null) {
+        target.unconfirmedBytes -= record.getPayload().size();
+      }
+      if (newTarget != null) {
+        newTarget.unconfirmedBytes += record.getPayload().size();
+      }
+      target = newTarget;
+    }
   }
 
   private final Environment environment;
   private final HolderNode node;
-  private final List<String> candidateIds = new ArrayList<>();
+  private final CopyTargets targets;
   private final LinkedHashMap<RecordId, PendingRecord> pendingRecords = new LinkedHashMap<>();
   private final Interval hedgeInterval = new Interval(2);
   private final Counter hedgeCounter;
+  private final Timer syncTimer;
   private long nextIndex;
+  private long lastFinishNanos;
 
   RecordReplicator(Environment environment, ClusterConfig config, HolderNode node) {
     this.environment = environment;
     this.node = node;
-    List<String> sourceIds = config.getNodeIds(NodeRole.SOURCE);
-    int ownIndex = sourceIds.indexOf(environment.getNodeId());
-    candidateIds.addAll(sourceIds.subList(ownIndex + 1, sourceIds.size()));
-    candidateIds.addAll(sourceIds.subList(0, ownIndex));
-    // The last sink is normally the standby, which has the most capacity to spare.
-    candidateIds.addAll(config.getNodeIds(NodeRole.SINK).reversed());
+    lastFinishNanos = environment.getNanoTime();
+    targets = new CopyTargets(environment.getNodeId(), config, node.getPeers(), lastFinishNanos);
+    syncTimer = environment.getMeterRegistry().timer("ecstream.source.sync.latency");
     hedgeCounter = environment.getMeterRegistry().counter("ecstream.source.copy.hedges");
   }
 
@@ -99,16 +110,23 @@ final class RecordReplicator {
   }
 
   void handleStoreOutcome(String senderId, StoreOutcome outcome) {
+    long nowNanos = environment.getNanoTime();
+    if (outcome.getIsSynced()) {
+      targets.recordSync(senderId, nowNanos);
+    }
     PendingRecord pending = pendingRecords.get(outcome.getId());
     if (pending == null || pending.remoteHolderId != null) {
       return;
     }
     if (outcome.getIsSynced()) {
       pending.remoteHolderId = senderId;
+      pending.assignTarget(null);
     } else {
-      node.getPeers().penalizePeer(senderId, environment.getNanoTime() + PENALTY_NANOS);
-      if (senderId.equals(pending.targetId) && findAvailableCandidate() != null) {
-        pending.targetId = null;
+      targets.penalizeTarget(senderId, nowNanos);
+      if (pending.target != null
+          && pending.target.nodeId.equals(senderId)
+          && targets.findAvailableTarget(nowNanos) != null) {
+        sendCopy(pending, nowNanos);
       }
     }
   }
@@ -117,9 +135,11 @@ final class RecordReplicator {
     return pendingRecords.isEmpty();
   }
 
-  /** Returns whether the oldest record has been unable to get two copies for too long. */
+  /** Returns whether records have waited for too long without any getting two copies. */
   boolean isStalled(long nowNanos) {
-    return !isIdle() && nowNanos - pendingRecords.firstEntry().getValue().startNanos > STALL_NANOS;
+    return !isIdle()
+        && nowNanos - lastFinishNanos > STALL_NANOS
+        && nowNanos - pendingRecords.firstEntry().getValue().startNanos > STALL_NANOS;
   }
 
   void poll(long nowNanos) {
@@ -145,47 +165,38 @@ final class RecordReplicator {
             .setPayloadBytes(pending.record.getPayload().size());
     if (isSyncedTwice) {
       reference.addHolderIds(environment.getNodeId()).addHolderIds(pending.remoteHolderId);
+      lastFinishNanos = nowNanos;
+      syncTimer.record(nowNanos - pending.startNanos, TimeUnit.NANOSECONDS);
     }
+    pending.assignTarget(null);
     pending.completion.accept(reference.build());
     return true;
   }
 
+  /** A target that confirms other records is only behind, and a second copy would add to that. */
   private void hedgeCopy(PendingRecord pending, long nowNanos) {
     if (pending.remoteHolderId != null) {
       return;
     }
-    if (pending.targetId != null && environment.getNetwork().isConnected(pending.targetId)) {
-      if (!pending.isSyncedLocally || nowNanos - pending.waitStartNanos < HEDGE_NANOS) {
+    Target target = pending.target;
+    if (target != null && environment.getNetwork().isConnected(target.nodeId)) {
+      long waitNanos = pending.isSyncedLocally ? nowNanos - pending.waitStartNanos : 0;
+      if (Math.min(waitNanos, nowNanos - target.lastSyncNanos) >= SILENCE_NANOS) {
+        targets.penalizeTarget(target.nodeId, nowNanos);
+      } else if (waitNanos < LOSS_NANOS) {
         return;
       }
-      node.getPeers().expectReply(pending.targetId, pending.waitStartNanos);
-      node.getPeers().penalizePeer(pending.targetId, nowNanos + PENALTY_NANOS);
       hedgeCounter.increment();
     }
     sendCopy(pending, nowNanos);
   }
 
-  /** Sends to the best available node; if there is none, tries the others in turn. */
   private void sendCopy(PendingRecord pending, long nowNanos) {
-    String targetId = findAvailableCandidate();
-    if (targetId == null) {
-      targetId =
-          candidateIds.get((candidateIds.indexOf(pending.targetId) + 1) % candidateIds.size());
-    }
-    pending.targetId = targetId;
+    Target target = targets.selectTarget(pending.target, nowNanos);
+    pending.assignTarget(target);
     pending.waitStartNanos = nowNanos;
     environment
         .getNetwork()
-        .send(targetId, NodeMessage.newBuilder().setStoreRecord(pending.record).build());
-  }
-
-  private @Nullable String findAvailableCandidate() {
-    long nowNanos = environment.getNanoTime();
-    for (String candidateId : candidateIds) {
-      if (node.getPeers().isAvailable(candidateId, nowNanos)) {
-        return candidateId;
-      }
-    }
-    return null;
+        .send(target.nodeId, NodeMessage.newBuilder().setStoreRecord(pending.record).build());
   }
 }

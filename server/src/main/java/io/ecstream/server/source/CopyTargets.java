@@ -1,0 +1,84 @@
+package io.ecstream.server.source;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.runtime.PeerMonitor;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that can hold a source's second copy. The one with the fewest unconfirmed bytes is
+ * chosen, and a sink only if every other source is unavailable or far behind.
+ */
+final class CopyTargets {
+  private static final long SINK_BIAS_BYTES = 8 << 20;
+  private static final long PENALTY_NANOS = 500_000_000;
+
+  /** One candidate. */
+  static final class Target {
+    final String nodeId;
+    private final long biasBytes;
+    long unconfirmedBytes;
+    long lastSyncNanos;
+
+    private Target(String nodeId, long biasBytes, long nowNanos) {
+      this.nodeId = nodeId;
+      this.biasBytes = biasBytes;
+      lastSyncNanos = nowNanos;
+    }
+
+    private long getCost() {
+      return biasBytes + unconfirmedBytes;
+    }
+  }
+
+  private final PeerMonitor peers;
+  private final List<Target> targets = new ArrayList<>();
+
+  CopyTargets(String sourceId, ClusterConfig config, PeerMonitor peers, long nowNanos) {
+    this.peers = peers;
+    List<String> sourceIds = config.getNodeIds(NodeRole.SOURCE);
+    for (int step = 1; step < sourceIds.size(); step++) {
+      String nodeId = sourceIds.get((sourceIds.indexOf(sourceId) + step) % sourceIds.size());
+      targets.add(new Target(nodeId, 0, nowNanos));
+    }
+    // The last sink is normally the standby, which has the most capacity to spare.
+    long biasBytes = 0;
+    for (String sinkId : config.getNodeIds(NodeRole.SINK).reversed()) {
+      biasBytes += SINK_BIAS_BYTES;
+      targets.add(new Target(sinkId, biasBytes, nowNanos));
+    }
+  }
+
+  /** Returns the best available target; if there is none, the one after {@code previous}. */
+  Target selectTarget(@Nullable Target previous, long nowNanos) {
+    Target best = findAvailableTarget(nowNanos);
+    return best != null ? best : targets.get((targets.indexOf(previous) + 1) % targets.size());
+  }
+
+  @Nullable Target findAvailableTarget(long nowNanos) {
+    Target best = null;
+    for (Target target : targets) {
+      if ((best == null || target.getCost() < best.getCost())
+          && peers.isAvailable(target.nodeId, nowNanos)) {
+        best = target;
+      }
+    }
+    return best;
+  }
+
+  void recordSync(String nodeId, long nowNanos) {
+    for (Target target : targets) {
+      if (target.nodeId.equals(nodeId)) {
+        target.lastSyncNanos = nowNanos;
+      }
+    }
+  }
+
+  /** Avoids a node for a while, and after that until it has answered a ping. */
+  void penalizeTarget(String nodeId, long nowNanos) {
+    peers.expectReply(nodeId, nowNanos);
+    peers.penalizePeer(nodeId, nowNanos + PENALTY_NANOS);
+  }
+}
