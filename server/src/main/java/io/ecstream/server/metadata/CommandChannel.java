@@ -41,6 +41,10 @@ final class CommandChannel {
   private final long token;
   private final Deque<PendingCommand> queue = new ArrayDeque<>();
   private final Interval retryInterval = new Interval(50);
+
+  /** Fewer, larger commits cost the controllers less and give the sinks longer runs to dispatch. */
+  private final Interval proposalInterval = new Interval(5);
+
   private List<PendingCommand> inFlightCommands = List.of();
   private ByteString inFlightProposal = ByteString.EMPTY;
   private long inFlightSequence;
@@ -101,7 +105,7 @@ final class CommandChannel {
       if (retryInterval.tryRestart(nowNanos)) {
         sendProposal(inFlightProposal, true);
       }
-    } else if (!queue.isEmpty()) {
+    } else if (!queue.isEmpty() && proposalInterval.tryRestart(nowNanos)) {
       proposeQueuedCommands(session.getNextSequence());
       retryInterval.restart(nowNanos);
     }

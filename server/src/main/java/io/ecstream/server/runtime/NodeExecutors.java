@@ -15,14 +15,17 @@ import java.util.concurrent.ThreadFactory;
  */
 public record NodeExecutors(RoleExecutor role, Executor compute, Executor blocking) {
   /**
-   * Returns a role thread, one worker per core, and a thread for each blocking task in progress.
+   * Enough for 10 GB/s of encoding. Workers take turns, so more of them only have colder caches.
    */
+  private static final int MAX_WORKER_COUNT = 4;
+
+  /** Returns a role thread, a few workers, and a thread for each blocking task in progress. */
   public static NodeExecutors createPooled(
       UncaughtExceptionHandler failureHandler, MeterRegistry registry) {
     return new NodeExecutors(
         new RoleThread(createThreadFactory("role", failureHandler), registry),
         Executors.newFixedThreadPool(
-            Runtime.getRuntime().availableProcessors(),
+            Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors()),
             createThreadFactory("worker", failureHandler)),
         Executors.newCachedThreadPool(createThreadFactory("disk", failureHandler)));
   }

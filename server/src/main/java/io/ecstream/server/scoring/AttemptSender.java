@@ -20,7 +20,7 @@ import java.util.Set;
 /** Sends the two halves of an attempt: the dispatch to a holder, and the models to processors. */
 final class AttemptSender {
   /** A run shares one message per processor, which saves wake-ups but delays its first batch. */
-  private static final int MAX_RUN_BYTES = 1500 << 10;
+  private static final int MAX_RUN_BYTES = 3 << 20;
 
   private static final int MAX_RUN_BATCHES = 32;
 

@@ -24,6 +24,9 @@ final class SegmentedLog implements RecordLog {
   /** Beyond this size a write gains no throughput, and delays its first record. */
   private static final int MAX_WRITE_BYTES = 2 << 20;
 
+  /** Smaller queues wait for a running write: every write and sync has a fixed cost in CPU time. */
+  private static final int MIN_CONCURRENT_WRITE_BYTES = 1 << 20;
+
   /** Bounds the threads and direct buffers that reads occupy. */
   private static final int MAX_CONCURRENT_READS = 8;
 
@@ -45,6 +48,7 @@ final class SegmentedLog implements RecordLog {
 
   private final Environment environment;
   private final LogLayout layout;
+  private final int minConcurrentWriteBytes;
   private final DiskExecutor executor;
   private final SegmentPool pool;
   private final Deque<Append> queuedAppends = new ArrayDeque<>();
@@ -54,6 +58,7 @@ final class SegmentedLog implements RecordLog {
   private final Deque<Segment> idleSegments = new ArrayDeque<>();
 
   private List<StoredRecord> recoveredRecords;
+  private long queuedBytes;
   private int runningWriteCount;
   private int runningReadCount;
   private long backoffEndNanos;
@@ -62,6 +67,7 @@ final class SegmentedLog implements RecordLog {
   SegmentedLog(Environment environment, Disk disk, LogLayout layout) throws IOException {
     this.environment = environment;
     this.layout = layout;
+    minConcurrentWriteBytes = Math.min(MIN_CONCURRENT_WRITE_BYTES, layout.segmentBytes() / 8);
     executor = new DiskExecutor(environment, disk, layout.name());
     pool = new SegmentPool(environment, executor, layout);
     recoveredRecords = List.copyOf(pool.recoverRecords(disk));
@@ -83,7 +89,9 @@ final class SegmentedLog implements RecordLog {
           "key has %d bytes and value has %d; the limits are %d and %d"
               .formatted(key.size(), value.size(), MAX_KEY_BYTES, MAX_VALUE_BYTES));
     }
-    queuedAppends.add(new Append(key, value, completion));
+    Append append = new Append(key, value, completion);
+    queuedAppends.add(append);
+    queuedBytes += append.getRecordBytes();
     startWrites();
   }
 
@@ -115,17 +123,25 @@ final class SegmentedLog implements RecordLog {
   }
 
   private void startWrites() {
-    while (!queuedAppends.isEmpty() && runningWriteCount < layout.maxConcurrentWrites()) {
+    while (!queuedAppends.isEmpty()
+        && runningWriteCount < layout.maxConcurrentWrites()
+        && (runningWriteCount == 0 || queuedBytes >= minConcurrentWriteBytes)) {
       Optional<Segment> segment = takeSegment(queuedAppends.element().getRecordBytes());
       if (segment.isPresent()) {
         startWrite(segment.get());
       } else if (runningWriteCount > 0) {
         return; // The segment of a running write may have space left.
       } else {
-        Append append = queuedAppends.remove();
+        Append append = takeAppend();
         environment.execute(() -> append.completion().accept(Optional.empty()));
       }
     }
+  }
+
+  private Append takeAppend() {
+    Append append = queuedAppends.remove();
+    queuedBytes -= append.getRecordBytes();
+    return append;
   }
 
   /** Returns a segment that is empty or has space for {@code recordBytes}. */
@@ -147,7 +163,7 @@ final class SegmentedLog implements RecordLog {
     List<Append> appends = new ArrayList<>();
     List<Frame> frames = new ArrayList<>();
     do {
-      Append append = queuedAppends.remove();
+      Append append = takeAppend();
       appends.add(append);
       frames.add(new Frame(segment.generation, endPosition, append.key(), append.value()));
       endPosition += append.getRecordBytes();
