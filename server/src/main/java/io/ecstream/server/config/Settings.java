@@ -12,5 +12,5 @@ import java.time.Duration;
  *     replies is dispatched again
  */
 public record Settings(long maxBacklogBytes, Plan plan, Duration maxHedgeDelay) {
-  public static final Settings DEFAULTS = new Settings(8L << 30, Plan.AUTO, Duration.ofMillis(20));
+  public static final Settings DEFAULTS = new Settings(8L << 30, Plan.AUTO, Duration.ofMillis(50));
 }

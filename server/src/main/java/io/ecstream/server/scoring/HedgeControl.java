@@ -82,9 +82,7 @@ final class HedgeControl {
       // This thread was delayed, so the replies may be waiting in its sockets.
       return;
     }
-    long delayNanos =
-        Math.clamp(
-            (long) (ROUND_TRIPS_PER_DELAY * roundTripNanos), maxDelayNanos / 2, maxDelayNanos);
+    long delayNanos = computeDelayNanos();
     boolean isOutputStopped = nowNanos - lastProgressNanos >= delayNanos;
     Attempt checkedAttempt = null;
     for (BatchTask task : tasks) {
@@ -104,6 +102,11 @@ final class HedgeControl {
       }
       checkedAttempt = task.attempt;
     }
+  }
+
+  private long computeDelayNanos() {
+    return Math.clamp(
+        (long) (ROUND_TRIPS_PER_DELAY * roundTripNanos), maxDelayNanos / 5, maxDelayNanos);
   }
 
   /** Checks the first waiting task of an attempt; the others share its fate. */
@@ -157,7 +160,7 @@ final class HedgeControl {
   /** A holder that has completed other micro-batches within the hedge delay is only behind. */
   private boolean isHolderDelivering(String holderId, long nowNanos) {
     Long deliveryNanos = deliveryNanosByHolder.get(holderId);
-    return deliveryNanos != null && nowNanos - deliveryNanos < maxDelayNanos / 2;
+    return deliveryNanos != null && nowNanos - deliveryNanos < computeDelayNanos();
   }
 
   void penalizeHolder(Attempt attempt, long nowNanos) {
