@@ -37,7 +37,7 @@ record RaftSettings(ClusterConfig config, String nodeId, int snapshotInterval, i
   static final int MAX_ELECTION_TIMEOUT_MILLIS = 180;
 
   RaftSettings(ClusterConfig config, String nodeId) {
-    this(config, nodeId, 8192, 4 << 20);
+    this(config, nodeId, 4096, 4 << 20);
   }
 
   Path getStorageDirectory() {
@@ -70,8 +70,9 @@ record RaftSettings(ClusterConfig config, String nodeId, int snapshotInterval, i
     InboundFilter filter =
         new InboundFilter(
             gate, call -> tlsDirectory == null || RaftTls.isCallerAmong(call, controllerIds));
+    // An append only queues its entries, so the I/O thread handles it without a thread switch.
     GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (builder, types) -> builder.intercept(filter));
+        parameters, (builder, types) -> builder.directExecutor().intercept(filter));
     return parameters;
   }
 
@@ -109,7 +110,9 @@ record RaftSettings(ClusterConfig config, String nodeId, int snapshotInterval, i
     RaftServerConfigKeys.setStorageDir(properties, List.of(getStorageDirectory().toFile()));
     Log.Appender.setBufferByteLimit(properties, MAX_LOG_ENTRY_SIZE);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
-    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(segmentBytes));
+    Log.setPreallocatedSize(properties, SizeInBytes.ONE_MB);
+    // Composing moves each append to a thread pool first.
+    Log.setAppendEntriesComposeEnabled(properties, false);
     // Logging the commit index would double the number of syncs.
     Log.setLogMetadataEnabled(properties, false);
     // Cuts the open segment at a torn or damaged entry. That leaves an old log, which admission

@@ -115,6 +115,9 @@ final class ControllerBenchmark implements Role {
   private static void printLatencies(String phase, Stream<Long> latencyNanos) {
     double[] millis = latencyNanos.mapToDouble(nanos -> nanos / 1e6).sorted().toArray();
     int count = millis.length;
+    if (count == 0) {
+      return;
+    }
     System.out.printf(
         "%s, %d proposals: p50 %.2f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms%n",
         phase,
