@@ -18,13 +18,13 @@ set -a
 : "${KEEP_LOGS:=0}"
 : "${SYNC_EVENTS:=0}"
 # journal/flink-peer.md has the measurements behind the remaining defaults.
-: "${PARTITION_COUNT:=4}"
+: "${PARTITION_COUNT:=8}"
 : "${SOURCE_PARALLELISM:=4}"
 : "${TASK_MANAGER_COUNT:=2}"
 : "${SEGMENT_MIB:=32}"
 : "${RETENTION_MIB:=4096}"
 : "${LINGER_MS:=5}"
-: "${MAX_IN_FLIGHT_REQUESTS:=5}"
+: "${MAX_IN_FLIGHT_REQUESTS:=1}"
 : "${CHECKPOINT_INTERVAL_MS:=25}"
 : "${CHECKPOINT_STORAGE:=jobmanager}"
 : "${TRANSACTION_NAMING:=INCREMENTING}"
@@ -72,7 +72,7 @@ trap 'exit 130' INT TERM
 read -ra gc_options <<<"$GC_OPTIONS"
 java_command=("${JAVA_HOME:+$JAVA_HOME/bin/}java" -Djava.net.preferIPv4Stack=true -XX:-UsePerfData
   "${gc_options[@]}" -XX:+UseTransparentHugePages "-Djava.io.tmpdir=$RUN_DIRECTORY"
-  -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
+  -Xlog:disable -Xlog:all=warning:stderr -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
   -Dorg.slf4j.simpleLogger.log.org.apache.flink.metrics.MetricGroup=error
   -Dorg.slf4j.simpleLogger.showDateTime=true -Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS)
 kafka_command=("${java_command[@]}" -cp "$(<broker/target/classpath.txt)")
