@@ -3,6 +3,10 @@ package io.ecstream.kafka;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
 import io.ecstream.protocol.InvalidEventException;
+import io.ecstream.client.Event;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -14,6 +18,9 @@ import org.apache.kafka.common.KafkaException;
  * cursor of each request, so the cluster commits them atomically with the events.
  */
 public final class KafkaImporter {
+  /** A record's event, or else its fault. */
+  private record DecodedRecord(int partition, long offset, @Nullable Event event, String fault) {}
+
   private final Producer producer;
   private final ImportOptions options;
   private final TopicPosition position;
@@ -55,7 +62,7 @@ public final class KafkaImporter {
     try {
       while (!options.stopsAtEnd() || !reader.hasReachedInitialEnd()) {
         ConsumerRecords<byte[], byte[]> records = reader.pollRecords();
-        for (ConsumerRecord<byte[], byte[]> record : records) {
+        for (DecodedRecord record : decodeRecords(records)) {
           addRecord(record);
         }
         // These also pass transaction markers and aborted records.
@@ -73,13 +80,29 @@ public final class KafkaImporter {
     producer.flush();
   }
 
-  private void addRecord(ConsumerRecord<byte[], byte[]> record) throws InterruptedException {
+  /** Parsing JSON is most of the work, so it uses every core. The order is kept. */
+  private List<DecodedRecord> decodeRecords(ConsumerRecords<byte[], byte[]> records) {
+    List<ConsumerRecord<byte[], byte[]>> list = new ArrayList<>(records.count());
+    records.forEach(list::add);
+    return list.parallelStream().map(this::decodeRecord).toList();
+  }
+
+  private DecodedRecord decodeRecord(ConsumerRecord<byte[], byte[]> record) {
     try {
-      request.addEvent(decoder.decodeEvent(record.key(), record.value()));
+      Event event = decoder.decodeEvent(record.key(), record.value());
+      return new DecodedRecord(record.partition(), record.offset(), event, "");
     } catch (InvalidEventException e) {
+      return new DecodedRecord(record.partition(), record.offset(), null, e.getReason());
+    }
+  }
+
+  private void addRecord(DecodedRecord record) throws InterruptedException {
+    if (record.event() != null) {
+      request.addEvent(record.event());
+    } else {
       String problem =
           "topic '%s', partition %d, offset %d: %s"
-              .formatted(record.topic(), record.partition(), record.offset(), e.getReason());
+              .formatted(options.topic(), record.partition(), record.offset(), record.fault());
       if (!options.skipsInvalidRecords()) {
         throw new KafkaException(problem + ". To continue without it, pass --skip-invalid");
       }
