@@ -136,6 +136,9 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(packages)
+        // It sleeps while the JIT compiles, before a node takes traffic, and yields no value.
+        .and()
+        .doNotHaveFullyQualifiedName("io.ecstream.core.numeric.VectorWarmUp")
         .should()
         .accessTargetWhere(CLOCK.or(THREADS).or(INPUT_OUTPUT).or(UNSEEDED_RANDOMNESS))
         .check(CLASSES);
