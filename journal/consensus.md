@@ -104,11 +104,14 @@ timeouts. They are 120 to 180 ms instead of 150 to 300.
 | Controllers alone: leader's disk full | 321, 313 |
 | 10 processors, 50,000 events/s, output gap: leader killed, paused, killed and erased | 859, 332, 600 |
 | The same run: follower paused and resumed, follower erased | no gap above 90 |
+| 10 processors, 20,000 events/s, load average 105: leader killed, paused, killed and erased | 529, 288, 602 |
+| The same run: follower paused and resumed | no gap above 90 |
 
-The controller-only kill and pause runs were at a load average of about 200. The cluster run checked
+The controller-only kill and pause runs were at a load average of about 200. The first cluster run checked
 5,375,000 results, none wrong or missing. It also had gaps of 1.6 to 3.1 s, unprovoked elections and
 refused events, when the host was short of memory and the controllers logged pauses of their own of up
-to 3.3 s.
+to 3.3 s. The second checked 1,250,000 results, with none wrong, missing or refused, and had no
+unprovoked election after start-up. Its longest gap in acknowledgements was 724 ms.
 
 Open: on a busy machine a JVM that leads for the first time takes about 300 ms to send its first
 append, presumably loading classes, and is sometimes deposed before that. An ahead-of-time cache

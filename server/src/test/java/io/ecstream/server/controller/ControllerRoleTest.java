@@ -230,7 +230,7 @@ class ControllerRoleTest {
 
     @Override
     public boolean send(String nodeId, NodeMessage message) {
-      return messages.computeIfAbsent(nodeId, key -> new ArrayList<>()).add(message);
+      return messages.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(message);
     }
 
     @Override
