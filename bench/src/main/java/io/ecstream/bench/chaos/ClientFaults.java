@@ -7,6 +7,7 @@ import io.ecstream.client.Subscriber;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 
 /** Faults in which clients misbehave. */
 record ClientFaults(FaultContext context) {
@@ -21,19 +22,15 @@ record ClientFaults(FaultContext context) {
 
   /** Floods beside a subscriber that does not read, until the backlog bound refuses the flood. */
   void stallSubscriber() throws ExecutionException, InterruptedException {
+    // A source refuses a flood from three quarters of the bound on.
     long fullBytes = context.getConfig().settings().maxBacklogBytes() * 7 / 10;
     try (Subscriber _ = context.audit().openSubscriber()) {
-      long[] progress = {-1, System.nanoTime()};
+      StallDetector detector = new StallDetector();
       floodUntil(
-          flood -> {
-            if (flood.getAcknowledgedCount() > progress[0]) {
-              progress[0] = flood.getAcknowledgedCount();
-              progress[1] = System.nanoTime();
-            }
-            return System.nanoTime() - progress[1] > Duration.ofSeconds(1).toNanos()
-                && flood.getStatus().problem().contains("backlog")
-                && context.probe().readBacklogBytes() >= fullBytes;
-          });
+          flood ->
+              detector.hasStalled(flood.getAcknowledgedCount())
+                  && flood.getStatus().problem().contains("backlog")
+                  && context.probe().readBacklogBytes() >= fullBytes);
     }
     context.audit().compareAndRelease();
   }
@@ -67,11 +64,21 @@ record ClientFaults(FaultContext context) {
     clients.sendEvents(current, 1);
   }
 
-  private interface FloodCondition {
-    boolean isMet(RecordingProducer flood);
+  /** Tells whether a count has not grown for a second. */
+  private static final class StallDetector {
+    private long lastCount = -1;
+    private long lastGrowthNanos;
+
+    boolean hasStalled(long count) {
+      if (count > lastCount) {
+        lastCount = count;
+        lastGrowthNanos = System.nanoTime();
+      }
+      return System.nanoTime() - lastGrowthNanos > Duration.ofSeconds(1).toNanos();
+    }
   }
 
-  private void floodUntil(FloodCondition condition)
+  private void floodUntil(Predicate<RecordingProducer> condition)
       throws ExecutionException, InterruptedException {
     Clients clients = context.clients();
     List<RecordingProducer> steadyProducers = clients.getSteadyProducers();
@@ -92,7 +99,7 @@ record ClientFaults(FaultContext context) {
           () -> {
             sender.throwIfFailed();
             checkBackpressure(flood, countRefusals(steadyProducers) - earlierRefusalCount);
-            return condition.isMet(flood);
+            return condition.test(flood);
           });
     }
     context

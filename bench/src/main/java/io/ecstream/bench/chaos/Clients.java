@@ -35,6 +35,7 @@ final class Clients implements AutoCloseable {
   private static final Duration SCHEDULE_DURATION = Duration.ofDays(30);
 
   private final ClientConfig clientConfig;
+  private final long windowBytes;
   private final Workload workload;
   private final SendSchedule schedule;
   private final RunClock clock = RunClock.startAfter(RAMP_DURATION.toNanos());
@@ -47,6 +48,7 @@ final class Clients implements AutoCloseable {
   Clients(ClusterConfig config, ChaosSpec spec, Violations violations) throws InterruptedException {
     this.violations = violations;
     clientConfig = ClientConfigs.create(config).withTimeout(Liveness.TIMEOUT);
+    windowBytes = config.settings().maxBacklogBytes();
     workload = new Workload(config.job(), spec.seed(), spec.labelShare());
     int steadyCount = STEADY_PRODUCERS_PER_SOURCE * clientConfig.sourceAddresses().size();
     schedule =
@@ -70,12 +72,14 @@ final class Clients implements AutoCloseable {
     }
   }
 
-  /** Opens a producer that prefers the next source in turn. */
+  /**
+   * Opens a producer that prefers the next source in turn. Its window is as large as the backlog
+   * bound, so that the source, not the client, has to stop a flood.
+   */
   RecordingProducer openProducer(String producerId) throws InterruptedException {
     int index = producers.size();
     ProducerOptions options =
-        ProducerOptions.DEFAULTS.withPreferredSourceIndex(
-            index % clientConfig.sourceAddresses().size());
+        new ProducerOptions(windowBytes, index % clientConfig.sourceAddresses().size());
     producers.add(
         new RecordingProducer(index, Producer.open(clientConfig, producerId, options), clock));
     return producers.getLast();

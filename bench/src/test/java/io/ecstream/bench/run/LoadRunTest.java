@@ -1,0 +1,89 @@
+package io.ecstream.bench.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.bench.check.StartState;
+import io.ecstream.bench.load.LoadTarget;
+import io.ecstream.bench.load.LoadTarget.Acknowledgement;
+import io.ecstream.bench.load.SingleProcessTarget;
+import io.ecstream.bench.workload.Workload;
+import io.ecstream.core.model.Job;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ResultBatch;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.Test;
+
+class LoadRunTest {
+  private static final Job JOB = Workload.createJob(5);
+  private static final LoadSpec LOAD =
+      new LoadSpec(1000, Duration.ZERO, Duration.ofSeconds(1), 1, 7, 1, 500);
+
+  @Test
+  void stalledSenderCountsAsLatencyOfEveryEventThatWasDue() throws Exception {
+    Map<String, Object> figures = measureLoad(Duration.ofMillis(900), Acknowledgement.ACCEPTED);
+    assertThat(figures).containsEntry("checked_count", 1000L).containsEntry("refused_count", 0L);
+    assertThat((Double) figures.get("latency_p50_ms")).isGreaterThanOrEqualTo(399);
+    assertThat((Double) figures.get("max_output_gap_ms")).isGreaterThanOrEqualTo(900);
+  }
+
+  @Test
+  void refusedEventIsInfinitelyLate() throws Exception {
+    Map<String, Object> figures =
+        measureLoad(Duration.ZERO, Acknowledgement.ACCEPTED_AFTER_REFUSAL);
+    assertThat((Long) figures.get("refused_count")).isPositive();
+    assertThat(figures).containsEntry("latency_max_ms", Double.POSITIVE_INFINITY);
+  }
+
+  private static Map<String, Object> measureLoad(Duration firstDelay, Acknowledgement firstOutcome)
+      throws ExecutionException, InterruptedException {
+    try (LoadTarget target = new FaultyTarget(firstDelay, firstOutcome)) {
+      LoadRun run = new LoadRun(LOAD, new Workload(JOB, LOAD.seed(), 1), target, _ -> {});
+      BenchReport report = run.runLoad(run.startClock()).createReport();
+      assertThat(report.getViolations()).isEmpty();
+      return report.getFigures();
+    }
+  }
+
+  /** Delays its first request, and gives that request a chosen outcome. */
+  private static final class FaultyTarget implements LoadTarget {
+    private final LoadTarget target = new SingleProcessTarget(JOB);
+    private final Duration firstDelay;
+    private final Acknowledgement firstOutcome;
+    private boolean hasSent;
+
+    FaultyTarget(Duration firstDelay, Acknowledgement firstOutcome) {
+      this.firstDelay = firstDelay;
+      this.firstOutcome = firstOutcome;
+    }
+
+    @Override
+    public StartState getStartState() {
+      return target.getStartState();
+    }
+
+    @Override
+    public CompletableFuture<Acknowledgement> sendRequest(int producer, EventColumns events)
+        throws InterruptedException {
+      if (hasSent) {
+        return target.sendRequest(producer, events);
+      }
+      hasSent = true;
+      Thread.sleep(firstDelay);
+      return target.sendRequest(producer, events).thenApply(_ -> firstOutcome);
+    }
+
+    @Override
+    public List<ResultBatch> pollResults() throws InterruptedException {
+      return target.pollResults();
+    }
+
+    @Override
+    public void close() {
+      target.close();
+    }
+  }
+}

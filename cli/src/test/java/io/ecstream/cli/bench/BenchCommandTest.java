@@ -1,0 +1,76 @@
+package io.ecstream.cli.bench;
+
+import static io.ecstream.cli.CommandResult.runCommand;
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.ecstream.bench.run.TemporaryCluster;
+import io.ecstream.bench.workload.Workload;
+import io.ecstream.launcher.ClusterSpec;
+import io.ecstream.launcher.CodeParameters;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void checksEveryResultOfASingleProcess() throws IOException {
+    Path timeline = directory.resolve("timeline.csv");
+    runBench("--single-process", "--request-events", 1, "--timeline", timeline);
+    assertThat(
+            Files.readAllLines(timeline).stream()
+                .skip(1)
+                .mapToLong(line -> Long.parseLong(line.split(",", -1)[1]))
+                .sum())
+        .isEqualTo(1500);
+  }
+
+  @Test
+  void killsAndRestartsProcessorsOfANewClusterAndRemovesIt() throws IOException {
+    JsonNode figures = runBench("--code", "2+1", "--processors", 3, "--directory", directory);
+    assertThat(figures.get("fault_node_count").asInt()).isEqualTo(1);
+    assertThat(figures.get("max_gap_at_rejoin_ms").isNumber()).isTrue();
+    assertThat(figures.get("bytes_sent_per_event").get("source").asDouble()).isGreaterThan(640);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void continuesFromTheModelOfARunningCluster() throws IOException, InterruptedException {
+    ClusterSpec spec = new ClusterSpec(Workload.createJob(3), 3, new CodeParameters(2, 1));
+    try (TemporaryCluster cluster = new TemporaryCluster(directory, spec, _ -> {})) {
+      cluster.startNodes();
+      Path config = cluster.getCluster().getConfigFile();
+      runBench("--config", config, "--fault", "pause", "--fault-node", "sink-0");
+      runBench("--config", config, "--label-share", 1);
+    }
+  }
+
+  @Test
+  void namesTheInvalidOption() {
+    assertThat(runForFailure("bench", "--label-share", 2)).contains("label share is 2.0");
+    assertThat(runForFailure("bench", "--fault-node", "sink-7", "--directory", directory))
+        .contains("sink-7");
+    assertThat(runCommand("bench", "--single-process", "--tls").errors())
+        .contains("--tls does not apply with --single-process");
+  }
+
+  private static JsonNode runBench(Object... options) throws IOException {
+    Stream<Object> common =
+        Stream.of("bench", "--json", "--rate", 500, "--warm-up", 0, "--duration", 3);
+    String output =
+        runSuccessfully(Stream.concat(common, Arrays.stream(options)).toArray()).output();
+    JsonNode figures = new ObjectMapper().readTree(output);
+    assertThat(figures.get("checked_count").asLong()).isEqualTo(1500);
+    assertThat(figures.get("wrong_count").asLong()).isZero();
+    return figures;
+  }
+}
