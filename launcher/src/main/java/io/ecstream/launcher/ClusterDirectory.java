@@ -40,11 +40,15 @@ public record ClusterDirectory(Path path) {
     return path.resolve("logs").resolve(nodeId + ".log");
   }
 
+  Path getRunDirectory() {
+    return path.resolve("run");
+  }
+
   Path getPidFile(String nodeId) {
-    return path.resolve("run").resolve(nodeId + ".pid");
+    return getRunDirectory().resolve(nodeId + ".pid");
   }
 
   Path getLockFile() {
-    return path.resolve("run").resolve("launcher.lock");
+    return getRunDirectory().resolve("launcher.lock");
   }
 }

@@ -22,11 +22,7 @@ public record ClusterSpec(
 
   public ClusterSpec {
     settings = List.copyOf(settings);
-    if (processorCount < 1 || processorCount % code.getGroupSize() != 0) {
-      throw new ConfigException(
-          "the processor count must be a positive multiple of %d, the group size of code %s; found %d"
-              .formatted(code.getGroupSize(), code, processorCount));
-    }
+    code.validateProcessorCount(processorCount);
     if (sourceCount < ClusterConfigValidator.MIN_SOURCE_COUNT) {
       throw new ConfigException(
           "the source count must be at least %d; found %d"

@@ -32,4 +32,12 @@ public record CodeParameters(int dataPieceCount, int parityPieceCount) {
   public String toString() {
     return dataPieceCount + "+" + parityPieceCount;
   }
+
+  void validateProcessorCount(int processorCount) {
+    if (processorCount < 1 || processorCount % getGroupSize() != 0) {
+      throw new ConfigException(
+          "the processor count must be a positive multiple of %d, the group size of code %s; found %d"
+              .formatted(getGroupSize(), this, processorCount));
+    }
+  }
 }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Generates the {@code cluster.yaml} and the certificates of a new cluster. */
 public final class ConfigGenerator {
@@ -64,23 +65,31 @@ public final class ConfigGenerator {
     for (NodeRole role :
         List.of(NodeRole.CONTROLLER, NodeRole.SOURCE, NodeRole.SINK, NodeRole.PROCESSOR)) {
       for (int index = 0; index < getNodeCount(spec, role); index++) {
-        String id = EnumNames.format(role) + "-" + index;
-        String host = placement.assignHost(role, index);
-        Supplier<String> addresses =
-            () -> new HostPort(host, placement.allocatePort(host)).toString();
-        nodes.add(
-            new NodeConfig(
-                id,
-                role,
-                addresses.get(),
-                role == NodeRole.SOURCE || role == NodeRole.SINK ? addresses.get() : null,
-                role == NodeRole.CONTROLLER ? addresses.get() : null,
-                addresses.get(),
-                dataRoot.resolve(id),
-                role == NodeRole.PROCESSOR ? index / spec.code().getGroupSize() : null));
+        Integer group = role == NodeRole.PROCESSOR ? index / spec.code().getGroupSize() : null;
+        nodes.add(createNode(role, index, group, placement, dataRoot));
       }
     }
     return nodes;
+  }
+
+  static String formatNodeId(NodeRole role, int index) {
+    return EnumNames.format(role) + "-" + index;
+  }
+
+  static NodeConfig createNode(
+      NodeRole role, int index, @Nullable Integer group, NodePlacement placement, Path dataRoot) {
+    String id = formatNodeId(role, index);
+    String host = placement.assignHost(role, index);
+    Supplier<String> addresses = () -> new HostPort(host, placement.allocatePort(host)).toString();
+    return new NodeConfig(
+        id,
+        role,
+        addresses.get(),
+        role == NodeRole.SOURCE || role == NodeRole.SINK ? addresses.get() : null,
+        role == NodeRole.CONTROLLER ? addresses.get() : null,
+        addresses.get(),
+        dataRoot.resolve(id),
+        group);
   }
 
   private static int getNodeCount(ClusterSpec spec, NodeRole role) {

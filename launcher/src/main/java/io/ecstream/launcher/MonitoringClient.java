@@ -1,5 +1,6 @@
 package io.ecstream.launcher;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.ConfigException;
 import io.ecstream.server.config.NodeConfig;
@@ -10,11 +11,13 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -62,6 +65,15 @@ public final class MonitoringClient {
       }
     } catch (IOException e) {
       return NodeState.UNREACHABLE;
+    }
+  }
+
+  /** Returns the nodes in the configuration that {@code sink} uses; none if it is unreachable. */
+  List<String> listKnownNodeIds(NodeConfig sink) {
+    try (InputStream body = openConnection(sink, "/status").getInputStream()) {
+      return new ObjectMapper().readTree(body).path("nodes").findValuesAsText("id");
+    } catch (IOException e) {
+      return List.of();
     }
   }
 

@@ -5,11 +5,12 @@ import picocli.CommandLine.Command;
 /** Groups the commands that manage a cluster's processes. */
 @Command(
     name = "cluster",
-    description = "Start, inspect and stop a cluster, or write its configuration.",
+    description = "Start, inspect, resize and stop a cluster, or write its configuration.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       StartCommand.class,
       StatusCommand.class,
+      ResizeCommand.class,
       StopCommand.class,
       InitCommand.class,
       CertificatesCommand.class

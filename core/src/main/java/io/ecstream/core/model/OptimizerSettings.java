@@ -13,7 +13,8 @@ public record OptimizerSettings(
   private static final double MAX_SGD_COEFFICIENT = 1e300;
   private static final double MAX_ADAPTIVE_COEFFICIENT = 1e100;
 
-  public static final OptimizerSettings DEFAULTS = new OptimizerSettings(Type.SGD, 2e-4, 0, 0, 100);
+  public static final OptimizerSettings DEFAULTS =
+      new OptimizerSettings(Type.SGD, Type.SGD.getDefaultLearningRate(), 0, 0, 100);
 
   public OptimizerSettings {
     double minLearningRate = type == Type.FTRL ? MIN_FTRL_LEARNING_RATE : 0;
@@ -51,6 +52,11 @@ public record OptimizerSettings(
   public enum Type {
     SGD,
     ADAGRAD,
-    FTRL
+    FTRL;
+
+    /** The adaptive rules normalize the gradient, so they need a far larger rate. */
+    public double getDefaultLearningRate() {
+      return this == SGD ? 2e-4 : 0.1;
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.ecstream.server.config;
 import io.ecstream.core.model.Job;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,5 +46,20 @@ public record ClusterConfig(
   /** Returns the ids of the nodes of {@code role} in file order. */
   public List<String> getNodeIds(NodeRole role) {
     return getNodes(role).stream().map(NodeConfig::id).toList();
+  }
+
+  /** Returns this configuration with {@code processors} instead of its own. */
+  public ClusterConfig withProcessors(List<NodeConfig> processors) {
+    Stream<NodeConfig> otherNodes =
+        nodes.stream().filter(node -> node.role() != NodeRole.PROCESSOR);
+    return new ClusterConfig(
+        clusterId,
+        job,
+        dataPieceCount,
+        parityPieceCount,
+        subscriptions,
+        settings,
+        tlsDirectory,
+        Stream.concat(otherNodes, processors.stream()).toList());
   }
 }

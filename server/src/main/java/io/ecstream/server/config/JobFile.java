@@ -79,7 +79,7 @@ public final class JobFile {
         () ->
             new OptimizerSettings(
                 type,
-                optimizer.getDouble("learning_rate", defaults.learningRate()),
+                optimizer.getDouble("learning_rate", type.getDefaultLearningRate()),
                 optimizer.getDouble("l1", defaults.l1()),
                 optimizer.getDouble("l2", defaults.l2()),
                 optimizer.getDouble("gradient_clip", defaults.gradientClip())));

@@ -9,14 +9,17 @@ import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.consensus.RatisConsensus;
 import io.ecstream.server.controller.ControllerRole;
+import io.ecstream.server.monitoring.Dashboard;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.source.SourceRole;
+import io.ecstream.server.status.ObservedSink;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.transport.EventLoops;
 import io.grpc.BindableService;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -38,13 +41,13 @@ final class NodeAssembly {
     this.environment = process.getEnvironment();
   }
 
-  static void startNode(NodeProcess process) {
+  static void startNode(NodeProcess process, Path configFile) {
     NodeAssembly assembly = new NodeAssembly(process);
     switch (process.getNode().role()) {
       case CONTROLLER -> assembly.startController();
-      case SOURCE -> assembly.startSource();
+      case SOURCE -> assembly.startSource(configFile);
       case PROCESSOR -> assembly.startProcessor();
-      case SINK -> assembly.startSink();
+      case SINK -> assembly.startSink(configFile);
     }
   }
 
@@ -53,11 +56,13 @@ final class NodeAssembly {
         new ControllerRole(environment, config, RatisConsensus.create(environment, config)));
   }
 
-  private void startSource() {
+  private void startSource(Path configFile) {
     NodeStorage storage = openStorageDuring(this::warmUpEncoder);
     SourceRole source = new SourceRole(environment, config, storage);
     startApi(List.of(new IngestService(environment, config, source)));
     process.startRole(source);
+    // A source only needs the connections: each dispatch names its processors.
+    process.watchProcessors(configFile, _ -> {});
   }
 
   private void startProcessor() {
@@ -66,7 +71,7 @@ final class NodeAssembly {
     process.startRole(new ProcessorRole(environment, config));
   }
 
-  private void startSink() {
+  private void startSink(Path configFile) {
     NodeStorage storage =
         openStorageDuring(
             () -> {
@@ -75,7 +80,9 @@ final class NodeAssembly {
             });
     SinkRole sink = new SinkRole(environment, config, storage);
     startApi(List.of(new ResultsService(environment, sink), new AdminService(environment, sink)));
-    process.startRole(sink);
+    ObservedSink observedSink = new ObservedSink(environment, config, sink);
+    process.startRole(observedSink, Dashboard.createEndpoints(observedSink::getStatus));
+    process.watchProcessors(configFile, observedSink::replaceProcessors);
   }
 
   private NodeStorage openStorageDuring(Runnable warmUp) {

@@ -30,7 +30,7 @@ public final class NodeMain {
     Thread.setDefaultUncaughtExceptionHandler(failureHandler);
     ClusterConfig config = ClusterConfigFile.read(configFile);
     NodeConfig node = config.getNode(nodeId);
-    NodeAssembly.startNode(new NodeProcess(config, node, failureHandler));
+    NodeAssembly.startNode(new NodeProcess(config, node, failureHandler), configFile);
     LoggerFactory.getLogger(NodeMain.class)
         .info(
             "{} of cluster {} listens on {}",

@@ -3,6 +3,7 @@ package io.ecstream.server.node;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.monitoring.Endpoint;
 import io.ecstream.server.monitoring.HealthEndpoint;
 import io.ecstream.server.monitoring.MetricsEndpoint;
 import io.ecstream.server.monitoring.MonitoringServer;
@@ -19,7 +20,9 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What every role runs on: threads, network, metrics and the HTTP server. */
@@ -81,23 +84,36 @@ final class NodeProcess {
 
   /** Connects {@code role} to the other nodes, starts polling it, and reports its health. */
   void startRole(Role role) {
+    startRole(role, Map.of());
+  }
+
+  /** Like {@link #startRole(Role)}, and serves {@code roleEndpoints}, keyed by path. */
+  void startRole(Role role, Map<String, Endpoint> roleEndpoints) {
     network.start(role::handleMessage);
     executors.role().start(role);
     String httpAddress = node.httpAddress();
     if (httpAddress != null) {
-      startMonitoring(role, httpAddress);
+      startMonitoring(role, httpAddress, roleEndpoints);
     }
   }
 
-  private void startMonitoring(Role role, String httpAddress) {
+  /** Follows the processors of {@code configFile}; {@code activation} runs on the role thread. */
+  void watchProcessors(Path configFile, Consumer<ClusterConfig> activation) {
+    new ProcessorReloader(
+            network, newConfig -> environment.execute(() -> activation.accept(newConfig)))
+        .startWatching(new ProcessorListWatcher(configFile, config));
+  }
+
+  private void startMonitoring(Role role, String httpAddress, Map<String, Endpoint> roleEndpoints) {
+    Map<String, Endpoint> endpoints = new HashMap<>(roleEndpoints);
+    endpoints.put("/health", new HealthEndpoint(role, executors.role()));
+    endpoints.put("/metrics", new MetricsEndpoint(registry));
     TlsFiles tlsFiles = getTlsFiles();
     MonitoringServer.start(
         // A scrape may delay one processor, which the code masks, but no other node's traffic.
         node.role() == NodeRole.PROCESSOR ? transportGroup : EventLoops.createGroup("http", 1),
         httpAddress,
         tlsFiles == null ? null : TlsContexts.createServerContext(tlsFiles),
-        Map.of(
-            "/health", new HealthEndpoint(role, executors.role()),
-            "/metrics", new MetricsEndpoint(registry)));
+        endpoints);
   }
 }

@@ -15,7 +15,7 @@ public final class PeerMonitor {
   public static final NodeMessage PONG =
       NodeMessage.newBuilder().setPong(Pong.getDefaultInstance()).build();
 
-  private static final NodeMessage PING =
+  public static final NodeMessage PING =
       NodeMessage.newBuilder().setPing(Ping.getDefaultInstance()).build();
   private static final long FIRST_PING_NANOS = 10_000_000;
   private static final long SUSPICION_NANOS = 20_000_000;

@@ -18,14 +18,18 @@ import java.util.TreeMap;
 final class ProcessorPool {
   private final PeerMonitor peers;
   private final int dataPieceCount;
-  private final List<String> processorIds;
-  private final List<List<String>> groups;
+  private List<String> processorIds;
+  private List<List<String>> groups;
   private long placementCount;
   private int spareIndex;
 
   ProcessorPool(ClusterConfig config, PeerMonitor peers) {
     this.peers = peers;
     dataPieceCount = config.dataPieceCount();
+    replaceProcessors(config);
+  }
+
+  void replaceProcessors(ClusterConfig config) {
     processorIds = config.getNodeIds(NodeRole.PROCESSOR);
     Map<Integer, List<String>> membersByGroup = new TreeMap<>();
     for (NodeConfig node : config.getNodes(NodeRole.PROCESSOR)) {

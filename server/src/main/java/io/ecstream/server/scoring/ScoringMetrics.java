@@ -4,14 +4,14 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 
 /** The counters of the work that this sink drives. */
-record ScoringMetrics(
+public record ScoringMetrics(
     Counter dispatchedBatches,
     Counter hedgedBatches,
     Counter decodedErasures,
     Counter codedUpdates,
     Counter lookaheadUpdates) {
 
-  static ScoringMetrics register(MeterRegistry registry) {
+  public static ScoringMetrics register(MeterRegistry registry) {
     return new ScoringMetrics(
         registry.counter("ecstream.sink.dispatched.batches"),
         registry.counter("ecstream.sink.hedged.batches"),

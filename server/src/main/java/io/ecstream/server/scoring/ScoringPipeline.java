@@ -43,7 +43,7 @@ public final class ScoringPipeline {
   private final AttemptSender sender;
   private final HedgeControl hedgeControl;
   private final UpdateChain chain;
-  private final long maxWindowBytes;
+  private final ProcessorPool pool;
   private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
   private final List<BatchTask> undispatchedTasks = new ArrayList<>();
   private final List<BatchTask> decodableTasks = new ArrayList<>();
@@ -62,7 +62,7 @@ public final class ScoringPipeline {
     code = ErasureCode.of(dataPieceCount, config.parityPieceCount());
     metrics = ScoringMetrics.register(environment.getMeterRegistry());
     planSelector = new PlanSelector(config.settings().plan());
-    ProcessorPool pool = new ProcessorPool(config, peers);
+    pool = new ProcessorPool(config, peers);
     sender = new AttemptSender(environment, peers, pool, dataPieceCount);
     hedgeControl = new HedgeControl(config, peers, sender, metrics, environment.getNanoTime());
     chain =
@@ -72,10 +72,13 @@ public final class ScoringPipeline {
             dataPieceCount,
             metrics,
             sender::handleScoringModel);
-    maxWindowBytes =
-        Math.min(
-            MAX_WINDOW_BYTES, WINDOW_BYTES_PER_PROCESSOR * pool.getGroupCount() * dataPieceCount);
+
     nextBatch = start.getNextBatch();
+  }
+
+  /** Sends later dispatches to the processors of {@code config}; those in flight continue. */
+  public void replaceProcessors(ClusterConfig config) {
+    pool.replaceProcessors(config);
   }
 
   public void handleManifests(Manifests manifests) {
@@ -142,6 +145,10 @@ public final class ScoringPipeline {
   }
 
   private void admitBatches(BatchOrder order, long nowNanos) {
+    long maxWindowBytes =
+        Math.min(
+            MAX_WINDOW_BYTES,
+            WINDOW_BYTES_PER_PROCESSOR * pool.getGroupCount() * code.getDataPieceCount());
     while (nextBatch < order.getNextBatch()
         && window.size() < MAX_WINDOW_BATCHES
         && windowBytes < maxWindowBytes) {

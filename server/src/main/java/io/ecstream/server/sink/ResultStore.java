@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +58,7 @@ final class ResultStore {
   private final long maxUnsyncedBytes;
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Deque<Entry> writeQueue = new ArrayDeque<>();
+  private ObjLongConsumer<ResultBatch> resultListener = (_, _) -> {};
   private long unsyncedBytes;
   private long writingBytes;
   private long retainedOffset;
@@ -74,6 +76,10 @@ final class ResultStore {
         log.release(stored);
       }
     }
+  }
+
+  void setResultListener(ObjLongConsumer<ResultBatch> listener) {
+    resultListener = listener;
   }
 
   static long getEndOffset(ResultBatch batch) {
@@ -115,6 +121,7 @@ final class ResultStore {
   void addResults(ResultBatch batch, long nowNanos) {
     Entry entry = new Entry(batch.getFirstOffset(), getEndOffset(batch), batch.getSerializedSize());
     if (entry.endOffset > retainedOffset && entries.putIfAbsent(entry.firstOffset, entry) == null) {
+      resultListener.accept(batch, nowNanos);
       entry.unsynced = batch;
       entry.queuedNanos = nowNanos;
       unsyncedBytes += entry.chargedBytes;

@@ -13,6 +13,7 @@ import io.ecstream.server.wire.DriverHeartbeat;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ResultShipment;
 import io.micrometer.core.instrument.Gauge;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +35,7 @@ final class ScoringDriver {
   private static final long STALL_NANOS = 200_000_000;
 
   private final Environment environment;
-  private final ClusterConfig config;
+  private ClusterConfig config;
   private final PeerMonitor peers;
   private final Learner learner;
   private final ResultStore store;
@@ -71,6 +72,22 @@ final class ScoringDriver {
     Gauge.builder("ecstream.sink.driving", () -> pipeline == null ? 0 : 1)
         .description("1 while this sink drives the processors")
         .register(environment.getMeterRegistry());
+  }
+
+  boolean isDriving() {
+    return pipeline != null;
+  }
+
+  void replaceProcessors(ClusterConfig newConfig) {
+    List<String> remainingIds = newConfig.getNodeIds(NodeRole.PROCESSOR);
+    // Clears the suspicion of a removed processor, which would otherwise be pinged forever.
+    config.getNodeIds(NodeRole.PROCESSOR).stream()
+        .filter(id -> !remainingIds.contains(id))
+        .forEach(peers::recordMessage);
+    config = newConfig;
+    if (pipeline != null) {
+      pipeline.replaceProcessors(newConfig);
+    }
   }
 
   Checkpoint getPosition() {

@@ -1,15 +1,18 @@
 package io.ecstream.server.sink;
 
 import io.ecstream.core.model.Learner;
+import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.holder.HolderNode;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Role;
+import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.NodeMessage;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Produces and serves results. {@link ScoringDriver} fills the {@link ResultStore}, {@link
@@ -17,6 +20,7 @@ import io.ecstream.server.wire.NodeMessage;
  */
 public final class SinkRole implements Role {
   private final Environment environment;
+  private final Learner learner;
   private final HolderNode node;
   private final ResultStore store;
   private final ResultRepair repair;
@@ -32,7 +36,7 @@ public final class SinkRole implements Role {
             .filter(sinkId -> !sinkId.equals(environment.getNodeId()))
             .findFirst()
             .orElseThrow();
-    Learner learner = new Learner(config.job());
+    learner = new Learner(config.job());
     node = new HolderNode(environment, config, storage);
     store = new ResultStore(storage.resultLog(), environment.getMaxQueueBytes());
     repair = new ResultRepair(environment, store, peerId);
@@ -44,6 +48,37 @@ public final class SinkRole implements Role {
 
   public SinkRequests getRequests() {
     return requests;
+  }
+
+  public MetadataState getMetadata() {
+    return node.getReplica().getState();
+  }
+
+  /** Returns the state after the latest result. */
+  public Checkpoint getPosition() {
+    return driver.getPosition();
+  }
+
+  public long getModelVersion() {
+    return ModelCodec.readModel(driver.getPosition(), learner).getVersion();
+  }
+
+  public boolean isSessionOpen() {
+    return node.getReplica().isSessionOpen();
+  }
+
+  public boolean isDriving() {
+    return driver.isDriving();
+  }
+
+  /** {@code listener} receives each micro-batch that enters the store, and the time in ns. */
+  public void setResultListener(ObjLongConsumer<ResultBatch> listener) {
+    store.setResultListener(listener);
+  }
+
+  /** Sends later dispatches to the processors of {@code config}, which must have the same code. */
+  public void replaceProcessors(ClusterConfig config) {
+    driver.replaceProcessors(config);
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.metadata.ProducerTable;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.LatencyTimers;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.storage.NodeStorage;
@@ -60,7 +61,11 @@ public final class SourceRole implements Role {
     batcher = new MicroBatcher(config.job().getBatchEventLimit(), this::storeBatch);
     committedCounter = environment.getMeterRegistry().counter("ecstream.source.committed.events");
     refusedCounter = environment.getMeterRegistry().counter("ecstream.source.refused.events");
-    commitTimer = environment.getMeterRegistry().timer("ecstream.source.commit.latency");
+    commitTimer =
+        LatencyTimers.registerTimer(
+            environment.getMeterRegistry(),
+            "ecstream.source.commit.latency",
+            "From admission to acknowledgement");
   }
 
   public void openProducer(OpenProducerRequest request, Responder<OpenProducerResponse> responder) {

@@ -9,14 +9,25 @@ import org.jspecify.annotations.Nullable;
 final class DialedPeer {
   private static final int MAX_SMALL_MESSAGE_BYTES = 16 << 10;
 
+  private final String address;
   private final Dialer smallMessageDialer;
   private final List<Dialer> bulkDialers;
   private final AtomicInteger bulkMessageCount = new AtomicInteger();
 
   /** The first of {@code dialers} carries small messages, or all if it is the only one. */
-  DialedPeer(List<Dialer> dialers) {
+  DialedPeer(String address, List<Dialer> dialers) {
+    this.address = address;
     smallMessageDialer = dialers.getFirst();
     bulkDialers = List.copyOf(dialers.subList(1, dialers.size()));
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  void stopDialing() {
+    smallMessageDialer.stopDialing();
+    bulkDialers.forEach(Dialer::stopDialing);
   }
 
   boolean isConnected() {

@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one connection to a peer open, until its event loop shuts down. */
+/** Keeps one connection to a peer open, until it is stopped or its event loop shuts down. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Dialer {
   private final String peerId;
@@ -26,6 +26,8 @@ final class Dialer {
   private final Executor resolverExecutor;
   private final PipelineBuilder pipelineBuilder;
   private volatile @Nullable SendQueue sendQueue;
+  private @Nullable Channel currentChannel;
+  private boolean isStopped;
 
   /**
    * Host names are resolved on {@code resolverExecutor}, because a lookup can block for seconds.
@@ -61,7 +63,21 @@ final class Dialer {
         });
   }
 
+  /** Closes the connection and opens no other. Thread-safe. */
+  void stopDialing() {
+    eventLoop.execute(
+        () -> {
+          isStopped = true;
+          if (currentChannel != null) {
+            currentChannel.close();
+          }
+        });
+  }
+
   private void openConnection(InetSocketAddress resolved) {
+    if (isStopped) {
+      return;
+    }
     ChannelFuture connect =
         new Bootstrap()
             .group(eventLoop)
@@ -71,6 +87,7 @@ final class Dialer {
             // A dead peer is dialed often, so the real handlers are added only on success.
             .handler(new ChannelInboundHandlerAdapter())
             .connect(resolved);
+    currentChannel = connect.channel();
     connect.addListener(
         outcome -> {
           if (outcome.isSuccess()) {

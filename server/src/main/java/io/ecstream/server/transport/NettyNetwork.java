@@ -7,9 +7,11 @@ import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -61,13 +63,33 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  private void dialPeer(NodeConfig peer) {
+  /** Closes the connections that this node has opened to any node but {@code peers}. */
+  public void retainPeers(List<NodeConfig> peers) {
+    Set<String> removedIds = new HashSet<>(dialedPeers.keySet());
+    peers.forEach(peer -> removedIds.remove(peer.id()));
+    removedIds.forEach(this::removePeer);
+  }
+
+  private void removePeer(String peerId) {
+    DialedPeer removedPeer = dialedPeers.remove(peerId);
+    if (removedPeer != null) {
+      removedPeer.stopDialing();
+    }
+  }
+
+  /** Keeps connections to {@code peer} open, replacing those to an earlier address of it. */
+  public void dialPeer(NodeConfig peer) {
+    DialedPeer currentPeer = dialedPeers.get(peer.id());
+    if (currentPeer != null && currentPeer.getAddress().equals(peer.address())) {
+      return;
+    }
+    removePeer(peer.id());
     LinkType type = LinkType.between(localNode.role(), peer.role());
     List<Dialer> dialers = new ArrayList<>();
     for (int index = 0; index < type.connectionCount; index++) {
       dialers.add(new Dialer(peer, type, index, group.next(), resolverExecutor, pipelineBuilder));
     }
-    dialedPeers.put(peer.id(), new DialedPeer(dialers));
+    dialedPeers.put(peer.id(), new DialedPeer(peer.address(), dialers));
     dialers.forEach(Dialer::startDialing);
   }
 

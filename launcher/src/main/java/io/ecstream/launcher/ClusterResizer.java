@@ -1,0 +1,130 @@
+package io.ecstream.launcher;
+
+import io.ecstream.launcher.process.DetachedProcess;
+import io.ecstream.launcher.process.ExclusiveFileLock;
+import io.ecstream.launcher.process.ProcessSet;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ClusterConfigFile;
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.security.CertificateGenerator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Changes the number of processors of a local cluster, running or stopped, by whole groups. A run
+ * that was interrupted is completed by the next.
+ */
+public final class ClusterResizer {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(30);
+  private static final String PID_SUFFIX = ".pid";
+
+  private final ClusterDirectory directory;
+
+  public ClusterResizer(Path path) {
+    directory = new ClusterDirectory(path);
+  }
+
+  /** Returns when added processors run and removed ones have been drained and stopped. */
+  public void resizeCluster(int processorCount) throws IOException, InterruptedException {
+    validateRequest(LocalCluster.open(directory.path()).getConfig(), processorCount);
+    try (var _ = ExclusiveFileLock.acquire(directory.getRunDirectory().resolve("resize.lock"))) {
+      writeConfig(LocalCluster.open(directory.path()).getConfig(), processorCount);
+      LocalCluster cluster = LocalCluster.open(directory.path());
+      if (cluster.getStatus().stream().anyMatch(status -> status.pid() != null)) {
+        cluster.startNodes(cluster.getConfig().getNodeIds(NodeRole.PROCESSOR));
+      }
+      stopRemovedProcessors(cluster.getConfig());
+    }
+  }
+
+  private void validateRequest(ClusterConfig config, int processorCount) {
+    new CodeParameters(config.dataPieceCount(), config.parityPieceCount())
+        .validateProcessorCount(processorCount);
+    for (NodeConfig node : config.nodes()) {
+      if (!HostPort.parse(node.address()).isLoopback()) {
+        throw new ConfigException(
+            "node %s belongs to host %s; on several hosts, edit the processors in %s as docs/deployment.md describes"
+                .formatted(node.id(), node.getHost(), directory.getConfigFile()));
+      }
+    }
+  }
+
+  /** Removes the groups with the highest numbers, or appends groups. */
+  private void writeConfig(ClusterConfig config, int processorCount) throws IOException {
+    List<NodeConfig> processors =
+        config.getNodes(NodeRole.PROCESSOR).stream()
+            .sorted(Comparator.comparingInt(ClusterResizer::getGroup))
+            .limit(processorCount)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Set<String> usedIds = config.nodes().stream().map(NodeConfig::id).collect(Collectors.toSet());
+    int groupSize = config.dataPieceCount() + config.parityPieceCount();
+    try (LoopbackPlacement placement = new LoopbackPlacement(directory.getConfigFile())) {
+      for (int index = 0; processors.size() < processorCount; index++) {
+        if (!usedIds.contains(ConfigGenerator.formatNodeId(NodeRole.PROCESSOR, index))) {
+          int group = getGroup(processors.getLast()) + (processors.size() % groupSize == 0 ? 1 : 0);
+          processors.add(
+              ConfigGenerator.createNode(
+                  NodeRole.PROCESSOR, index, group, placement, directory.getDataRoot()));
+        }
+      }
+      ClusterConfig resizedConfig = config.withProcessors(processors);
+      if (config.tlsDirectory() != null) {
+        CertificateGenerator.writeCertificates(resizedConfig);
+      }
+      ClusterConfigFile.write(resizedConfig, directory.getConfigFile());
+    }
+  }
+
+  /** Finds them by their pid files, because the configuration no longer names them. */
+  private void stopRemovedProcessors(ClusterConfig config)
+      throws IOException, InterruptedException {
+    List<String> removedIds;
+    try (Stream<Path> files = Files.list(directory.getRunDirectory())) {
+      removedIds =
+          files
+              .map(file -> file.getFileName().toString())
+              .filter(name -> name.endsWith(PID_SUFFIX))
+              .map(name -> name.substring(0, name.length() - PID_SUFFIX.length()))
+              .filter(id -> config.nodes().stream().noneMatch(node -> node.id().equals(id)))
+              .toList();
+    }
+    long startNanos = System.nanoTime();
+    while (isAnyInUse(config, removedIds)) {
+      if (System.nanoTime() - startNanos > RELOAD_TIMEOUT.toNanos()) {
+        throw new IOException(
+            "a sink still uses the removed processors after %d s; read its log, and repeat the command"
+                .formatted(RELOAD_TIMEOUT.toSeconds()));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    new ProcessSet(
+            removedIds.stream()
+                .flatMap(id -> DetachedProcess.find(directory.getPidFile(id)).stream())
+                .toList())
+        .terminate();
+  }
+
+  private static boolean isAnyInUse(ClusterConfig config, List<String> processorIds) {
+    MonitoringClient client = new MonitoringClient(config);
+    return config.getNodes(NodeRole.SINK).stream()
+        .flatMap(sink -> client.listKnownNodeIds(sink).stream())
+        .anyMatch(processorIds::contains);
+  }
+
+  private static int getGroup(NodeConfig processor) {
+    return Objects.requireNonNull(processor.group());
+  }
+}

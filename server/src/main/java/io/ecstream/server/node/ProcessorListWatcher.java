@@ -1,0 +1,77 @@
+package io.ecstream.server.node;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ClusterConfigFile;
+import io.ecstream.server.config.ClusterConfigValidator;
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Detects changes to the processors in {@code cluster.yaml}. Not thread-safe. */
+final class ProcessorListWatcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessorListWatcher.class);
+
+  private final Path configFile;
+  private ClusterConfig config;
+  private byte[] checkedContent = {};
+
+  ProcessorListWatcher(Path configFile, ClusterConfig config) {
+    this.configFile = configFile;
+    this.config = config;
+  }
+
+  /**
+   * Returns the running configuration with the file's processors, if those have changed. An invalid
+   * file is logged once and ignored.
+   */
+  Optional<ClusterConfig> findChange() {
+    try {
+      return hasContentChanged() ? reloadProcessors() : Optional.empty();
+    } catch (IOException | RuntimeException e) {
+      LOGGER.error("Ignoring {} and keeping the processors: {}", configFile, e.toString());
+      return Optional.empty();
+    }
+  }
+
+  private boolean hasContentChanged() throws IOException {
+    byte[] previousContent = checkedContent;
+    try {
+      checkedContent = Files.readAllBytes(configFile);
+    } catch (IOException e) {
+      checkedContent = new byte[0];
+      if (previousContent.length > 0) {
+        throw e;
+      }
+    }
+    return !Arrays.equals(checkedContent, previousContent);
+  }
+
+  private Optional<ClusterConfig> reloadProcessors() {
+    ClusterConfig fileConfig = ClusterConfigFile.read(configFile);
+    if (!fileConfig.clusterId().equals(config.clusterId())) {
+      throw new ConfigException(
+          "cluster_id is '%s', but this node belongs to '%s'"
+              .formatted(fileConfig.clusterId(), config.clusterId()));
+    }
+    List<NodeConfig> processors = fileConfig.getNodes(NodeRole.PROCESSOR);
+    ClusterConfig mergedConfig = config.withProcessors(processors);
+    ClusterConfigValidator.validate(mergedConfig);
+    if (!mergedConfig.equals(fileConfig.withProcessors(processors))) {
+      LOGGER.warn("{} has changes other than processors; they need a restart", configFile);
+    }
+    if (processors.equals(config.getNodes(NodeRole.PROCESSOR))) {
+      return Optional.empty();
+    }
+    LOGGER.info("Reloaded {}: {} processors", configFile, processors.size());
+    config = mergedConfig;
+    return Optional.of(mergedConfig);
+  }
+}

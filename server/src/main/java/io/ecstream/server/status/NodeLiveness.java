@@ -1,0 +1,100 @@
+package io.ecstream.server.status;
+
+import io.ecstream.server.config.EnumNames;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.Network;
+import io.ecstream.server.runtime.PeerMonitor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tracks which nodes answer, also in an idle cluster, by pinging those that are silent. Unlike
+ * {@link PeerMonitor} it steers no work, so its timeout is long enough not to flap under load.
+ */
+final class NodeLiveness {
+  enum State {
+    UP,
+    /** Connected but silent: paused, overloaded or cut off. */
+    UNRESPONSIVE,
+    /** Not connected. */
+    DOWN
+  }
+
+  private static final long PING_AFTER_NANOS = 300_000_000;
+  private static final long TIMEOUT_NANOS = 1_250_000_000;
+
+  /** Each scan covers one slice of the nodes, so that pings leave in small groups. */
+  private static final int SLICE_COUNT = 8;
+
+  private static final class Peer {
+    long lastMessageNanos;
+  }
+
+  private final Network network;
+  private final Interval scanInterval = new Interval(50);
+  private final Map<String, Peer> peers = new HashMap<>();
+  private List<NodeConfig> nodes = List.of();
+  private int sliceIndex;
+
+  NodeLiveness(Network network) {
+    this.network = network;
+  }
+
+  void replaceNodes(List<NodeConfig> newNodes, long nowNanos) {
+    Map<String, Peer> previousPeers = Map.copyOf(peers);
+    nodes = newNodes;
+    peers.clear();
+    for (NodeConfig node : nodes) {
+      Peer addedPeer = new Peer();
+      addedPeer.lastMessageNanos = nowNanos;
+      peers.put(node.id(), previousPeers.getOrDefault(node.id(), addedPeer));
+    }
+  }
+
+  void recordMessage(String senderId, long nowNanos) {
+    Peer peer = peers.get(senderId);
+    if (peer != null) {
+      peer.lastMessageNanos = nowNanos;
+    }
+  }
+
+  void poll(long nowNanos) {
+    if (!scanInterval.tryRestart(nowNanos)) {
+      return;
+    }
+    sliceIndex = (sliceIndex + 1) % SLICE_COUNT;
+    for (int index = sliceIndex; index < nodes.size(); index += SLICE_COUNT) {
+      String nodeId = nodes.get(index).id();
+      if (isSilent(nodeId, PING_AFTER_NANOS, nowNanos) && network.isConnected(nodeId)) {
+        network.send(nodeId, PeerMonitor.PING);
+      }
+    }
+  }
+
+  List<ClusterStatus.Node> listNodes(long nowNanos) {
+    return nodes.stream()
+        .map(
+            node ->
+                new ClusterStatus.Node(
+                    node.id(),
+                    EnumNames.format(node.role()),
+                    node.group(),
+                    node.httpAddress(),
+                    EnumNames.format(getState(node.id(), nowNanos))))
+        .toList();
+  }
+
+  private State getState(String nodeId, long nowNanos) {
+    if (!network.isConnected(nodeId)) {
+      return State.DOWN;
+    }
+    return isSilent(nodeId, TIMEOUT_NANOS, nowNanos) ? State.UNRESPONSIVE : State.UP;
+  }
+
+  private boolean isSilent(String nodeId, long durationNanos, long nowNanos) {
+    Peer peer = peers.get(nodeId);
+    return peer == null || nowNanos - peer.lastMessageNanos >= durationNanos;
+  }
+}
