@@ -20,6 +20,7 @@ import java.util.function.ObjLongConsumer;
  */
 public final class SinkRole implements Role {
   private final Environment environment;
+  private final String peerId;
   private final Learner learner;
   private final HolderNode node;
   private final ResultStore store;
@@ -31,7 +32,7 @@ public final class SinkRole implements Role {
 
   public SinkRole(Environment environment, ClusterConfig config, NodeStorage storage) {
     this.environment = environment;
-    String peerId =
+    peerId =
         config.getNodeIds(NodeRole.SINK).stream()
             .filter(sinkId -> !sinkId.equals(environment.getNodeId()))
             .findFirst()
@@ -65,6 +66,11 @@ public final class SinkRole implements Role {
 
   public boolean isSessionOpen() {
     return node.getReplica().isSessionOpen();
+  }
+
+  /** Returns the id of the other sink. */
+  public String getPeerId() {
+    return peerId;
   }
 
   public boolean isDriving() {

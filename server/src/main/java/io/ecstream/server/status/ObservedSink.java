@@ -11,6 +11,7 @@ import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.status.ClusterStatus.SubscriptionLag;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.ScoringRates;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 
@@ -70,6 +71,9 @@ public final class ObservedSink implements Role {
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
     liveness.recordMessage(senderId, lastPollNanos);
+    if (message.hasScoringRates()) {
+      history.recordPeerRates(message.getScoringRates());
+    }
     sink.handleMessage(senderId, message);
   }
 
@@ -106,11 +110,14 @@ public final class ObservedSink implements Role {
   private void publishStatus(long nowNanos) {
     boolean isSampleDue = sampleInterval.tryRestart(nowNanos);
     if (isSampleDue) {
-      history.addSample(
-          getUptimeMs(nowNanos),
-          latency.takeHistogram(),
-          sink.getMetadata().getBacklogBytes(),
-          quality.computeLosses());
+      ScoringRates ownRates =
+          history.addSample(
+              getUptimeMs(nowNanos),
+              latency.takeHistogram(),
+              sink.getMetadata().getBacklogBytes(),
+              quality.computeLosses());
+      NodeMessage report = NodeMessage.newBuilder().setScoringRates(ownRates).build();
+      environment.getNetwork().send(sink.getPeerId(), report);
     }
     status = createStatus(nowNanos);
     if (isSampleDue) {

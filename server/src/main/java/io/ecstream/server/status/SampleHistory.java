@@ -2,6 +2,7 @@ package io.ecstream.server.status;
 
 import io.ecstream.server.scoring.ScoringMetrics;
 import io.ecstream.server.status.ClusterStatus.Sample;
+import io.ecstream.server.wire.ScoringRates;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,34 +14,56 @@ import java.util.Optional;
 
 /** Turns counters into rates, and keeps the latest samples for the dashboard's charts. */
 final class SampleHistory {
-  private static final int MAX_SAMPLE_COUNT = 120;
+  private static final int MAX_SAMPLE_COUNT = 60;
+
+  /** The sinks sample out of phase, so one report may have to cover two samples. */
+  private static final int MAX_PEER_RATES_USE_COUNT = 2;
 
   private final ScoringMetrics scoring;
   private final Counter results;
   private final Deque<Sample> samples = new ArrayDeque<>();
   private final Map<Counter, Double> previousCounts = new HashMap<>();
   private long previousUptimeMs;
+  private ScoringRates peerRates = ScoringRates.getDefaultInstance();
+  private long peerRatesUseCount;
 
   SampleHistory(ScoringMetrics scoring, Counter results) {
     this.scoring = scoring;
     this.results = results;
   }
 
-  void addSample(
+  /** Adds the other sink's work to the next samples. */
+  void recordPeerRates(ScoringRates rates) {
+    peerRates = rates;
+    peerRatesUseCount = 0;
+  }
+
+  /** Returns this sink's own part of the new sample. */
+  ScoringRates addSample(
       long uptimeMs,
       ResultLatency.Histogram latency,
       long backlogBytes,
       Optional<ModelQuality.Losses> losses) {
     double seconds = Math.max(1, uptimeMs - previousUptimeMs) / 1e3;
     previousUptimeMs = uptimeMs;
+    ScoringRates ownRates =
+        ScoringRates.newBuilder()
+            .setCodedUpdates(takeIncrease(scoring.codedUpdates()) / seconds)
+            .setLookaheadUpdates(takeIncrease(scoring.lookaheadUpdates()) / seconds)
+            .setDecodedErasures(takeIncrease(scoring.decodedErasures()) / seconds)
+            .setHedgedBatches(takeIncrease(scoring.hedgedBatches()) / seconds)
+            .build();
+    if (++peerRatesUseCount > MAX_PEER_RATES_USE_COUNT) {
+      peerRates = ScoringRates.getDefaultInstance();
+    }
     samples.addLast(
         new Sample(
             uptimeMs,
             takeIncrease(results) / seconds,
-            takeIncrease(scoring.codedUpdates()) / seconds,
-            takeIncrease(scoring.lookaheadUpdates()) / seconds,
-            takeIncrease(scoring.decodedErasures()) / seconds,
-            takeIncrease(scoring.hedgedBatches()) / seconds,
+            ownRates.getCodedUpdates() + peerRates.getCodedUpdates(),
+            ownRates.getLookaheadUpdates() + peerRates.getLookaheadUpdates(),
+            ownRates.getDecodedErasures() + peerRates.getDecodedErasures(),
+            ownRates.getHedgedBatches() + peerRates.getHedgedBatches(),
             latency.computeQuantileMs(0.5),
             latency.computeQuantileMs(0.99),
             backlogBytes,
@@ -49,6 +72,7 @@ final class SampleHistory {
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }
+    return ownRates;
   }
 
   List<Sample> listSamples() {

@@ -49,15 +49,6 @@ function describePlanShares(samples) {
     : `${percentFormat.format(coded / total)} coded, ${percentFormat.format(1 - coded / total)} lookahead in this period`;
 }
 
-/** The plan and erasure counters advance only on the sink that drives the processors. */
-function createStandbyNote(status) {
-  const peer = status.nodes.find((node) => node.role === "sink" && node.id !== status.sink_id);
-  const link = peer.http_address
-    ? createElement("a", { href: `${location.protocol}//${peer.http_address}/` }, peer.id)
-    : peer.id;
-  return createElement("span", {}, "Counted by the driving sink; see ", link);
-}
-
 function listCharts(status) {
   const isLogistic = status.loss === "logistic";
   return [
@@ -84,12 +75,12 @@ function listCharts(status) {
     {
       id: "plans", title: "Model updates by plan", format: formatRate,
       series: { coded_updates_per_second: "coded/s", lookahead_updates_per_second: "lookahead/s" },
-      note: status.is_driving ? describePlanShares(status.samples) : createStandbyNote(status),
+      note: describePlanShares(status.samples),
     },
     {
       id: "erasures", title: "Erasures", format: formatRate,
       series: { erasures_per_second: "pieces decoded/s", hedges_per_second: "micro-batches hedged/s" },
-      note: status.is_driving ? "Late or lost data pieces, recovered from parity" : createStandbyNote(status),
+      note: "Late or lost data pieces, recovered from parity",
     },
   ];
 }

@@ -28,6 +28,14 @@ class JobFileTest {
   }
 
   @Test
+  void defaultsTheLearningRateByOptimizer() throws IOException {
+    for (String type : List.of("adagrad", "ftrl")) {
+      Job job = readJob("{features: [{name: x}], optimizer: {type: " + type + "}}");
+      assertThat(job.optimizer().learningRate()).isEqualTo(0.1);
+    }
+  }
+
+  @Test
   void readsEveryKey() throws IOException {
     Job job =
         readJob(
