@@ -83,6 +83,10 @@ final class HedgeControl {
       return;
     }
     long delayNanos = computeDelayNanos();
+    if (!tasks.isEmpty() && needsEveryAvailableProcessor(tasks.getFirst(), nowNanos)) {
+      // One that has restarted answers pings but has lost its piece, which only a timeout reveals.
+      delayNanos = Math.min(delayNanos, maxDelayNanos / 2);
+    }
     boolean isOutputStopped = nowNanos - lastProgressNanos >= delayNanos;
     Attempt checkedAttempt = null;
     for (BatchTask task : tasks) {
@@ -175,6 +179,17 @@ final class HedgeControl {
         return true;
       }
     }
+    return countPossibleReplies(task, attempt, nowNanos) < dataPieceCount;
+  }
+
+  /** Returns whether the pieces have been delivered and failures have used up all the parity. */
+  private boolean needsEveryAvailableProcessor(BatchTask task, long nowNanos) {
+    return task.attempt != null
+        && task.replyCount > 0
+        && countPossibleReplies(task, task.attempt, nowNanos) == dataPieceCount;
+  }
+
+  private int countPossibleReplies(BatchTask task, Attempt attempt, long nowNanos) {
     int possibleReplyCount = 0;
     for (int index = 0; index < task.replies.length; index++) {
       if (task.replies[index] != null
@@ -182,7 +197,7 @@ final class HedgeControl {
         possibleReplyCount++;
       }
     }
-    return possibleReplyCount < dataPieceCount;
+    return possibleReplyCount;
   }
 
   private void expectMissingReplies(BatchTask task, long nowNanos) {
