@@ -18,10 +18,10 @@ set -a
 : "${KEEP_LOGS:=0}"
 : "${SYNC_EVENTS:=0}"
 # journal/flink-peer.md has the measurements behind the remaining defaults.
-: "${PARTITION_COUNT:=8}"
-: "${SOURCE_PARALLELISM:=4}"
+: "${PARTITION_COUNT:=16}"
+: "${SOURCE_PARALLELISM:=8}"
 : "${TASK_MANAGER_COUNT:=2}"
-: "${SEGMENT_MIB:=32}"
+: "${SEGMENT_MIB:=128}"
 : "${RETENTION_MIB:=4096}"
 : "${LINGER_MS:=5}"
 : "${MAX_IN_FLIGHT_REQUESTS:=1}"

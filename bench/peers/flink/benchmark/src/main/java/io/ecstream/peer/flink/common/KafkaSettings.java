@@ -21,14 +21,12 @@ public final class KafkaSettings {
     return properties;
   }
 
-  public static Properties createProducerProperties(int batchBytes) {
+  public static Properties createProducerProperties() {
     Properties properties = createClientProperties();
     properties.setProperty("acks", "all");
     properties.setProperty("enable.idempotence", "true");
     properties.setProperty("linger.ms", Settings.getString("LINGER_MS"));
-    properties.setProperty(
-        "max.in.flight.requests.per.connection", Settings.getString("MAX_IN_FLIGHT_REQUESTS"));
-    properties.setProperty("batch.size", Integer.toString(batchBytes));
+    properties.setProperty("batch.size", Integer.toString(4 << 20));
     properties.setProperty("max.request.size", Integer.toString(8 << 20));
     properties.setProperty("buffer.memory", Integer.toString(64 << 20));
     return properties;

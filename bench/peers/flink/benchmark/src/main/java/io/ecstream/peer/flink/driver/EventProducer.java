@@ -6,14 +6,13 @@ import static io.ecstream.peer.flink.common.RecordFormat.EVENT_RECORD_BYTES;
 
 import io.ecstream.peer.flink.common.KafkaSettings;
 import io.ecstream.peer.flink.common.Settings;
+import java.util.Properties;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** The open-loop load of one input partition. */
 final class EventProducer {
-  private static final int BATCH_BYTES = 4 << 20;
-
   private final Workload workload;
   private final int partition;
   private final int partitionCount = Settings.getInt("PARTITION_COUNT");
@@ -22,15 +21,16 @@ final class EventProducer {
   private final long maxPendingCount =
       (long) (0.7 * ((long) Settings.getInt("RETENTION_MIB") << 20) / EVENT_BYTES);
 
-  private final KafkaProducer<byte[], byte[]> producer =
-      new KafkaProducer<>(
-          KafkaSettings.createProducerProperties(BATCH_BYTES),
-          new ByteArraySerializer(),
-          new ByteArraySerializer());
+  private final KafkaProducer<byte[], byte[]> producer;
 
   EventProducer(Workload workload, int partition) {
     this.workload = workload;
     this.partition = partition;
+    Properties properties = KafkaSettings.createProducerProperties();
+    properties.setProperty(
+        "max.in.flight.requests.per.connection", Settings.getString("MAX_IN_FLIGHT_REQUESTS"));
+    producer =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     producer.partitionsFor(KafkaSettings.INPUT_TOPIC);
   }
 

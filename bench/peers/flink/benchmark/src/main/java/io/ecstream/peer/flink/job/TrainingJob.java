@@ -18,7 +18,6 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /** The Flink job: SOURCE_PARALLELISM sources, one trainer and one transactional sink. */
 public final class TrainingJob {
   public static final String TRAINER_NAME = "trainer";
-  private static final int SINK_BATCH_BYTES = 1 << 20;
 
   private TrainingJob() {}
 
@@ -53,7 +52,7 @@ public final class TrainingJob {
 
   private static KafkaSink<byte[]> createSink() {
     return KafkaSink.<byte[]>builder()
-        .setKafkaProducerConfig(KafkaSettings.createProducerProperties(SINK_BATCH_BYTES))
+        .setKafkaProducerConfig(KafkaSettings.createProducerProperties())
         .setProperty("register.producer.metrics", "false")
         .setProperty("transaction.timeout.ms", "60000")
         .setRecordSerializer(
