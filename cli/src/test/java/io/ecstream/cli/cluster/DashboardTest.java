@@ -115,6 +115,7 @@ class DashboardTest {
       waitForElement(browser, "[data-node=source-1][data-state=down]");
       waitForElement(browser, "[data-node=processor-2][data-state=up]");
       waitForElement(browser, ".group[data-state=down]");
+      waitForSummary(browser, "fewer than 2 processors are up");
 
       cluster.resumeNode("processor-0");
       cluster.startStoppedNodes();

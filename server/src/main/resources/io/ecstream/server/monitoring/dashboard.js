@@ -161,7 +161,10 @@ function renderSummary(state, text) {
 
 function renderStatus(status) {
   const failedCount = status.nodes.filter(isFailed).length;
-  if (!status.is_healthy) {
+  const upProcessorCount = status.nodes.filter((node) => node.role === "processor" && !isFailed(node)).length;
+  if (upProcessorCount < status.data_piece_count) {
+    renderSummary("down", `Not serving: fewer than ${status.data_piece_count} processors are up`);
+  } else if (!status.is_healthy) {
     renderSummary("down", "Not serving: output is stalled or the controllers are unreachable");
   } else if (failedCount > 0) {
     renderSummary("unresponsive", `Serving with ${failedCount} failed ${failedCount === 1 ? "node" : "nodes"}`);

@@ -45,7 +45,7 @@ class SinkFiguresTest {
     for (int batch = 1; batch <= ModelQuality.WINDOW_SAMPLE_COUNT / 2; batch++) {
       quality.sampleResults(
           createBatch(batch, encodeColumn(10, 20), encodeColumn(13, 17)),
-          batch * 10 * MILLISECOND_NANOS);
+          batch * 10L * MILLISECOND_NANOS);
     }
 
     assertThat(quality.computeLosses()).contains(new ModelQuality.Losses(3, 5));
