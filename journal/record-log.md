@@ -12,7 +12,8 @@ little space when idle, and survive power loss, flipped bits, failed syncs and a
 `experiments/record-log/RecordLogLoad.java`, two processes at once, each from a cold JVM (ZGC) and
 an empty directory. Load is open-loop and latency counts from the scheduled time. 32 cores, ext4 with
 `discard` on a virtual disk, a shared but nearly idle machine; one run of 3 to 5 s per row, and the
-worse process is shown. In the first second every segment but two is a new file; later ones recycle.
+worse process is shown. The rows predate the rule that a further concurrent write needs 1 MiB queued.
+In the first second every segment but two is a new file; later ones recycle.
 
 | Load per process | Variant | First second, p50 / max | Later, p50 / p99 / max |
 | --- | --- | --- | --- |

@@ -1,0 +1,92 @@
+# The deterministic simulation
+
+## Problem
+
+The promises must hold under combinations of faults that a test on real processes reaches rarely and
+cannot repeat. So the real source, sink, processor and controller roles and the real record log run
+on one seeded scheduler (`server/src/test/java/io/ecstream/server/simulation`).
+
+    mvn -pl server -am test -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false \
+        -Dsimulation.seeds=0..9999      # or one seed; the default is 0..199
+    experiments/planted-bugs/run
+
+A failure prints its seed, its scenario and every fault with its time. A seed repeats only on the same
+commit, because any change of timing changes all later random draws.
+
+## Design
+
+The seed picks k, r, the group and source counts, the plan, the backlog and queue bounds, the optimizer,
+the loss, the label share, and one kind of run:
+
+| Kind | Share | Faults | Also checks |
+| --- | --- | --- | --- |
+| Chaos | 70% | A random mix, overlapping: kills, pauses, slowness, power loss on one or all nodes, one-way partitions, loss, delay, duplication, elections, failed writes and syncs, full, empty and old disks, flipped bits, second producer instances, stopped and restarted subscribers | |
+| Processor faults | 10% | r processors of each group; the set changes, often with no time in between | P5 |
+| Backpressure | 10% | A stopped subscriber, a flooding and a quiet producer | prompt and fair refusal (P7) |
+| Failover | 10% | One source, sink, controller or disk; or a source and a sink | P8 |
+
+Every run checks P1 to P4, P6 and the bound of P7, imports and exports models, and must converge.
+
+- **Checks watch interfaces, not role state.** A ledger around each `RecordLog` knows what was synced
+  and released, so an early acknowledgement or release fails at once, with no need for a well-timed
+  power loss. Expected results come from `ReferenceRun` over the producers' own copies of the events.
+- **Convergence holds back the subscribers, and in half the runs the processors.** Otherwise a release
+  would hide a repair that never happened.
+- **Raft is modelled, not run**, because Ratis has its own threads and clock. The model has elections,
+  stale leaders, lost and late submissions, lag and snapshots, and never loses a committed entry.
+
+Not covered: Ratis and the start-up check of controllers, Netty, gRPC, the real clients, changes of
+the processor set, creating and deleting subscriptions, data races (worker tasks run atomically), and
+CPU or bandwidth limits. Simulated gaps show protocol delays only.
+
+## Results
+
+Seeds 0 to 9,999 at commit cfce9eb: no failure, 62 million events checked bit for bit, in 200 s on 8
+threads of a busy machine. The longest gap was 36.7 ms under processor faults (970 runs), and 634 ms
+under failover (1,022 runs), where the model's elections take up to 600 ms. The 200 default seeds take
+41 s on 2 cores.
+
+## Bugs found
+
+None lost data or gave a wrong result. All five cost time or progress.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Output paused 51 to 55 ms with r processors down (4 of 4,000 seeds) | A recovered processor stayed suspected until its next ping, up to 50 ms later. When r others failed, fewer than k seemed available and nothing was dispatched | Ping every 8 ms while too few are available |
+| A request was refused forever (26 of 4,000) | A producer must leave room for its recent traffic, which includes its refused retries. So a request above 3/4 of a bound never fit | A request that is alone always fits; one above the whole backlog bound is invalid |
+| After all processors restarted, the coded plan scored some 50 micro-batches a second (3 of 3,000) | Only the oldest micro-batch has its model, so each lost dispatch took its own timeout | An overdue oldest micro-batch takes up to 64 others (1.5 MB) along |
+| Acknowledgements paused up to 46 ms with no fault of a source or controller | Replicas dropped metadata entries that overtook earlier ones, and waited for the repetition. Found by lowering the P5 limit to 38 ms for one run | Keep up to 16 early messages |
+| Output paused 50.8 ms, once the longest hedge delay was 50 ms (1 of 4,000) | A restarted processor answers pings but has lost its pieces; r others then failed | An attempt with no parity left waits half as long |
+
+## Wrong guesses, and faults of the simulation itself
+
+- The first 300 seeds all passed, and 4,000 found one pause. That was weak evidence: the queue bound
+  was a constant 384 MB, so no run evicted a cache entry or filled a queue. The second bug appeared when
+  the seed chose that bound, and the third when producers got faster.
+- Disk faults mostly hit nothing, as payload lives for about 100 ms. A holder that never repairs was
+  caught by 1 of 300 seeds. With a phase that lets data accumulate first, it is 14 of 200.
+- Two failures were faults beyond the promises. A slowdown outlasted its repair, which made r+1
+  processors fail. And both sinks lost a result that was consumed but whose position was not committed.
+  The injector was corrected; no limit changed.
+- Chaos runs first waited for every client to make progress before the faults began. With a bound
+  that holds a single request, that timed out in 2 of 4,000 seeds, apparently because one producer always
+  lost the race for it. Admission has no fairness among producers that all flood, and none is promised. Chaos
+  now starts after a random time, and every request must still be answered at the end.
+
+## Planted bugs
+
+Each is a patch in `experiments/planted-bugs`, so production code has no switch for it.
+
+| Bug | Invariant | Seeds of 200 that report it |
+| --- | --- | --- |
+| Acknowledge before the second sync | P1 | 200 |
+| Release payload when one sink has the results | P1 | 21 |
+| Skip the directory sync of a new segment | P1 | 18 |
+| Release results for the fastest subscriber | P2 | 46 |
+| Accept a gap in a producer's sequence | P3 | 6 |
+| Score with a stale version | P4 | 175 |
+| Wait for reply k+1 | P5 | 8 |
+| Drop partial gradients | P6 | 54 |
+| Ignore the backlog bound at the commit | P7 | 34 |
+| Take over from a failed sink after 2 s | P8 | 13 |
+| Never repair payload | convergence | 14 |
