@@ -25,10 +25,10 @@ final class JvmOptions {
           "-XX:-UsePerfData");
 
   private static final long MIN_HEAP_MIB = 768;
-  private static final long MAX_HEAP_MIB = 4096;
+  private static final long MAX_HEAP_MIB = 3072;
 
-  /** The heaps of a host's sources and sinks together get at most 1/3 of its memory. */
-  private static final int MEMORY_PER_HEAP_RATIO = 3;
+  /** The heaps of a host's sources and sinks together get at most 1/4 of its memory. */
+  private static final int MEMORY_PER_HEAP_RATIO = 4;
 
   /** The young generation, the code's own objects, a message of 8 MiB and free space. */
   private static final long PROCESSOR_BASE_HEAP_MIB = 64;

@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScoringPipeline {
   private static final int MAX_WINDOW_BATCHES = 1024;
-  private static final long MAX_WINDOW_BYTES = 48 << 20;
+  /** One round trip per update is too slow for a larger window: its pieces would expire waiting. */
+private static final int MAX_CODED_WINDOW_BATCHES = 64;
+
+private static final long MAX_WINDOW_BYTES = 48 << 20;
 
   /** Keeps the window of a small fleet within its processors' send queues. */
   private static final long WINDOW_BYTES_PER_PROCESSOR = 1500 << 10;
@@ -44,7 +47,8 @@ public final class ScoringPipeline {
   private final HedgeControl hedgeControl;
   private final UpdateChain chain;
   private final ProcessorPool pool;
-  private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
+  private final int maxWindowBatches;
+private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
   private final List<BatchTask> undispatchedTasks = new ArrayList<>();
   private final List<BatchTask> decodableTasks = new ArrayList<>();
   private long nextBatch;
@@ -73,7 +77,8 @@ public final class ScoringPipeline {
             metrics,
             sender::handleScoringModel);
 
-    nextBatch = start.getNextBatch();
+    maxWindowBatches = config.settings().plan() == Plan.CODED ? MAX_CODED_WINDOW_BATCHES : MAX_WINDOW_BATCHES;
+nextBatch = start.getNextBatch();
   }
 
   /** Sends later dispatches to the processors of {@code config}; those in flight continue. */
@@ -150,7 +155,7 @@ public final class ScoringPipeline {
             MAX_WINDOW_BYTES,
             WINDOW_BYTES_PER_PROCESSOR * pool.getGroupCount() * code.getDataPieceCount());
     while (nextBatch < order.getNextBatch()
-        && window.size() < MAX_WINDOW_BATCHES
+        && window.size() < maxWindowBatches
         && windowBytes < maxWindowBytes) {
       BatchTask task = new BatchTask(order.getBatch(nextBatch), code.getPieceCount());
       window.put(nextBatch++, task);
