@@ -24,7 +24,6 @@ final class LoadRun {
   /** Events that are still unsent this long after the schedule's end count as missing. */
   private static final Duration SEND_OVERTIME = Duration.ofSeconds(10);
 
-  private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
   private static final long PROGRESS_INTERVAL_NANOS = 2_000_000_000L;
 
@@ -87,7 +86,7 @@ final class LoadRun {
   }
 
   private void sendEvents(int producer, RunClock clock) throws InterruptedException {
-    new ScheduledSender(workload, schedule, clock, spec.requestEvents(), SEND_INTERVAL)
+    new ScheduledSender(workload, schedule, clock, spec.requestEvents(), spec.sendInterval())
         .sendEvents(producer, (sequence, events) -> sendRequest(producer, sequence, events, clock));
   }
 

@@ -8,6 +8,7 @@ import java.time.Duration;
  *
  * @param warmUp an unmeasured but checked period before {@code duration}
  * @param requestEvents the most events in one request
+ * @param sendInterval the time between requests that are not full
  */
 public record LoadSpec(
     double eventsPerSecond,
@@ -16,8 +17,11 @@ public record LoadSpec(
     double labelShare,
     long seed,
     int producerCount,
-    int requestEvents) {
-  /** At this rate a producer fills a request of 500 events within its 1 ms send interval. */
+    int requestEvents,
+    Duration sendInterval) {
+  public static final Duration DEFAULT_SEND_INTERVAL = Duration.ofMillis(1);
+
+  /** At this rate a producer fills a request of 500 events within the default send interval. */
   private static final double FULL_REQUEST_RATE = 600_000;
 
   public LoadSpec {

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 class LoadRunTest {
   private static final Job JOB = Workload.createJob(5);
   private static final LoadSpec LOAD =
-      new LoadSpec(1000, Duration.ZERO, Duration.ofSeconds(1), 1, 7, 1, 500);
+      new LoadSpec(
+          1000, Duration.ZERO, Duration.ofSeconds(1), 1, 7, 1, 500, LoadSpec.DEFAULT_SEND_INTERVAL);
 
   @Test
   void stalledSenderCountsAsLatencyOfEveryEventThatWasDue() throws Exception {

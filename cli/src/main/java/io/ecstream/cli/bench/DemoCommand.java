@@ -35,19 +35,25 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int EVENTS_PER_SECOND_PER_CORE = 1000;
   private static final Duration WARM_UP = Duration.ofSeconds(8);
 
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** The cost of a small load is per request, not per event, so fewer cores get fewer requests. */
+  private static final Duration SEND_INTERVAL = Duration.ofMillis(64).dividedBy(CORE_COUNT);
+
   @Spec private CommandSpec spec;
 
   @Option(
       names = "--rate",
       paramLabel = "N",
       description = "Events a second. Default: 1000 per core.")
-  double eventsPerSecond = EVENTS_PER_SECOND_PER_CORE * Runtime.getRuntime().availableProcessors();
+  double eventsPerSecond = EVENTS_PER_SECOND_PER_CORE * CORE_COUNT;
 
   @Option(names = "--duration", paramLabel = "S", description = "Measured seconds. Default: 20.")
   double durationSeconds = 20;
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
+    System.setProperty("org.slf4j.simpleLogger.log.io.ecstream.client", "warn");
     CodeParameters code = CodeParameters.DEFAULT;
     ClusterSpec clusterSpec =
         new ClusterSpec(Workload.createJob(FEATURE_COUNT), code.getGroupSize(), code);
@@ -60,7 +66,8 @@ public final class DemoCommand implements Callable<Integer> {
             LABEL_SHARE,
             LoadOptions.createSeed(),
             LoadSpec.chooseProducerCount(eventsPerSecond, clusterSpec.sourceCount()),
-            clusterSpec.job().getBatchEventLimit());
+            clusterSpec.job().getBatchEventLimit(),
+            SEND_INTERVAL);
     FaultSpec fault =
         new FaultSpec(
             FaultSpec.Kind.KILL,

@@ -74,6 +74,7 @@ final class LoadOptions {
         seed,
         Objects.requireNonNullElse(
             producerCount, LoadSpec.chooseProducerCount(eventsPerSecond, sourceCount)),
-        Objects.requireNonNullElse(requestEvents, maxEvents));
+        Objects.requireNonNullElse(requestEvents, maxEvents),
+        LoadSpec.DEFAULT_SEND_INTERVAL);
   }
 }
