@@ -1,6 +1,5 @@
 package io.ecstream.cli.bench;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import io.ecstream.bench.run.BenchReport;
 import io.ecstream.bench.run.Benchmark;
 import io.ecstream.bench.run.FaultSpec;
@@ -16,7 +15,6 @@ import io.ecstream.server.config.ClusterConfigFile;
 import io.ecstream.server.config.HostPort;
 import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +38,6 @@ import picocli.CommandLine.Spec;
           + " uncoded run, and the command fails if one differs."
     })
 public final class BenchCommand implements Callable<Integer> {
-  private static final long SOFT_HEAP_LIMIT_BYTES = 2L << 30;
   private static final List<String> CLUSTER_OPTIONS =
       List.of("--processors", "--code", "--set", "--tls", "--directory", "--disk-roofline");
 
@@ -84,7 +81,6 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    limitHeapGrowth();
     if (isSingleProcess) {
       rejectOptions("--single-process", CLUSTER_OPTIONS);
       rejectOptions("--single-process", List.of("--config", "--fault-count", "--fault-node"));
@@ -99,16 +95,6 @@ public final class BenchCommand implements Callable<Integer> {
       measureNewCluster();
     }
     return 0;
-  }
-
-  /**
-   * By default ZGC keeps growing into a quarter of the machine's memory, and the page faults of
-   * that growth delay the senders. The soft limit is exceeded only while the cluster falls behind.
-   */
-  private static void limitHeapGrowth() {
-    long softLimitBytes = Math.min(SOFT_HEAP_LIMIT_BYTES, Runtime.getRuntime().maxMemory());
-    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-        .setVMOption("SoftMaxHeapSize", Long.toString(softLimitBytes));
   }
 
   private void measureNewCluster() throws IOException, InterruptedException, ExecutionException {
