@@ -21,16 +21,18 @@ import java.util.Queue;
 /**
  * Places every node on free loopback ports that stay free while the node is down.
  *
- * <p>The ports lie below Linux's default ephemeral range, so no outgoing connection takes one.
- * Other local clusters are excluded by a registry in the temporary directory: a cluster claims a
- * block of ports with a symbolic link to its configuration file, and the claim ends when that file
- * is deleted. Only when every block is claimed are the oldest claims replaced. The registry is
- * locked until {@link #close}, so write the configuration file before that.
+ * <p>The ports lie outside the host's ephemeral range, so no outgoing connection takes one. Other
+ * local clusters are excluded by a registry in the temporary directory: a cluster claims a block of
+ * ports with a symbolic link to its configuration file, and the claim ends when that file is
+ * deleted. Only when every block is claimed are the oldest claims replaced. The registry is locked
+ * until {@link #close}, so write the configuration file before that.
  */
 final class LoopbackPlacement implements NodePlacement, AutoCloseable {
   private static final String HOST = "127.0.0.1";
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int FIRST_PORT = 16_384;
-  private static final int END_PORT = 32_768;
+  private static final int END_PORT = 65_536;
   private static final int BLOCK_PORT_COUNT = 64;
 
   private final Path registry =
@@ -75,12 +77,30 @@ final class LoopbackPlacement implements NodePlacement, AutoCloseable {
     lock.close();
   }
 
+  /**
+   * Returns the first port of every block, those outside {@code ephemeralRange} if there are any.
+   *
+   * @param ephemeralRange the first and the last ephemeral port, separated by white space
+   */
+  static List<Integer> listBlocks(String ephemeralRange) {
+    String[] bounds = ephemeralRange.strip().split("\\s+", 2);
+    int firstEphemeralPort = Integer.parseInt(bounds[0]);
+    int lastEphemeralPort = Integer.parseInt(bounds[1]);
+    List<Integer> outsideBlocks = new ArrayList<>();
+    List<Integer> insideBlocks = new ArrayList<>();
+    for (int firstPort = FIRST_PORT; firstPort < END_PORT; firstPort += BLOCK_PORT_COUNT) {
+      boolean isOutside =
+          firstPort + BLOCK_PORT_COUNT <= firstEphemeralPort || firstPort > lastEphemeralPort;
+      (isOutside ? outsideBlocks : insideBlocks).add(firstPort);
+    }
+    return outsideBlocks.isEmpty() ? insideBlocks : outsideBlocks;
+  }
+
   /** Returns the first port of every block: unclaimed blocks, then the oldest claims. */
   private List<Integer> listBlocksByClaimTime() throws IOException {
     Map<Integer, Long> claimTimesMs = new HashMap<>();
-    List<Integer> blocks = new ArrayList<>();
-    for (int firstPort = FIRST_PORT; firstPort < END_PORT; firstPort += BLOCK_PORT_COUNT) {
-      blocks.add(firstPort);
+    List<Integer> blocks = listBlocks(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst());
+    for (int firstPort : blocks) {
       Path claim = getClaim(firstPort);
       if (Files.exists(claim)) {
         claimTimesMs.put(
