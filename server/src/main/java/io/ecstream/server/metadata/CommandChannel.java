@@ -14,6 +14,7 @@ import io.ecstream.server.wire.OpenSession;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.Propose;
 import io.ecstream.server.wire.SessionState;
+import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,6 +27,10 @@ import java.util.function.Consumer;
  */
 final class CommandChannel {
   private static final int MAX_PROPOSAL_BYTES = 256 << 10;
+
+  /** Consensus drops a proposal of 4 MiB, which would block every later command of this node. */
+  private static final int MAX_COMMAND_BYTES = 2 << 20;
+
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final int COMMAND_OVERHEAD_BYTES = 512;
 
@@ -70,6 +75,14 @@ final class CommandChannel {
   }
 
   void submitCommand(Command command, Consumer<Outcome> completion) {
+    if (command.getSerializedSize() > MAX_COMMAND_BYTES) {
+      Status status =
+          Status.INVALID_ARGUMENT.withDescription(
+              "the request has %d bytes; the limit is %d"
+                  .formatted(command.getSerializedSize(), MAX_COMMAND_BYTES));
+      environment.execute(() -> completion.accept(new Outcome.Failed(status)));
+      return;
+    }
     if (queuedBytes > MAX_QUEUED_BYTES) {
       environment.execute(() -> completion.accept(Outcome.UNKNOWN));
       return;

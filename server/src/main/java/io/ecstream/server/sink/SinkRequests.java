@@ -47,6 +47,12 @@ public final class SinkRequests {
   }
 
   public void subscribe(SubscribeRequest request, ResponseStream<SubscribeResponse> stream) {
+    try {
+      Names.validateName("subscription", request.getSubscription());
+    } catch (IllegalArgumentException exception) {
+      stream.close(Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
+      return;
+    }
     // A subscriber that switches sinks names a valid offset, and must not wait for a commit.
     if (request.hasFirstOffset() && validateSubscribe(request).isOk()) {
       feeds.addFeed(request.getSubscription(), request.getFirstOffset(), stream);
@@ -70,7 +76,10 @@ public final class SinkRequests {
   }
 
   public void commitPosition(CommitPositionRequest request, Responder<Subscription> responder) {
-    submitCommand(Command.newBuilder().setCommitPosition(request), Subscription.class, responder);
+    if (responder.validateRequest(
+        () -> Names.validateName("subscription", request.getSubscription()))) {
+      submitCommand(Command.newBuilder().setCommitPosition(request), Subscription.class, responder);
+    }
   }
 
   public void listSubscriptions(Responder<ListSubscriptionsResponse> responder) {
@@ -96,8 +105,10 @@ public final class SinkRequests {
 
   public void deleteSubscription(
       DeleteSubscriptionRequest request, Responder<Subscription> responder) {
-    submitCommand(
-        Command.newBuilder().setDeleteSubscription(request), Subscription.class, responder);
+    if (responder.validateRequest(() -> Names.validateName("name", request.getName()))) {
+      submitCommand(
+          Command.newBuilder().setDeleteSubscription(request), Subscription.class, responder);
+    }
   }
 
   public void importModel(ImportModelRequest request, Responder<ImportModelResponse> responder) {
