@@ -12,11 +12,19 @@ import java.util.function.BiConsumer;
 final class MicroBatcher {
   private static final long LINGER_NANOS = 1_000_000;
 
+  /** With one more request, a payload and its results still fit a log record. */
+  private static final int MAX_PAYLOAD_BYTES = 8 << 20;
+
+  /** Keeps the commit, which holds every request's cursor, within the limit of a command. */
+  private static final int MAX_RANGE_BYTES = 1 << 20;
+
   private final int eventLimit;
   private final BiConsumer<List<AdmittedRequest>, ByteString> output;
   private final List<AdmittedRequest> requests = new ArrayList<>();
   private final List<ByteString> payloads = new ArrayList<>();
   private int eventCount;
+  private int payloadBytes;
+  private int rangeBytes;
 
   MicroBatcher(int eventLimit, BiConsumer<List<AdmittedRequest>, ByteString> output) {
     this.eventLimit = eventLimit;
@@ -30,7 +38,11 @@ final class MicroBatcher {
     requests.add(request);
     payloads.add(payload);
     eventCount += request.range().getEventCount();
-    if (eventCount == eventLimit) {
+    payloadBytes += payload.size();
+    rangeBytes += request.range().getSerializedSize();
+    if (eventCount == eventLimit
+        || payloadBytes >= MAX_PAYLOAD_BYTES
+        || rangeBytes >= MAX_RANGE_BYTES) {
       sealBatch();
     }
   }
@@ -49,6 +61,8 @@ final class MicroBatcher {
     requests.clear();
     payloads.clear();
     eventCount = 0;
+    payloadBytes = 0;
+    rangeBytes = 0;
   }
 
   private ByteString concatenatePayloads() {

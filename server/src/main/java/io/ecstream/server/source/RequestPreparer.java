@@ -19,6 +19,9 @@ import java.nio.ByteBuffer;
 public final class RequestPreparer {
   private static final int MAX_CURSOR_BYTES = 4096;
 
+  /** This many of the longest stream names and 4 MiB of features fit the API's 8 MiB message. */
+  private static final int MAX_REQUEST_EVENTS = 3800;
+
   /** Stream length, event id, label and prediction. */
   private static final int RESULT_BYTES_PER_EVENT = 2 + 8 + 8 + 8;
 
@@ -36,7 +39,7 @@ public final class RequestPreparer {
   public static JobDescription describeJob(Job job) {
     JobDescription.Builder description =
         JobDescription.newBuilder()
-            .setMaxRequestEvents(job.getBatchEventLimit())
+            .setMaxRequestEvents(Math.min(job.getBatchEventLimit(), MAX_REQUEST_EVENTS))
             .setLoss(
                 switch (job.loss()) {
                   case LOGISTIC -> JobDescription.Loss.LOSS_LOGISTIC;
