@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The total order of micro-batches and model imports, from the cluster's checkpoint on. */
 public final class BatchOrder {
+  /**
+   * Every controller, source and sink keeps the retained positions on its heap and in snapshots.
+   * The backlog bound alone admits a million of them if each has one event.
+   */
+  static final int MAX_RETAINED_BATCHES = 100_000;
+
   private static final int IMPORT_RECEIPT_COUNT = 16;
 
   private final List<OrderedBatch> batches = new ArrayList<>();
@@ -57,6 +63,10 @@ public final class BatchOrder {
   /** Returns the record if it is committed and not yet released. */
   public @Nullable RecordReference findRetainedRecord(RecordId id) {
     return retainedRecords.get(id);
+  }
+
+  boolean isFull() {
+    return batches.size() >= MAX_RETAINED_BATCHES;
   }
 
   long getChargedBytes() {

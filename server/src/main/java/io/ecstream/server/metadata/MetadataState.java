@@ -237,6 +237,12 @@ public final class MetadataState {
         responses.add(rejection.get());
       } else if (getBacklogBytes() + charge > command.getMaxBacklogBytes()) {
         responses.add(ProducerTable.createRefusal(range, "backlog.max_bytes is reached"));
+      } else if (order.isFull()) {
+        responses.add(
+            ProducerTable.createRefusal(
+                range,
+                BatchOrder.MAX_RETAINED_BATCHES
+                    + " micro-batches are retained; check that the processors and both sinks are running"));
       } else {
         responses.add(producers.acceptRange(range));
         resultBytes += range.getResultBytes();

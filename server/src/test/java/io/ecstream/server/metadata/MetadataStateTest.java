@@ -101,6 +101,19 @@ class MetadataStateTest {
   }
 
   @Test
+  void refusesWhileTooManyMicroBatchesAreRetained() {
+    int limit = BatchOrder.MAX_RETAINED_BATCHES;
+    for (int index = 0; index <= limit; index++) {
+      Command.Builder command = createCommit(index, createRange("a", 1, index * 10L));
+      command.getCommitRecordBuilder().setMaxBacklogBytes(Long.MAX_VALUE);
+      applyCommand("source", command);
+    }
+
+    assertThat(state.getOrder().getNextBatch()).isEqualTo(limit);
+    assertThat(state.getProducers().getCommittedSequence("a")).isEqualTo(limit * 10L);
+  }
+
+  @Test
   void refusesAtTheBacklogBoundUntilResultsAreConsumed() {
     for (int index = 0; index < 3; index++) {
       commitRecord(index, createRange("a", 1, index * 10));
