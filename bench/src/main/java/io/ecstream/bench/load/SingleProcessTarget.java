@@ -72,15 +72,14 @@ public final class SingleProcessTarget implements LoadTarget {
             rows,
             Columns.viewColumn(events.getLabels()),
             Columns.viewColumn(events.getSampleWeights()));
-    ByteBuffer column = LittleEndian.allocateBytes(predictions.length * Double.BYTES);
-    column.asDoubleBuffer().put(predictions);
     ResultBatch batch =
         ResultBatch.newBuilder()
             .setBatch(nextBatch++)
             .setFirstOffset(nextOffset)
             .setModelVersion(modelVersion)
             .setEvents(events.toBuilder().clearFeatures())
-            .setPredictions(UnsafeByteOperations.unsafeWrap(column))
+            .setPredictions(
+                UnsafeByteOperations.unsafeWrap(LittleEndian.encodeDoubles(predictions)))
             .build();
     nextOffset += predictions.length;
     return batch;

@@ -15,7 +15,6 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Piece;
 import io.ecstream.server.wire.Pieces;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.DoubleBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,13 +155,7 @@ final class DispatchEncoder {
     if (column.isEmpty() || position.getLabelledCount() == position.getEventCount()) {
       return column;
     }
-    DoubleBuffer labels =
-        batch
-            .events()
-            .getLabels()
-            .asReadOnlyByteBuffer()
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .asDoubleBuffer();
+    DoubleBuffer labels = Columns.viewColumn(batch.events().getLabels()).asDoubleBuffer();
     ByteBuffer selected = ByteBuffer.allocate(position.getLabelledCount() * width * Double.BYTES);
     for (int row = 0; row < position.getEventCount(); row++) {
       if (!Double.isNaN(labels.get(row))) {

@@ -3,6 +3,7 @@ package io.ecstream.server.metadata;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.ClusterDefinition;
@@ -23,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /**
  * The cluster's metadata, a deterministic function of the committed proposals. Controllers, sources
@@ -148,9 +148,8 @@ public final class MetadataState {
 
   /** Applies the next committed proposal. */
   public AppliedProposal applyProposal(ByteString bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.asReadOnlyByteBuffer());
-    historyHash = historyHash * 0x9E3779B97F4A7C15L + checksum.getValue() + 1;
+    long checksum = Integer.toUnsignedLong(Checksums.computeCrc32c(bytes));
+    historyHash = historyHash * 0x9E3779B97F4A7C15L + checksum + 1;
     appliedCount++;
 
     Proposal proposal = Protobufs.parseMessage(Proposal.parser(), bytes);

@@ -27,12 +27,12 @@ public sealed interface Outcome {
   /** The command failed, or its outcome is {@link #UNKNOWN}. */
   record Failed(Status status) implements Outcome {}
 
-  /** Ends the client's call with this {@link Answered} or {@link Failed} outcome. */
-  default <T> void completeCall(Class<T> responseType, Responder<T> responder) {
-    if (this instanceof Failed failed) {
+  /** Ends a client's call with an {@link Answered} or {@link Failed} outcome. */
+  static <T> void completeCall(Outcome outcome, Class<T> responseType, Responder<T> responder) {
+    if (outcome instanceof Failed failed) {
       responder.fail(failed.status());
     } else {
-      responder.respond(responseType.cast(((Answered) this).response()));
+      responder.respond(responseType.cast(((Answered) outcome).response()));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.ecstream.server.processor;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Learner;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
@@ -16,7 +17,6 @@ import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.Pieces;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -94,9 +94,8 @@ public final class ProcessorRole implements Role {
     DispatchKey key = new DispatchKey(sinkId, versions.getDispatchId());
     WaitingDispatch dispatch = chargeDispatch(key, versions.getSerializedSize());
     for (ModelVersion version : versions.getVersionsList()) {
-      ByteBuffer bytes = version.getCoefficients().asReadOnlyByteBuffer();
-      double[] coefficients = new double[bytes.remaining() / Double.BYTES];
-      bytes.order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer().get(coefficients);
+      double[] coefficients =
+          LittleEndian.decodeDoubles(version.getCoefficients().asReadOnlyByteBuffer());
       for (long batch : version.getBatchesList()) {
         dispatch.coefficientsByBatch.put(batch, coefficients);
       }
@@ -106,7 +105,7 @@ public final class ProcessorRole implements Role {
 
   private WaitingDispatch chargeDispatch(DispatchKey key, int messageBytes) {
     WaitingDispatch dispatch =
-        dispatches.computeIfAbsent(key, unused -> new WaitingDispatch(environment.getNanoTime()));
+        dispatches.computeIfAbsent(key, _ -> new WaitingDispatch(environment.getNanoTime()));
     dispatch.chargedBytes += messageBytes + ENTRY_OVERHEAD_BYTES;
     waitingBytes += messageBytes + ENTRY_OVERHEAD_BYTES;
     return dispatch;

@@ -3,6 +3,7 @@ package io.ecstream.server.scoring;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Model;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.runtime.PeerMonitor;
@@ -10,8 +11,6 @@ import io.ecstream.server.wire.Dispatch;
 import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -160,8 +159,6 @@ final class AttemptSender {
   }
 
   private static ByteString encodeCoefficients(Model model) {
-    ByteBuffer bytes = ByteBuffer.allocate(model.getCoefficients().length * Double.BYTES);
-    bytes.order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer().put(model.getCoefficients());
-    return UnsafeByteOperations.unsafeWrap(bytes.array());
+    return UnsafeByteOperations.unsafeWrap(LittleEndian.encodeDoubles(model.getCoefficients()));
   }
 }

@@ -28,10 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScoringPipeline {
   private static final int MAX_WINDOW_BATCHES = 1024;
-  /** One round trip per update is too slow for a larger window: its pieces would expire waiting. */
-private static final int MAX_CODED_WINDOW_BATCHES = 64;
 
-private static final long MAX_WINDOW_BYTES = 48 << 20;
+  /** One round trip per update is too slow for a larger window: its pieces would expire waiting. */
+  private static final int MAX_CODED_WINDOW_BATCHES = 64;
+
+  private static final long MAX_WINDOW_BYTES = 48 << 20;
 
   /** Keeps the window of a small fleet within its processors' send queues. */
   private static final long WINDOW_BYTES_PER_PROCESSOR = 1500 << 10;
@@ -48,7 +49,7 @@ private static final long MAX_WINDOW_BYTES = 48 << 20;
   private final UpdateChain chain;
   private final ProcessorPool pool;
   private final int maxWindowBatches;
-private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
   private final List<BatchTask> undispatchedTasks = new ArrayList<>();
   private final List<BatchTask> decodableTasks = new ArrayList<>();
   private long nextBatch;
@@ -77,8 +78,9 @@ private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
             metrics,
             sender::handleScoringModel);
 
-    maxWindowBatches = config.settings().plan() == Plan.CODED ? MAX_CODED_WINDOW_BATCHES : MAX_WINDOW_BATCHES;
-nextBatch = start.getNextBatch();
+    maxWindowBatches =
+        config.settings().plan() == Plan.CODED ? MAX_CODED_WINDOW_BATCHES : MAX_WINDOW_BATCHES;
+    nextBatch = start.getNextBatch();
   }
 
   /** Sends later dispatches to the processors of {@code config}; those in flight continue. */

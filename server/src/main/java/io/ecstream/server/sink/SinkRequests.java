@@ -171,7 +171,8 @@ public final class SinkRequests {
 
   private <T> void submitCommand(
       Command.Builder command, Class<T> responseType, Responder<T> responder) {
-    replica.submitCommand(command, outcome -> outcome.completeCall(responseType, responder));
+    replica.submitCommand(
+        command, outcome -> Outcome.completeCall(outcome, responseType, responder));
   }
 
   /** Runs {@code reader} on a state that includes everything committed before this call. */

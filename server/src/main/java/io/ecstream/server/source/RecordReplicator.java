@@ -3,6 +3,7 @@ package io.ecstream.server.source;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.holder.HolderNode;
+import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.source.CopyTargets.Target;
@@ -16,7 +17,6 @@ import io.micrometer.core.instrument.Timer;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,8 +84,6 @@ final class RecordReplicator {
    * not be synced twice.
    */
   void replicateRecord(ByteString payload, Consumer<RecordReference> completion) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload.asReadOnlyByteBuffer());
     StoreRecord record =
         StoreRecord.newBuilder()
             .setId(
@@ -93,7 +91,7 @@ final class RecordReplicator {
                     .setSourceId(environment.getNodeId())
                     .setIncarnation(node.getReplica().getIncarnation())
                     .setIndex(nextIndex++))
-            .setChecksum((int) checksum.getValue())
+            .setChecksum(Checksums.computeCrc32c(payload))
             .setPayload(payload)
             .build();
     PendingRecord pending = new PendingRecord(record, environment.getNanoTime(), completion);

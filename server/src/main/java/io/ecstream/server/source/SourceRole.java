@@ -72,7 +72,7 @@ public final class SourceRole implements Role {
     if (responder.validateRequest(() -> RequestPreparer.validateOpenRequest(request))) {
       replica.submitCommand(
           Command.newBuilder().setOpenProducer(request),
-          outcome -> outcome.completeCall(OpenProducerResponse.class, responder));
+          outcome -> Outcome.completeCall(outcome, OpenProducerResponse.class, responder));
     }
   }
 

@@ -2,13 +2,13 @@ package io.ecstream.server.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.server.runtime.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /**
  * The bytes of a segment file; see docs/formats.md. Integers are little-endian.
@@ -56,10 +56,11 @@ final class SegmentFormat {
 
   /** Returns the first block of a segment. */
   static ByteString encodeHeaderBlock(long generation) {
-    ByteBuffer header = allocateBuffer(HEADER_SPACING_BYTES);
+    ByteBuffer header = LittleEndian.allocateBytes(HEADER_SPACING_BYTES);
     header.putLong(MAGIC).putInt(FORMAT_VERSION).putLong(generation);
-    header.putInt(computeChecksum(ByteString.copyFrom(header.array(), 0, HEADER_CHECKSUM_OFFSET)));
-    ByteString copy = UnsafeByteOperations.unsafeWrap(header.array());
+    header.putInt(
+        Checksums.computeCrc32c(ByteString.copyFrom(header.slice(0, HEADER_CHECKSUM_OFFSET))));
+    ByteString copy = UnsafeByteOperations.unsafeWrap(header.rewind());
     return copy.concat(copy);
   }
 
@@ -67,13 +68,13 @@ final class SegmentFormat {
   static List<ByteString> encodeRecord(Frame frame) {
     int keyBytes = frame.key().size();
     int valueBytes = frame.value().size();
-    ByteBuffer header = allocateBuffer(RECORD_KEY_OFFSET);
+    ByteBuffer header = LittleEndian.allocateBytes(RECORD_KEY_OFFSET);
     header.putLong(frame.generation()).putInt(keyBytes).putInt(valueBytes);
     header.putInt(computeRecordChecksum(frame));
     int paddingBytes =
         computeRecordBytes(keyBytes, valueBytes) - RECORD_KEY_OFFSET - keyBytes - valueBytes;
     return List.of(
-        UnsafeByteOperations.unsafeWrap(header.array()),
+        UnsafeByteOperations.unsafeWrap(header.rewind()),
         frame.key(),
         frame.value(),
         PADDING.substring(0, paddingBytes));
@@ -88,7 +89,7 @@ final class SegmentFormat {
     if (bytes.size() < RECORD_KEY_OFFSET) {
       return Optional.empty();
     }
-    ByteBuffer header = getBuffer(bytes.substring(0, RECORD_KEY_OFFSET));
+    ByteBuffer header = viewBytes(bytes.substring(0, RECORD_KEY_OFFSET));
     long keyEnd =
         RECORD_KEY_OFFSET + Integer.toUnsignedLong(header.getInt(RECORD_KEY_LENGTH_OFFSET));
     long valueEnd = keyEnd + Integer.toUnsignedLong(header.getInt(RECORD_VALUE_LENGTH_OFFSET));
@@ -108,7 +109,7 @@ final class SegmentFormat {
    */
   static List<Frame> scanSegment(String fileName, ByteString content) throws IOException {
     List<Frame> frames = new ArrayList<>();
-    ByteBuffer buffer = getBuffer(content);
+    ByteBuffer buffer = viewBytes(content);
     for (long generation : decodeGenerations(fileName, content)) {
       int position = FIRST_RECORD_POSITION;
       while (position + RECORD_KEY_OFFSET <= content.size()) {
@@ -134,8 +135,8 @@ final class SegmentFormat {
     int headerEnd = Math.min(content.size(), FIRST_RECORD_POSITION);
     for (int start = 0; start + HEADER_SPACING_BYTES <= headerEnd; start += HEADER_SPACING_BYTES) {
       ByteString bytes = content.substring(start, start + HEADER_SPACING_BYTES);
-      ByteBuffer header = getBuffer(bytes);
-      int checksum = computeChecksum(bytes.substring(0, HEADER_CHECKSUM_OFFSET));
+      ByteBuffer header = viewBytes(bytes);
+      int checksum = Checksums.computeCrc32c(bytes.substring(0, HEADER_CHECKSUM_OFFSET));
       if (header.getLong(0) != MAGIC || header.getInt(HEADER_CHECKSUM_OFFSET) != checksum) {
         continue;
       }
@@ -151,26 +152,14 @@ final class SegmentFormat {
   }
 
   private static int computeRecordChecksum(Frame frame) {
-    ByteBuffer fields = allocateBuffer(Long.BYTES + 3 * Integer.BYTES);
+    ByteBuffer fields = LittleEndian.allocateBytes(Long.BYTES + 3 * Integer.BYTES);
     fields.putLong(frame.generation()).putInt(frame.position());
     fields.putInt(frame.key().size()).putInt(frame.value().size());
-    return computeChecksum(
-        UnsafeByteOperations.unsafeWrap(fields.array()), frame.key(), frame.value());
+    return Checksums.computeCrc32c(
+        UnsafeByteOperations.unsafeWrap(fields.rewind()), frame.key(), frame.value());
   }
 
-  private static int computeChecksum(ByteString... parts) {
-    CRC32C checksum = new CRC32C();
-    for (ByteString part : parts) {
-      part.asReadOnlyByteBufferList().forEach(checksum::update);
-    }
-    return (int) checksum.getValue();
-  }
-
-  private static ByteBuffer allocateBuffer(int byteCount) {
-    return ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  private static ByteBuffer getBuffer(ByteString bytes) {
-    return bytes.asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+  private static ByteBuffer viewBytes(ByteString bytes) {
+    return LittleEndian.viewBytes(bytes.asReadOnlyByteBuffer());
   }
 }

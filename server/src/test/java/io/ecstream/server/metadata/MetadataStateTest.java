@@ -116,7 +116,7 @@ class MetadataStateTest {
   @Test
   void refusesAtTheBacklogBoundUntilResultsAreConsumed() {
     for (int index = 0; index < 3; index++) {
-      commitRecord(index, createRange("a", 1, index * 10));
+      commitRecord(index, createRange("a", 1, index * 10L));
     }
     assertThat(commitRecord(3, createRange("a", 1, 30)).getFirst().getStatus())
         .isEqualTo(STATUS_REFUSED);

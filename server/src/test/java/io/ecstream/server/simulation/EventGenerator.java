@@ -3,9 +3,9 @@ package io.ecstream.server.simulation;
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
@@ -29,8 +29,8 @@ final class EventGenerator {
   /** Returns the events of one request. */
   EventColumns createEvents() {
     int eventCount = random.nextInt(1, job.getBatchEventLimit() + 1);
-    ByteBuffer streamLengths = allocateColumn(eventCount * Short.BYTES);
-    ByteBuffer eventIds = allocateColumn(eventCount * Long.BYTES);
+    ByteBuffer streamLengths = LittleEndian.allocateBytes(eventCount * Short.BYTES);
+    ByteBuffer eventIds = LittleEndian.allocateBytes(eventCount * Long.BYTES);
     StringBuilder streamNames = new StringBuilder();
     for (int row = 0; row < eventCount; row++) {
       String stream = "s" + random.nextInt(200);
@@ -63,14 +63,10 @@ final class EventGenerator {
   }
 
   private static ByteString createColumn(int valueCount, DoubleSupplier values) {
-    ByteBuffer column = allocateColumn(valueCount * Double.BYTES);
+    ByteBuffer column = LittleEndian.allocateBytes(valueCount * Double.BYTES);
     while (column.hasRemaining()) {
       column.putDouble(values.getAsDouble());
     }
     return ByteString.copyFrom(column.flip());
-  }
-
-  private static ByteBuffer allocateColumn(int byteCount) {
-    return ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
   }
 }

@@ -5,13 +5,13 @@ import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.model.ReferenceRun;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -68,8 +68,6 @@ final class ExpectedResults {
             rows,
             Columns.viewColumn(events.getLabels()),
             Columns.viewColumn(events.getSampleWeights()));
-    ByteBuffer column = ByteBuffer.allocate(predictions.length * Double.BYTES);
-    column.order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer().put(predictions);
     resultsByOffset.put(
         endOffset,
         ResultBatch.newBuilder()
@@ -77,7 +75,7 @@ final class ExpectedResults {
             .setFirstOffset(endOffset)
             .setModelVersion(models.getLast().getVersion())
             .setEvents(events.toBuilder().clearFeatures().clearSampleWeights())
-            .setPredictions(ByteString.copyFrom(column))
+            .setPredictions(ByteString.copyFrom(LittleEndian.encodeDoubles(predictions)))
             .build());
     endOffset += predictions.length;
     models.add(run.getModel());

@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Loss;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import org.junit.jupiter.api.Test;
 
 class SinkFiguresTest {
@@ -73,8 +72,6 @@ class SinkFiguresTest {
   }
 
   private static ByteString encodeColumn(double... values) {
-    ByteBuffer bytes = ByteBuffer.allocate(values.length * Double.BYTES);
-    bytes.order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer().put(values);
-    return ByteString.copyFrom(bytes);
+    return ByteString.copyFrom(LittleEndian.encodeDoubles(values));
   }
 }

@@ -54,7 +54,7 @@ final class FileDiskTest {
 
   @Test
   void refusesADirectoryThatIsInUse() throws IOException {
-    try (FileDisk unused = new FileDisk(directory)) {
+    try (FileDisk _ = new FileDisk(directory)) {
       assertThatThrownBy(() -> new FileDisk(directory))
           .isInstanceOf(UncheckedIOException.class)
           .hasMessageContaining(directory.toString())
