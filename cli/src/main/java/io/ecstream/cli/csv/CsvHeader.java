@@ -2,6 +2,7 @@ package io.ecstream.cli.csv;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -51,7 +52,9 @@ public record CsvHeader(
         delimiter != '\t' && (text.contains(delimiter + " ") || text.contains(" " + delimiter));
     List<String> names;
     try {
-      names = configureParser(delimiter, isPadded).ofSingleCsvRecord(text).getFields();
+      // The default limit of 16,384 fields is below the column count of the widest job.
+      CsvRecordHandler handler = CsvRecordHandler.of(limits -> limits.maxFields(text.length() + 1));
+      names = configureParser(delimiter, isPadded).ofSingleCsvRecord(handler, text).getFields();
     } catch (CsvParseException _) {
       names = List.of(); // A title, or quoted names with another delimiter.
     }

@@ -205,6 +205,13 @@ class EventCsvReaderTest {
   }
 
   @Test
+  void readsMoreColumnsThanTheWidestJobHas() throws Exception {
+    String content = "unused,".repeat(20_000) + HEADER + "0,".repeat(20_000) + "a,1,0,1,2\n";
+
+    assertThat(readEvents(content)).containsExactly("a|1|0.0|[1.0, 2.0]");
+  }
+
+  @Test
   void returnsALineOfStandardInputWithoutWaitingForMore() throws Exception {
     InputStream originalInput = System.in;
     try (PipedOutputStream pipe = new PipedOutputStream()) {
