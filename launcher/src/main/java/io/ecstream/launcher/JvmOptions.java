@@ -46,12 +46,20 @@ final class JvmOptions {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     options.addAll(
         switch (node.role()) {
-          case CONTROLLER -> List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xms512m", "-Xmx512m");
+          case CONTROLLER ->
+              List.of(
+                  "-XX:+UseZGC",
+                  "-XX:+AlwaysPreTouch",
+                  "-Xms512m",
+                  "-Xmx512m",
+                  // Ratis's long, rarely run paths would keep the optimizing compiler busy for
+                  // minutes.
+                  "-XX:TieredStopAtLevel=1");
           case SOURCE, SINK -> createDataNodeOptions(config, node);
           case PROCESSOR -> createProcessorOptions(config, node);
         });
     if (node.role() == NodeRole.PROCESSOR) {
-      options.addAll(createCompilerDirectiveOptions());
+      options.addAll(createProcessorCompilerOptions(config, node));
     }
     options.addAll(getOverrides(node.role()));
     return options;
@@ -89,6 +97,11 @@ final class JvmOptions {
         "-Xmx" + computeProcessorHeapMib(config) + "m",
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:CICompilerCount=2",
+        // A processor wakes with a cold TLB.
+        "-XX:+UseTransparentHugePages",
+        // Monitor deflation otherwise wakes an idle JVM four times a second.
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:AsyncDeflationInterval=0",
         // Returns the memory that the compilers have freed, about 10 MB.
         "-XX:TrimNativeHeapInterval=10000",
         "-XX:ReservedCodeCacheSize=48m");
@@ -109,13 +122,18 @@ final class JvmOptions {
 
   /**
    * Limits the optimizing compiler to the numeric kernels. On the rest it would spend seconds of
-   * CPU time in every processor, during the first minute of load (journal/transport.md).
+   * CPU time in every processor, during the first minute of load (journal/transport.md). Where
+   * processors share cores, even profiling for it costs more than it gains (journal/throughput.md).
    */
-  private static List<String> createCompilerDirectiveOptions() {
+  private static List<String> createProcessorCompilerOptions(
+      ClusterConfig config, NodeConfig node) {
+    if (countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR))
+        > Runtime.getRuntime().availableProcessors()) {
+      return List.of("-XX:TieredStopAtLevel=1");
+    }
     return Installation.findLibraryDirectory()
         .map(directory -> directory.resolve("processor-compiler-directives.json"))
-        .map(
-            file -> List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + file))
+        .map(file -> List.of("-XX:CompilerDirectivesFile=" + file))
         .orElse(List.of());
   }
 

@@ -48,7 +48,7 @@ final class CommandChannel {
   private final Interval retryInterval = new Interval(50);
 
   /** Fewer, larger commits cost the controllers less and give the sinks longer runs to dispatch. */
-  private final Interval proposalInterval = new Interval(5);
+  private final Interval proposalInterval = new Interval(8);
 
   private List<PendingCommand> inFlightCommands = List.of();
   private ByteString inFlightProposal = ByteString.EMPTY;

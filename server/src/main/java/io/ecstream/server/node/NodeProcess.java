@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What every role runs on: threads, network, metrics and the HTTP server. */
 final class NodeProcess {
-  private static final int MAX_IO_THREAD_COUNT = 8;
+  private static final int MAX_IO_THREAD_COUNT = 4;
 
   private final ClusterConfig config;
   private final NodeConfig node;

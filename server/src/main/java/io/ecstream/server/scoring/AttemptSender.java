@@ -19,7 +19,7 @@ import java.util.Set;
 /** Sends the two halves of an attempt: the dispatch to a holder, and the models to processors. */
 final class AttemptSender {
   /** A run shares one message per processor, which saves wake-ups but delays its first batch. */
-  private static final int MAX_RUN_BYTES = 3 << 20;
+  private static final int MAX_RUN_BYTES_PER_PROCESSOR = 700 << 10;
 
   private static final int MAX_RUN_BATCHES = 32;
 
@@ -63,7 +63,8 @@ final class AttemptSender {
       int end = start + 1;
       for (; end < Math.min(tasks.size(), start + MAX_RUN_BATCHES); end++) {
         runBytes += tasks.get(end).position.getRecord().getPayloadBytes();
-        if (runBytes > MAX_RUN_BYTES || !selectHolder(tasks.get(end), nowNanos).equals(holderId)) {
+        if (runBytes > (long) MAX_RUN_BYTES_PER_PROCESSOR * dataPieceCount
+            || !selectHolder(tasks.get(end), nowNanos).equals(holderId)) {
           break;
         }
       }
