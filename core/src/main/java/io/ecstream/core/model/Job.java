@@ -1,11 +1,9 @@
 package io.ecstream.core.model;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 
 /** Everything that determines the results of an ordered sequence of micro-batches. */
 public record Job(
@@ -65,9 +63,9 @@ public record Job(
     return Math.min(maxBatchEvents, MAX_BATCH_FEATURE_BYTES / (features.size() * Double.BYTES));
   }
 
-  /** Returns a digest that differs between any two different jobs. */
+  /** Returns a digest that differs between any two different jobs, and is equal in all releases. */
   public String computeFingerprint() {
-    return UUID.nameUUIDFromBytes(toString().getBytes(StandardCharsets.UTF_8)).toString();
+    return JobFingerprint.computeFingerprint(this);
   }
 
   private static void validateFeatures(List<Feature> features) {

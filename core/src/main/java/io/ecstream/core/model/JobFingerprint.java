@@ -1,0 +1,54 @@
+package io.ecstream.core.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.UUID;
+
+/**
+ * The canonical encoding of a job, which docs/formats.md specifies. Clusters store its digest, so a
+ * change of the encoding locks them out of their data: append a new key last, and only if its value
+ * is not the default.
+ */
+final class JobFingerprint {
+  private final StringBuilder encoding = new StringBuilder();
+
+  private JobFingerprint() {}
+
+  static String computeFingerprint(Job job) {
+    JobFingerprint fingerprint = new JobFingerprint();
+    fingerprint.appendJob(job);
+    return UUID.nameUUIDFromBytes(fingerprint.encoding.toString().getBytes(UTF_8)).toString();
+  }
+
+  private void appendJob(Job job) {
+    for (int index = 0; index < job.getFeatureCount(); index++) {
+      Feature feature = job.features().get(index);
+      appendLine("name", HexFormat.of().formatHex(feature.name().getBytes(UTF_8)));
+      appendDouble("offset", feature.offset());
+      appendDouble("scale", feature.scale());
+      appendDouble("weight", job.initialWeights().get(index));
+    }
+    appendDouble("intercept", job.initialIntercept());
+    appendEnum("loss", job.loss());
+    appendEnum("type", job.optimizer().type());
+    appendDouble("learning_rate", job.optimizer().learningRate());
+    appendDouble("l1", job.optimizer().l1());
+    appendDouble("l2", job.optimizer().l2());
+    appendDouble("gradient_clip", job.optimizer().gradientClip());
+    appendLine("max_events", Integer.toString(job.maxBatchEvents()));
+  }
+
+  private void appendDouble(String key, double value) {
+    appendLine(key, HexFormat.of().toHexDigits(Double.doubleToLongBits(value)));
+  }
+
+  private void appendEnum(String key, Enum<?> value) {
+    appendLine(key, value.name().toLowerCase(Locale.ROOT));
+  }
+
+  private void appendLine(String key, String value) {
+    encoding.append(key).append('=').append(value).append('\n');
+  }
+}
