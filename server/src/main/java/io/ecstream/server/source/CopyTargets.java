@@ -5,6 +5,7 @@ import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.runtime.PeerMonitor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,12 @@ final class CopyTargets {
     for (String sinkId : config.getNodeIds(NodeRole.SINK).reversed()) {
       biasBytes += SINK_BIAS_BYTES;
       targets.add(new Target(sinkId, biasBytes, nowNanos));
+    }
+    // Two copies on one host would be lost together.
+    String host = config.getNode(sourceId).getHost();
+    Predicate<Target> isOnThisHost = target -> config.getNode(target.nodeId).getHost().equals(host);
+    if (!targets.stream().allMatch(isOnThisHost)) {
+      targets.removeIf(isOnThisHost);
     }
   }
 
