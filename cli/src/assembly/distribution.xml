@@ -19,13 +19,19 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
+        <include>clients/python/examples/*.py</include>
+        <include>clients/python/hatch_build.py</include>
+        <include>clients/python/pyproject.toml</include>
+        <include>clients/python/src/ecstream/*.py</include>
+        <include>clients/python/src/ecstream/py.typed</include>
         <include>deploy/**</include>
         <include>docs/**</include>
       </includes>
     </fileSet>
+    <!-- The Python client is built from this copy, which is a symbolic link in a checkout. -->
     <fileSet>
       <directory>${project.basedir}/../protocol/src/main/proto</directory>
-      <outputDirectory>proto</outputDirectory>
+      <outputDirectory>clients/python/proto</outputDirectory>
     </fileSet>
   </fileSets>
   <files>

@@ -162,6 +162,15 @@ class DataCommandsTest {
   }
 
   @Test
+  void consumesUntilTheLastAcknowledgedEvent() throws IOException {
+    runSuccessfully("produce", config, writeFile("events.csv", HEADER + formatRows("end", 0, 5)));
+    Object[] arguments = {"consume", config, "--subscription", subscription, "--until-end"};
+
+    assertThat(runSuccessfully(arguments).output()).hasLineCount(1 + 5);
+    assertThat(runSuccessfully(arguments).output()).hasLineCount(1);
+  }
+
+  @Test
   void namesUnscaledFeatures() throws IOException {
     Path input = writeFile("events.csv", HEADER + "unscaled,1,0,0.5,2005\nunscaled,2,1,-1,2005\n");
 

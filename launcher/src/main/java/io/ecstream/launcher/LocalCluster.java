@@ -79,6 +79,12 @@ public final class LocalCluster {
     return directory.getConfigFile();
   }
 
+  /** Returns the URL of the first sink's dashboard. */
+  public String getDashboardUrl() {
+    String scheme = config.tlsDirectory() == null ? "http" : "https";
+    return scheme + "://" + config.getNodes(NodeRole.SINK).getFirst().httpAddress() + "/";
+  }
+
   public Path getLogFile(String nodeId) {
     return directory.getLogFile(nodeId);
   }

@@ -9,7 +9,6 @@ import io.ecstream.bench.workload.Workload;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
-import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -87,8 +86,7 @@ public final class DemoCommand implements Callable<Integer> {
         new TemporaryCluster(parentDirectory, clusterSpec, this::printProgress)) {
       temporary.startNodes();
       LocalCluster cluster = temporary.getCluster();
-      String address = cluster.getConfig().getNodes(NodeRole.SINK).getFirst().httpAddress();
-      printProgress("Dashboard: http://" + address + "/");
+      printProgress("Dashboard: " + cluster.getDashboardUrl());
       BenchReport report =
           new Benchmark(load, this::printProgress).measureLocalCluster(cluster, "default", fault);
       FigurePrinter.requireNoViolation(report.getViolations(), load.seed());

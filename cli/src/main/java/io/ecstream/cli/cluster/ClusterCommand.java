@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       ResizeCommand.class,
       StopCommand.class,
       InitCommand.class,
+      ReplaceHostCommand.class,
       CertificatesCommand.class
     })
 public final class ClusterCommand {}

@@ -60,6 +60,7 @@ final class StartCommand implements Callable<Integer> {
     errors.printf(
         "The cluster serves with %d nodes. Configuration: %s%n",
         cluster.getConfig().nodes().size(), cluster.getConfigFile());
+    errors.println("Dashboard: " + cluster.getDashboardUrl());
     return 0;
   }
 

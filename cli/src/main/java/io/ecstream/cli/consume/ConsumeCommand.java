@@ -43,6 +43,9 @@ public final class ConsumeCommand implements Callable<Integer> {
       description = "The file to create or continue. Default: standard output.")
   private @Nullable Path outputFile;
 
+  @Option(names = "--until-end", description = "Exit after the events acknowledged at the start.")
+  private boolean stopsAtEnd;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     ClientConfig config = ClientConfigs.create(configOption.readConfig());
@@ -98,10 +101,13 @@ public final class ConsumeCommand implements Callable<Integer> {
               + position
               + ".");
     }
+    long endOffset =
+        Math.min(
+            subscriptionOptions.getEndOffset(),
+            stopsAtEnd ? position + subscription.getLag() : Long.MAX_VALUE);
     try (Subscriber subscriber = Subscriber.open(config, subscriptionOptions.getName(), position);
         ProgressReporter progress = new ProgressReporter(errors, "results written")) {
-      new ResultCopier(subscriber, writer, outputSync)
-          .copyResults(subscriptionOptions.getEndOffset(), progress);
+      new ResultCopier(subscriber, writer, outputSync).copyResults(endOffset, progress);
       progress.printSummary();
     }
   }

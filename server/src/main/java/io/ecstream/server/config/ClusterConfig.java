@@ -52,6 +52,11 @@ public record ClusterConfig(
   public ClusterConfig withProcessors(List<NodeConfig> processors) {
     Stream<NodeConfig> otherNodes =
         nodes.stream().filter(node -> node.role() != NodeRole.PROCESSOR);
+    return withNodes(Stream.concat(otherNodes, processors.stream()).toList());
+  }
+
+  /** Returns this configuration with {@code newNodes} instead of its own. */
+  public ClusterConfig withNodes(List<NodeConfig> newNodes) {
     return new ClusterConfig(
         clusterId,
         job,
@@ -60,6 +65,6 @@ public record ClusterConfig(
         subscriptions,
         settings,
         tlsDirectory,
-        Stream.concat(otherNodes, processors.stream()).toList());
+        newNodes);
   }
 }

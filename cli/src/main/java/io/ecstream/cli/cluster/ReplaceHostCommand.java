@@ -1,0 +1,57 @@
+package io.ecstream.cli.cluster;
+
+import io.ecstream.launcher.HostReplacement;
+import io.ecstream.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "replace-host",
+    description = {
+      "Move the nodes of a dead machine to a new host.",
+      "Rewrites cluster.yaml and their certificates, and prints the remaining steps."
+    })
+final class ReplaceHostCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "DIR", description = "The cluster's directory.")
+  private Path directory;
+
+  @Parameters(index = "1", paramLabel = "OLD_HOST", description = "The host that is gone for good.")
+  private String oldHost;
+
+  @Parameters(index = "2", paramLabel = "NEW_HOST", description = "A host that has no nodes yet.")
+  private String newHost;
+
+  @Override
+  public Integer call() throws IOException {
+    HostReplacement replacement = HostReplacement.replaceHost(directory, oldHost, newHost);
+    PrintWriter errors = spec.commandLine().getErr();
+    errors.printf("Moved to %s: %s. Next:%n", newHost, formatIds(replacement.getMovedNodes()));
+    errors.println("- Copy cluster.yaml to every host.");
+    if (replacement.config().tlsDirectory() != null) {
+      errors.printf("- Copy tls/ca.pem and the tls/ID.* files of these nodes to %s.%n", newHost);
+    }
+    errors.printf("- Start them there: ecstream cluster start DIR --host %s%n", newHost);
+    List<NodeConfig> nodesToRestart = replacement.getNodesToRestart();
+    if (!nodesToRestart.isEmpty()) {
+      errors.printf("- Restart one at a time, in this order: %s.%n", formatIds(nodesToRestart));
+    }
+    if (replacement.hasMovedApiAddress()) {
+      errors.println("- Give the clients the new api_address.");
+    }
+    return 0;
+  }
+
+  private static String formatIds(List<NodeConfig> nodes) {
+    return nodes.stream().map(NodeConfig::id).collect(Collectors.joining(", "));
+  }
+}

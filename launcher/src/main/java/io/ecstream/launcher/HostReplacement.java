@@ -1,0 +1,123 @@
+package io.ecstream.launcher;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ClusterConfigFile;
+import io.ecstream.server.config.ConfigException;
+import io.ecstream.server.config.HostPort;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.security.CertificateGenerator;
+import io.ecstream.server.security.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The move of one host's nodes to a new host, with the same ids, ports and data directories.
+ *
+ * @param config the configuration after the move
+ */
+public record HostReplacement(ClusterConfig config, String newHost) {
+
+  /** Rewrites {@code cluster.yaml} and the moved nodes' certificates. Starts and stops no node. */
+  public static HostReplacement replaceHost(Path directory, String oldHost, String newHost)
+      throws IOException {
+    LocalCluster cluster = LocalCluster.open(directory).selectHost(oldHost);
+    ClusterConfig oldConfig = cluster.getConfig();
+    validateNewHost(oldConfig, newHost);
+    List<NodeConfig> nodes =
+        oldConfig.nodes().stream()
+            .map(node -> node.getHost().equals(oldHost) ? moveNode(node, oldHost, newHost) : node)
+            .toList();
+    HostReplacement replacement = new HostReplacement(oldConfig.withNodes(nodes), newHost);
+    // The configuration is written last, so that a failed command can be repeated.
+    replacement.reissueCertificates();
+    ClusterConfigFile.write(replacement.config(), cluster.getConfigFile());
+    return replacement;
+  }
+
+  public List<NodeConfig> getMovedNodes() {
+    return config.nodes().stream().filter(this::isMoved).toList();
+  }
+
+  /** Returns the nodes that dial a moved node and do not reload its address, in restart order. */
+  public List<NodeConfig> getNodesToRestart() {
+    if (!hasMovedNode(NodeRole.CONTROLLER) && !hasMovedApiAddress()) {
+      return List.of();
+    }
+    // A moved source or sink can stand in for its peer only once the other role has reached it.
+    List<NodeRole> roles =
+        hasMovedNode(NodeRole.SOURCE)
+            ? List.of(NodeRole.CONTROLLER, NodeRole.SINK, NodeRole.SOURCE)
+            : List.of(NodeRole.CONTROLLER, NodeRole.SOURCE, NodeRole.SINK);
+    return roles.stream()
+        .filter(role -> role != NodeRole.CONTROLLER || hasMovedNode(role))
+        .flatMap(role -> config.getNodes(role).stream())
+        .filter(node -> !isMoved(node))
+        .toList();
+  }
+
+  public boolean hasMovedApiAddress() {
+    return hasMovedNode(NodeRole.SOURCE) || hasMovedNode(NodeRole.SINK);
+  }
+
+  private boolean hasMovedNode(NodeRole role) {
+    return config.getNodes(role).stream().anyMatch(this::isMoved);
+  }
+
+  private boolean isMoved(NodeConfig node) {
+    return node.getHost().equals(newHost);
+  }
+
+  private void reissueCertificates() throws IOException {
+    Path tlsDirectory = config.tlsDirectory();
+    if (tlsDirectory != null) {
+      for (NodeConfig node : getMovedNodes()) {
+        Files.deleteIfExists(TlsFiles.locate(tlsDirectory, node.id()).certificateFile());
+      }
+      CertificateGenerator.writeCertificates(config);
+    }
+  }
+
+  private static void validateNewHost(ClusterConfig config, String newHost) {
+    if (config.nodes().stream().anyMatch(node -> node.getHost().equals(newHost))) {
+      throw new ConfigException(
+          "host '%s' already has nodes of this cluster; choose a host that has none"
+              .formatted(newHost));
+    }
+    boolean isLoopbackOnly =
+        config.nodes().stream().allMatch(node -> HostPort.parse(node.address()).isLoopback());
+    if (isLoopbackOnly && config.tlsDirectory() == null && !new HostPort(newHost, 1).isLoopback()) {
+      throw new ConfigException(
+          "host '%s' is not loopback, and the cluster has no TLS; set tls_directory first"
+              .formatted(newHost));
+    }
+  }
+
+  private static NodeConfig moveNode(NodeConfig node, String oldHost, String newHost) {
+    UnaryOperator<String> moveAddress =
+        address -> {
+          HostPort parsed = HostPort.parse(address);
+          return parsed.host().equals(oldHost)
+              ? new HostPort(newHost, parsed.port()).toString()
+              : address;
+        };
+    return new NodeConfig(
+        node.id(),
+        node.role(),
+        moveAddress.apply(node.address()),
+        mapAddress(node.apiAddress(), moveAddress),
+        mapAddress(node.raftAddress(), moveAddress),
+        mapAddress(node.httpAddress(), moveAddress),
+        node.dataDirectory(),
+        node.group());
+  }
+
+  private static @Nullable String mapAddress(
+      @Nullable String address, UnaryOperator<String> mapping) {
+    return address == null ? null : mapping.apply(address);
+  }
+}

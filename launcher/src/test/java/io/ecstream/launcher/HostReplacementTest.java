@@ -1,0 +1,110 @@
+package io.ecstream.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HostReplacementTest {
+  private static final Job JOB = Job.withDefaults(List.of(new Feature("a", 0, 1)));
+  private static final CodeParameters CODE = new CodeParameters(2, 1);
+
+  @TempDir Path directory;
+
+  @Test
+  void movesTheAddressesAndCertificatesOfOneHost() throws Exception {
+    ClusterConfig oldConfig = writeHostConfig();
+
+    HostReplacement.replaceHost(directory, "in0", "new");
+
+    ClusterConfig config = LocalCluster.open(directory).getConfig();
+    assertThat(config.getNode("source-0").getListenAddresses())
+        .containsExactly("new:9000", "new:9001", "new:9002");
+    assertThat(config.nodes())
+        .filteredOn(node -> !oldConfig.nodes().contains(node))
+        .extracting(NodeConfig::id)
+        .containsExactly("source-0");
+    assertThat(readCertificateHosts("source-0")).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "p0, ''",
+    "c1, controller-0 controller-2 source-0 source-1 sink-0 sink-1",
+    "in0, sink-0 sink-1 source-1",
+    "out1, source-0 source-1 sink-0"
+  })
+  void listsTheNodesThatDialAMovedNode(String oldHost, String expectedIds) throws IOException {
+    writeHostConfig();
+
+    List<NodeConfig> nodes =
+        HostReplacement.replaceHost(directory, oldHost, "new").getNodesToRestart();
+
+    assertThat(String.join(" ", nodes.stream().map(NodeConfig::id).toList()))
+        .isEqualTo(expectedIds);
+  }
+
+  @Test
+  void leavesTheConfigurationUnchangedOnFailure() throws IOException {
+    ClusterConfig config = writeHostConfig();
+    Files.delete(directory.resolve("tls/ca.key"));
+
+    assertRefusal("unknown", "new", "no node on host 'unknown'");
+    assertRefusal("in0", "in1", "'in1' already has nodes");
+    assertRefusal("in0", "new", "ca.key");
+    assertThat(LocalCluster.open(directory).getConfig()).isEqualTo(config);
+  }
+
+  @Test
+  void keepsAPlaintextClusterOnLoopback() throws IOException {
+    LocalCluster cluster = LocalCluster.create(directory, new ClusterSpec(JOB, 3, CODE));
+
+    assertRefusal(cluster.getConfig().getNode("sink-0").getHost(), "new", "has no TLS");
+  }
+
+  private void assertRefusal(String oldHost, String newHost, String expectedText) {
+    assertThatThrownBy(() -> HostReplacement.replaceHost(directory, oldHost, newHost))
+        .hasMessageContaining(expectedText);
+  }
+
+  private ClusterConfig writeHostConfig() throws IOException {
+    Map<NodeRole, List<String>> roleHosts =
+        Map.of(
+            NodeRole.CONTROLLER, List.of("c0", "c1", "c2"),
+            NodeRole.SOURCE, List.of("in0", "in1"),
+            NodeRole.SINK, List.of("out0", "out1"));
+    return ConfigGenerator.writeConfig(
+        new ClusterDirectory(directory),
+        new ClusterSpec(JOB, 3, CODE, 2, List.of(), true),
+        new HostPlacement(List.of("p0"), roleHosts, 9000),
+        Path.of("/srv/data"));
+  }
+
+  private List<String> readCertificateHosts(String nodeId)
+      throws IOException, CertificateException {
+    try (InputStream input = Files.newInputStream(directory.resolve("tls/" + nodeId + ".pem"))) {
+      X509Certificate certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      return certificate.getSubjectAlternativeNames().stream()
+          .map(name -> (String) name.get(1))
+          .toList();
+    }
+  }
+}
