@@ -4,34 +4,35 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.statemachine.StateMachine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the name of a new log file durable before any entry in it counts as synced. Ratis calls
  * {@link #flush} on its log thread ahead of each sync, and treats a failure as a failed write.
  */
 final class LogDirectorySyncer implements StateMachine.DataApi {
-  /** The time alone is too coarse, and a truncation can recreate a file under the same name. */
-  private record DirectoryVersion(FileTime modifiedTime, List<Path> files) {}
+  private final RaftDirectory directory;
+  private @Nullable FileTime syncedModifiedTime;
+  private @Nullable Path syncedOpenSegment;
 
-  private final Path directory;
-  private DirectoryVersion syncedVersion = new DirectoryVersion(FileTime.fromMillis(0), List.of());
-
-  LogDirectorySyncer(Path directory) {
+  LogDirectorySyncer(RaftDirectory directory) {
     this.directory = directory;
   }
 
   @Override
   public CompletableFuture<Void> flush(long logIndex) {
     try {
-      DirectoryVersion version =
-          new DirectoryVersion(
-              Files.getLastModifiedTime(directory), DurableFiles.listDirectory(directory));
-      if (!version.equals(syncedVersion)) {
-        DurableFiles.syncPath(directory);
-        syncedVersion = version;
+      // Ratis renames the open segment before it creates the next. The time is too coarse to show
+      // that, but is needed because a truncation can recreate a file under the same name.
+      FileTime modifiedTime = Files.getLastModifiedTime(directory.getLogDirectory());
+      if (!modifiedTime.equals(syncedModifiedTime)
+          || syncedOpenSegment == null
+          || !Files.exists(syncedOpenSegment)) {
+        DurableFiles.syncPath(directory.getLogDirectory());
+        syncedOpenSegment = directory.findOpenSegment().orElse(null);
+        syncedModifiedTime = modifiedTime;
       }
       return CompletableFuture.completedFuture(null);
     } catch (IOException exception) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -67,12 +68,18 @@ final class RaftDirectory {
     }
     // After a crash or a failed sync, the open segment may have entries only in the page cache.
     // Syncing again does not write them if the kernel has already reported their loss.
-    for (LogSegmentPath segment : listSegments()) {
-      if (isOpen(segment)) {
-        Path file = segment.getPath();
-        DurableFiles.replaceFile(file, output -> Files.copy(file, output));
-      }
+    Path openSegment = findOpenSegment().orElse(null);
+    if (openSegment != null) {
+      DurableFiles.replaceFile(openSegment, output -> Files.copy(openSegment, output));
     }
+  }
+
+  /** Returns the file to which Ratis appends, if there is one. */
+  Optional<Path> findOpenSegment() throws IOException {
+    return listSegments().reversed().stream()
+        .filter(RaftDirectory::isOpen)
+        .map(LogSegmentPath::getPath)
+        .findFirst();
   }
 
   /** Makes the directories durable that Ratis creates at start and at a snapshot installation. */

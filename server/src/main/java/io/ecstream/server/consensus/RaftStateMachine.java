@@ -67,7 +67,7 @@ final class RaftStateMachine extends BaseStateMachine {
     this.directory = directory;
     this.snapshotInterval = snapshotInterval;
     this.failureListener = failureListener;
-    directorySyncer = new LogDirectorySyncer(directory.getLogDirectory());
+    directorySyncer = new LogDirectorySyncer(directory);
   }
 
   Progress getProgress() {

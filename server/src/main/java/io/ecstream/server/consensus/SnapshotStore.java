@@ -14,6 +14,7 @@ import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /** The snapshot files, each a {@link ConsensusSnapshot} beside the MD5 file that Ratis requires. */
 final class SnapshotStore extends SimpleStateMachineStorage {
@@ -27,6 +28,26 @@ final class SnapshotStore extends SimpleStateMachineStorage {
           return 2;
         }
       };
+
+  private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
+
+  /**
+   * Ratis asks before every append. Its own method lists the directory while there is no snapshot,
+   * and can then return one whose name is not yet synced.
+   */
+  @Override
+  public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+    return latestSnapshot;
+  }
+
+  @Override
+  public synchronized @Nullable SingleFileSnapshotInfo updateLatestSnapshot(
+      @Nullable SingleFileSnapshotInfo candidate) {
+    if (candidate != null) {
+      latestSnapshot = super.updateLatestSnapshot(candidate);
+    }
+    return latestSnapshot;
+  }
 
   /** Syncs a snapshot of the log up to {@code lastEntry}, and deletes the old ones. */
   void writeSnapshot(TermIndex lastEntry, long entryCount, ByteString state) throws IOException {
