@@ -123,6 +123,11 @@ final class RaftMember implements Closeable {
         : OptionalLong.empty();
   }
 
+  /** Returns the number of submitted entries that it has applied. */
+  long getAppliedCount() {
+    return stateMachine.getProgress().entryCount();
+  }
+
   String describeLeader() {
     RaftPeerId leaderId = division.getInfo().getLeaderId();
     return leaderId == null ? "none" : leaderId + " in term " + division.getInfo().getCurrentTerm();

@@ -2,7 +2,6 @@ package io.ecstream.server.consensus;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
@@ -94,7 +93,7 @@ final class RaftSupervisor implements Closeable {
       try {
         member.close();
         Thread.sleep(RESTART_DELAY_MILLIS);
-        verifyFreeSpace();
+        new FreeSpace(settings).verifyAvailable();
         member = new RaftMember(settings, delivery);
         return;
       } catch (IOException | RuntimeException exception) {
@@ -103,16 +102,6 @@ final class RaftSupervisor implements Closeable {
             settings.getStorageDirectory(),
             exception.toString());
       }
-    }
-  }
-
-  /** A member without room for a segment and a copy of one could win an election and then fail. */
-  private void verifyFreeSpace() throws IOException {
-    long usableBytes = Files.getFileStore(settings.getStorageDirectory()).getUsableSpace();
-    long requiredBytes = 2L * settings.segmentBytes();
-    if (usableBytes < requiredBytes) {
-      throw new IOException(
-          "the disk has %d free bytes; free at least %d".formatted(usableBytes, requiredBytes));
     }
   }
 }

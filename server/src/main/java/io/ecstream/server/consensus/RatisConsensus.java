@@ -27,12 +27,22 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private AdmissionExchange admission;
 
   /**
-   * Opens the log and listens on {@code raft_address}. Blocks on the disk, but needs no peer.
+   * Opens the log and listens on {@code raft_address}. Blocks on the disk, also while it is full,
+   * but needs no peer.
    *
    * @throws FatalNodeException if the data directory or the address cannot be used
    */
   public static RatisConsensus create(Environment environment, ClusterConfig config) {
-    return new RatisConsensus(environment, new RaftSettings(config, environment.getNodeId()));
+    RaftSettings settings = new RaftSettings(config, environment.getNodeId());
+    try {
+      new FreeSpace(settings).waitUntilAvailable();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "Cannot use data_directory " + settings.getStorageDirectory() + ": " + exception,
+          exception);
+    }
+    RaftWarmUp.warmUpLeaderPath(settings);
+    return new RatisConsensus(environment, settings);
   }
 
   RatisConsensus(Environment environment, RaftSettings settings) {

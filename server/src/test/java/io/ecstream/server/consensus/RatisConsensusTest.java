@@ -231,6 +231,15 @@ class RatisConsensusTest {
   }
 
   @Test
+  void warmUpCommitsAndLeavesNoFiles() {
+    RaftSettings settings = group.getSettings("controller-0");
+
+    assertThat(RaftWarmUp.warmUpLeaderPath(settings)).isTrue();
+
+    assertThat(settings.getStorageDirectory().getParent()).isEmptyDirectory();
+  }
+
+  @Test
   void reportsAnAddressInUse() throws IOException {
     String address = group.getSettings("controller-0").getListenAddress();
     try (ServerSocket _ =
