@@ -11,11 +11,16 @@ final class GrpcResponseStream<T> implements ResponseStream<T> {
 
   /**
    * Must be created inside the service method. {@code readyHandler} runs on a gRPC thread when
-   * fewer than {@code bufferBytes} are unsent again.
+   * fewer than {@code bufferBytes} are unsent again, and when the call has ended.
    */
   GrpcResponseStream(ServerCallStreamObserver<T> observer, int bufferBytes, Runnable readyHandler) {
     this.observer = observer;
-    observer.setOnCancelHandler(() -> isClosed = true);
+    observer.setOnCancelHandler(
+        () -> {
+          isClosed = true;
+          readyHandler.run();
+        });
+    observer.setOnCloseHandler(readyHandler);
     observer.setOnReadyThreshold(bufferBytes);
     observer.setOnReadyHandler(readyHandler);
   }

@@ -13,14 +13,22 @@ import io.ecstream.server.source.RequestPreparer;
 import io.ecstream.server.source.SourceRole;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.Semaphore;
 
 /** The gRPC service of a source. */
 public final class IngestService extends IngestGrpc.IngestImplBase {
   private final Environment environment;
   private final SourceRole source;
   private final RequestPreparer preparer;
+  private final Semaphore byteBudget;
 
   public IngestService(Environment environment, ClusterConfig config, SourceRole source) {
+    this(environment, config, source, new Semaphore(ApiLimits.BUDGET_BYTES));
+  }
+
+  IngestService(
+      Environment environment, ClusterConfig config, SourceRole source, Semaphore byteBudget) {
+    this.byteBudget = byteBudget;
     this.environment = environment;
     this.source = source;
     preparer = new RequestPreparer(config.job());
@@ -41,6 +49,10 @@ public final class IngestService extends IngestGrpc.IngestImplBase {
   @Override
   public StreamObserver<ProduceRequest> produce(StreamObserver<ProduceResponse> observer) {
     return new ProduceRequestObserver(
-        environment, source, preparer, (ServerCallStreamObserver<ProduceResponse>) observer);
+        environment,
+        source,
+        preparer,
+        byteBudget,
+        (ServerCallStreamObserver<ProduceResponse>) observer);
   }
 }

@@ -7,20 +7,33 @@ import io.ecstream.server.source.PreparedRequest;
 import io.ecstream.server.source.ProduceCall;
 import io.ecstream.server.source.RequestPreparer;
 import io.ecstream.server.source.SourceRole;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Prepares the requests of one Produce call on its gRPC thread and passes them to the role thread.
- * It reads on only as the role takes requests and the client reads responses, which bounds memory.
+ * It reads on only as the role takes requests and the client reads responses, which bounds the
+ * memory of a call. A call that would exceed the budget of all calls is ended.
  */
 final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   private static final int READ_AHEAD_REQUESTS = 32;
   private static final int RESPONSE_BUFFER_BYTES = 256 << 10;
+  private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+  /** The most requests that the client libraries send ahead of the responses. */
+  private static final long MAX_PIPELINED_REQUESTS = 4096;
+
+  private static final Status OVERLOADED =
+      Status.RESOURCE_EXHAUSTED.withDescription(
+          "the source is overloaded: too many requests wait; repeat the unanswered ones");
 
   private final Environment environment;
   private final SourceRole source;
   private final RequestPreparer preparer;
+  private final Semaphore byteBudget;
   private final ServerCallStreamObserver<ProduceResponse> observer;
   private final GrpcResponseStream<ProduceResponse> responses;
   private final ProduceCall call;
@@ -28,14 +41,25 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   /** Requests taken by the role for which no further one was requested. Role thread only. */
   private int takenCount;
 
+  /** Requests that gRPC may still deliver. At 0 it buffers the following ones. */
+  private final AtomicInteger requestedCount = new AtomicInteger(READ_AHEAD_REQUESTS);
+
+  /** The budget held for gRPC's buffer until reading resumes. Role thread only. */
+  private int heldWindowBytes;
+
+  /** gRPC thread only. */
+  private boolean isDiscarding;
+
   ProduceRequestObserver(
       Environment environment,
       SourceRole source,
       RequestPreparer preparer,
+      Semaphore byteBudget,
       ServerCallStreamObserver<ProduceResponse> observer) {
     this.environment = environment;
     this.source = source;
     this.preparer = preparer;
+    this.byteBudget = byteBudget;
     this.observer = observer;
     responses =
         new GrpcResponseStream<>(
@@ -48,18 +72,27 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
 
   @Override
   public void onNext(ProduceRequest request) {
-    try {
-      PreparedRequest prepared = preparer.prepareRequest(request);
-      passToRole(() -> source.handleRequest(call, prepared));
-    } catch (IllegalArgumentException exception) {
-      ProduceResponse response =
-          ProduceResponse.newBuilder()
-              .setStatus(ProduceResponse.Status.STATUS_INVALID)
-              .setFirstSequence(request.getFirstSequence())
-              .setMessage(exception.getMessage())
-              .build();
-      passToRole(() -> responses.send(response));
+    if (isDiscarding) {
+      return;
     }
+    int requestBytes = request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+    int windowBytes = requestedCount.decrementAndGet() == 0 ? estimateWindowBytes(request) : 0;
+    if (!byteBudget.tryAcquire(requestBytes + windowBytes)) {
+      // Only the role thread may end the call, and it is behind; until then, nothing is buffered.
+      isDiscarding = true;
+      observer.request(Integer.MAX_VALUE);
+      environment.execute(() -> responses.close(OVERLOADED));
+      return;
+    }
+    Runnable handler = prepareHandler(request);
+    environment.execute(
+        () -> {
+          handler.run();
+          byteBudget.release(requestBytes);
+          heldWindowBytes += windowBytes;
+          takenCount++;
+          requestMore();
+        });
   }
 
   @Override
@@ -72,17 +105,35 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
     environment.execute(call::finishInput);
   }
 
-  private void passToRole(Runnable handler) {
-    environment.execute(
-        () -> {
-          handler.run();
-          takenCount++;
-          requestMore();
-        });
+  private static int estimateWindowBytes(ProduceRequest request) {
+    return (int)
+        Math.min(
+            ApiLimits.FLOW_CONTROL_WINDOW_BYTES,
+            request.getSerializedSize() * MAX_PIPELINED_REQUESTS);
+  }
+
+  private Runnable prepareHandler(ProduceRequest request) {
+    try {
+      PreparedRequest prepared = preparer.prepareRequest(request);
+      return () -> source.handleRequest(call, prepared);
+    } catch (IllegalArgumentException exception) {
+      ProduceResponse response =
+          ProduceResponse.newBuilder()
+              .setStatus(ProduceResponse.Status.STATUS_INVALID)
+              .setFirstSequence(request.getFirstSequence())
+              .setMessage(exception.getMessage())
+              .build();
+      return () -> responses.send(response);
+    }
   }
 
   private void requestMore() {
+    if (heldWindowBytes > 0 && (responses.isReady() || responses.isClosed())) {
+      byteBudget.release(heldWindowBytes);
+      heldWindowBytes = 0;
+    }
     if (takenCount >= READ_AHEAD_REQUESTS / 4 && responses.isReady()) {
+      requestedCount.addAndGet(takenCount);
       observer.request(takenCount);
       takenCount = 0;
     }

@@ -17,6 +17,9 @@ import io.grpc.stub.StreamObserver;
 public final class ResultsService extends ResultsGrpc.ResultsImplBase {
   private static final int RESPONSE_BUFFER_BYTES = 2 << 20;
 
+  /** The buffer, and the response that exceeds it. */
+  static final int MAX_BYTES_PER_SUBSCRIBER = 2 * RESPONSE_BUFFER_BYTES;
+
   private final Environment environment;
   private final SinkRequests requests;
 

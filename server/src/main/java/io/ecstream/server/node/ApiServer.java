@@ -1,5 +1,7 @@
 package io.ecstream.server.node;
 
+import io.ecstream.server.api.ApiLimits;
+import io.ecstream.server.api.CallLimiter;
 import io.ecstream.server.config.HostPort;
 import io.ecstream.server.security.AuthorizationInterceptor;
 import io.ecstream.server.security.TlsContexts;
@@ -21,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The public gRPC server of a source or sink. Services run on its I/O threads. */
 final class ApiServer {
-  private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
   private static final int MAX_INBOUND_MESSAGE_BYTES = 8 << 20;
   private static final int MAX_CALLS_PER_CONNECTION = 1024;
 
@@ -44,7 +45,8 @@ final class ApiServer {
             .workerEventLoopGroup(group)
             .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
             .directExecutor()
-            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+            .intercept(new CallLimiter(ApiLimits.BUDGET_BYTES))
+            .flowControlWindow(ApiLimits.FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(MAX_INBOUND_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)

@@ -1,0 +1,198 @@
+package io.ecstream.server.api;
+
+import static io.ecstream.server.transport.SocketFixtures.TIMEOUT;
+import static io.ecstream.server.transport.SocketFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.v1.IngestGrpc;
+import io.ecstream.protocol.v1.ProduceRequest;
+import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.NodeExecutors;
+import io.ecstream.server.runtime.ProcessEnvironment;
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.runtime.RoleExecutor;
+import io.ecstream.server.simulation.Scheduler;
+import io.ecstream.server.simulation.SimulatedDisk;
+import io.ecstream.server.simulation.SimulatedNetwork;
+import io.ecstream.server.source.SourceRole;
+import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.transport.SocketFixtures;
+import io.grpc.BindableService;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Many calls on a real gRPC server, whose role thread runs only when the test says so. */
+class ApiMemoryTest {
+  private static final int BUDGET_BYTES = 11 << 20;
+
+  /** A call starts with two tasks, and 32 requests are read ahead. */
+  private static final int STALLED_TASK_COUNT = 34;
+
+  private final Queue<Runnable> roleTasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Status.Code> closeCodes = new ConcurrentLinkedQueue<>();
+  private final List<Runnable> cleanups = new ArrayList<>();
+
+  @AfterEach
+  void stopServer() {
+    cleanups.forEach(Runnable::run);
+  }
+
+  @Test
+  void endsTheCallsThatExceedTheBudgetAndThenRegainsAllOfIt() throws IOException {
+    Semaphore budget = new Semaphore(BUDGET_BYTES);
+    ManagedChannel channel = startServer(createIngestService(budget));
+    ProduceRequest request =
+        ProduceRequest.newBuilder().setCursor(ByteString.copyFrom(new byte[64 << 10])).build();
+
+    ClientCall<ProduceRequest, ?> first = startProducer(channel, request);
+    waitUntil("the first call has stalled", () -> roleTasks.size() == STALLED_TASK_COUNT);
+    int fittingCount = budget.availablePermits() / (request.getSerializedSize() + 512);
+    for (int callIndex = 0; callIndex < 3; callIndex++) {
+      startProducer(channel, request);
+    }
+    // Each of these calls also has two tasks that start it and one that ends it.
+    waitUntil("all are read", () -> roleTasks.size() >= STALLED_TASK_COUNT + fittingCount + 3 * 3);
+
+    waitUntil("three calls have ended", () -> runRoleTasks() && closeCodes.size() == 3);
+    assertThat(closeCodes).containsOnly(Status.Code.RESOURCE_EXHAUSTED);
+    first.halfClose();
+    waitUntil("every call has ended", () -> runRoleTasks() && closeCodes.size() == 4);
+    assertThat(closeCodes).last().isEqualTo(Status.Code.OK);
+    assertThat(budget.availablePermits()).isEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  void refusesSubscribersBeyondTheBudgetUntilOneLeaves() throws IOException {
+    AtomicInteger acceptedCount = new AtomicInteger();
+    ManagedChannel channel =
+        startServer(
+            new ResultsGrpc.ResultsImplBase() {
+              @Override
+              public void subscribe(
+                  SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
+                acceptedCount.incrementAndGet();
+              }
+            });
+
+    ClientCall<?, ?> first = startSubscriber(channel);
+    startSubscriber(channel);
+    startSubscriber(channel);
+
+    waitUntil("a call is refused", () -> !closeCodes.isEmpty());
+    assertThat(closeCodes).containsExactly(Status.Code.RESOURCE_EXHAUSTED);
+    first.cancel("the subscriber leaves", null);
+    startSubscriber(channel);
+    waitUntil("the next call is accepted", () -> acceptedCount.get() == 3);
+  }
+
+  private boolean runRoleTasks() {
+    while (!roleTasks.isEmpty()) {
+      roleTasks.remove().run();
+    }
+    return true;
+  }
+
+  private ClientCall<ProduceRequest, ?> startProducer(
+      ManagedChannel channel, ProduceRequest request) {
+    ClientCall<ProduceRequest, ?> call = startCall(channel, IngestGrpc.getProduceMethod());
+    for (int requestIndex = 0; requestIndex < 40; requestIndex++) {
+      call.sendMessage(request);
+    }
+    return call;
+  }
+
+  private ClientCall<?, ?> startSubscriber(ManagedChannel channel) {
+    ClientCall<SubscribeRequest, ?> call = startCall(channel, ResultsGrpc.getSubscribeMethod());
+    call.sendMessage(SubscribeRequest.getDefaultInstance());
+    call.halfClose();
+    return call;
+  }
+
+  private <Q, R> ClientCall<Q, R> startCall(ManagedChannel channel, MethodDescriptor<Q, R> method) {
+    ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT));
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            closeCodes.add(status.getCode());
+          }
+        },
+        new Metadata());
+    call.request(Integer.MAX_VALUE);
+    return call;
+  }
+
+  private ManagedChannel startServer(BindableService service) throws IOException {
+    Server server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .directExecutor()
+            .intercept(new CallLimiter(BUDGET_BYTES))
+            .addService(service)
+            .build()
+            .start();
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(server.getListenSockets().getFirst()).usePlaintext().build();
+    cleanups.addAll(List.of(channel::shutdownNow, server::shutdownNow));
+    return channel;
+  }
+
+  private IngestService createIngestService(Semaphore budget) {
+    ClusterConfig config =
+        SocketFixtures.createConfig(
+            null,
+            Stream.of("controller-0", "source-0", "source-1", "sink-0", "processor-0")
+                .map(nodeId -> SocketFixtures.createNode(nodeId, "127.0.0.1:1"))
+                .toArray(NodeConfig[]::new));
+    Environment environment = createEnvironment();
+    NodeStorage storage =
+        NodeStorage.open(environment, new SimulatedDisk(new SplittableRandom(1), 1 << 30));
+    return new IngestService(
+        environment, config, new SourceRole(environment, config, storage), budget);
+  }
+
+  private Environment createEnvironment() {
+    RoleExecutor roleExecutor =
+        new RoleExecutor() {
+          @Override
+          public void start(Role role) {}
+
+          @Override
+          public void execute(Runnable task) {
+            roleTasks.add(task);
+          }
+        };
+    return new ProcessEnvironment(
+        "source-0",
+        new NodeExecutors(roleExecutor, Runnable::run, Runnable::run),
+        new SimulatedNetwork(new Scheduler(), new SplittableRandom(1)).getEndpoint("source-0"),
+        new SimpleMeterRegistry());
+  }
+}
