@@ -4,6 +4,7 @@ import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.server.config.ConfigException;
 import io.ecstream.server.config.HostPort;
 import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.node.LogRotator;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -49,7 +51,9 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
         START_MARKER + Instant.now() + "\n",
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
-    DetachedProcess.start(command, logFile, directory.getPidFile(getId()));
+    List<String> rotatingCommand = new ArrayList<>(command);
+    rotatingCommand.add(1, "-D" + LogRotator.LOG_FILE_PROPERTY + "=" + logFile.toAbsolutePath());
+    DetachedProcess.start(rotatingCommand, logFile, directory.getPidFile(getId()));
   }
 
   NodeStatus queryStatus() {

@@ -28,6 +28,7 @@ public final class NodeMain {
   public static void run(Path configFile, String nodeId) {
     FailureHandler failureHandler = new FailureHandler();
     Thread.setDefaultUncaughtExceptionHandler(failureHandler);
+    LogRotator.startIfConfigured();
     ClusterConfig config = ClusterConfigFile.read(configFile);
     NodeConfig node = config.getNode(nodeId);
     NodeAssembly.startNode(new NodeProcess(config, node, failureHandler), configFile);
