@@ -63,3 +63,20 @@ The Python client spent 2.0 to 2.9 s copying a frame of 2 million rows into one 
 its bottleneck. Using the frame's own memory cut that step to 0.2 to 0.5 s, but sending to a null source
 went only from 0.51-0.73 to 0.69-0.71 million events/s, and plain arrays are no faster. The likely
 limit is grpcio's hand-over between threads for each request of 500 events; it was not profiled.
+
+## Client throughput
+
+Events of 40 features, on a 32-core AMD EPYC that other work kept at a load average of 60 to 180, so
+an idle machine does better. Ranges cover three runs. A *null source* acknowledges without storing, which
+leaves the client's own limit.
+
+| Client | Against | Events/s |
+| --- | --- | --- |
+| Java, `send(EventColumns)`, 1 producer | null source | 4.1 to 5.7 million |
+| Java, `send(EventColumns)`, 4 producers | null source | 12.5 to 13.7 million, at about 290 ns of CPU per event |
+| Java, `send(Event)`, 1 producer | null source | 2.1 to 2.7 million |
+| Python, `send` of arrays or a frame | null source | 0.69 to 0.82 million |
+| Python, `send` of arrays or a frame | local 8+2 cluster on ext4, 2% labelled | 0.11 to 0.35 million |
+| Python, `poll` into arrays | the same cluster | 0.9 to 2.9 million |
+
+`clients/python/examples/measure_throughput.py CLUSTER_YAML 1000000` measures the last two rows.
