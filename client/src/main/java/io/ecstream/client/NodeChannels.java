@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -98,7 +99,7 @@ final class NodeChannels implements AutoCloseable {
     Throwable cause = status.getCause();
     return status.getCode()
         + (status.getDescription() == null ? "" : ": " + status.getDescription())
-        + (cause == null ? "" : " (" + cause.getMessage() + ")");
+        + (cause == null ? "" : " (" + Throwables.getRootCause(cause).getMessage() + ")");
   }
 
   int getNodeCount() {
