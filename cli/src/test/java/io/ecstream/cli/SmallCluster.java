@@ -1,12 +1,12 @@
 package io.ecstream.cli;
 
-import io.ecstream.bench.run.TemporaryCluster;
 import io.ecstream.client.AdminClient;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
+import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.Closeable;
 import java.io.IOException;

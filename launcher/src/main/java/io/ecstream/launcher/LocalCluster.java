@@ -29,6 +29,9 @@ import java.util.stream.Collectors;
  * and processes may manage one cluster.
  */
 public final class LocalCluster {
+  /** The timeout of {@link #waitUntilServing} for a cluster that has just been started. */
+  public static final Duration SERVING_TIMEOUT = Duration.ofMinutes(3);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final ClusterDirectory directory;
@@ -119,20 +122,12 @@ public final class LocalCluster {
         getConfigFile());
   }
 
-  /** Starts every node that has no process; see {@link #startNodes}. */
-  public void startStoppedNodes() throws IOException, InterruptedException {
-    startStoppedNodes(_ -> {});
-  }
-
-  /** Like {@link #startStoppedNodes()}; {@code progress} repeatedly receives a status line. */
+  /**
+   * Calls {@link #startNodes} for every node; {@code progress} receives a status line every 2 s.
+   */
   public void startStoppedNodes(Consumer<String> progress)
       throws IOException, InterruptedException {
     launchNodes(nodes.stream().filter(node -> node.findProcess().isEmpty()).toList(), progress);
-  }
-
-  /** Like {@link #startNodes}, for one node. */
-  public void startNode(String nodeId) throws IOException, InterruptedException {
-    startNodes(List.of(nodeId));
   }
 
   /**
@@ -182,26 +177,14 @@ public final class LocalCluster {
     return queryStatuses(nodes);
   }
 
-  public void killNode(String nodeId) throws IOException, InterruptedException {
-    killNodes(List.of(nodeId));
-  }
-
   /** Sends SIGKILL to all of {@code nodeIds}, then waits until they have exited. */
   public void killNodes(Collection<String> nodeIds) throws IOException, InterruptedException {
     findProcesses(getNodes(nodeIds)).kill();
   }
 
-  public void pauseNode(String nodeId) throws IOException {
-    pauseNodes(List.of(nodeId));
-  }
-
   /** Sends SIGSTOP to those of {@code nodeIds} that have a process. */
   public void pauseNodes(Collection<String> nodeIds) throws IOException {
     findProcesses(getNodes(nodeIds)).sendSignal(Signal.STOP);
-  }
-
-  public void resumeNode(String nodeId) throws IOException {
-    resumeNodes(List.of(nodeId));
   }
 
   /** Sends SIGCONT to those of {@code nodeIds} that have a process. */

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
  */
 final class NodeStarter {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   /** Beside nodes that may be under load, one JVM starts at a time per this many cores. */
@@ -29,8 +30,9 @@ final class NodeStarter {
   private final List<LocalNode> nodes;
   private final Consumer<String> progress;
   private final List<StartingNode> startingNodes = new ArrayList<>();
+  private long lastProgressNanos = System.nanoTime();
 
-  /** {@code progress} repeatedly receives a status line. */
+  /** {@code progress} receives a status line every 2 s. */
   NodeStarter(
       ClusterDirectory directory,
       ClusterConfig config,
@@ -65,7 +67,7 @@ final class NodeStarter {
     for (int index = 0; index < processors.size(); index++) {
       waitForStartingCount(concurrency - 1);
       startIfStopped(processors.get(index), createCommand(processors.get(index)));
-      progress.accept("starting processor " + (index + 1) + " of " + processors.size());
+      reportProgress("starting processor " + (index + 1) + " of " + processors.size());
     }
     waitForStartingCount(0);
   }
@@ -84,8 +86,15 @@ final class NodeStarter {
             processor.config(),
             cache.get().getTrainingOptions()));
     waitForStartingCount(0);
-    progress.accept("creating the processors' ahead-of-time cache, once per build");
+    reportProgress("creating the processors' ahead-of-time cache, once per build");
     cache.get().finishTraining(processor.findProcess().orElseThrow());
+  }
+
+  private void reportProgress(String line) {
+    if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
+      lastProgressNanos = System.nanoTime();
+      progress.accept(line);
+    }
   }
 
   private List<String> createCommand(LocalNode node) {

@@ -4,7 +4,7 @@ import io.ecstream.bench.chaos.ChaosReport;
 import io.ecstream.bench.chaos.ChaosRun;
 import io.ecstream.bench.chaos.ChaosSpec;
 import io.ecstream.bench.chaos.FaultKind;
-import io.ecstream.bench.run.TemporaryCluster;
+import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.server.config.EnumNames;
 import java.io.IOException;
 import java.io.PrintWriter;

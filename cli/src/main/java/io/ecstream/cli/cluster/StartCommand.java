@@ -7,7 +7,6 @@ import io.ecstream.server.config.HostPort;
 import io.ecstream.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,8 +22,6 @@ import picocli.CommandLine.Spec;
           + " are down are started. With --host, the command does not wait for other hosts."
     })
 final class StartCommand implements Callable<Integer> {
-  static final Duration SERVING_TIMEOUT = Duration.ofMinutes(3);
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
   @Spec private CommandSpec spec;
   @Mixin private ClusterSelection selection;
@@ -32,8 +29,6 @@ final class StartCommand implements Callable<Integer> {
 
   @Option(names = "--tls", description = "Give a new cluster certificates, and require mutual TLS.")
   private boolean usesTls;
-
-  private long lastProgressNanos = System.nanoTime();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -45,12 +40,12 @@ final class StartCommand implements Callable<Integer> {
             : openExistingCluster();
     PrintWriter errors = spec.commandLine().getErr();
     try {
-      cluster.startStoppedNodes(this::printProgress);
+      cluster.startStoppedNodes(errors::println);
       if (selection.host != null) {
         errors.println("The nodes of host " + selection.host + " are started.");
         return 0;
       }
-      cluster.waitUntilServing(SERVING_TIMEOUT);
+      cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT);
     } catch (IOException e) {
       if (isNew) {
         cluster.stop();
@@ -79,12 +74,5 @@ final class StartCommand implements Callable<Integer> {
     }
     cluster.changeSettings(specOptions.settings);
     return selection.openCluster();
-  }
-
-  private void printProgress(String line) {
-    if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
-      lastProgressNanos = System.nanoTime();
-      spec.commandLine().getErr().println(line);
-    }
   }
 }

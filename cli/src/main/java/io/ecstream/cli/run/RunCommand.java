@@ -2,7 +2,6 @@ package io.ecstream.cli.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.ecstream.bench.run.TemporaryCluster;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
@@ -17,6 +16,7 @@ import io.ecstream.core.model.Job;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
+import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.JobFile;
 import java.io.IOException;

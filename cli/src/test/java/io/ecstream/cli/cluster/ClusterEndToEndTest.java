@@ -120,7 +120,7 @@ class ClusterEndToEndTest {
                 assertThat(originalNodes.containsValue(node))
                     .as("%s is unchanged", id)
                     .isEqualTo(!id.equals("processor-0") && !id.equals("sink-1")));
-    cluster.pauseNode("processor-1");
+    cluster.pauseNodes(List.of("processor-1"));
     assertThat(queryState("processor-1")).isEqualTo("paused");
     runner.runSuccessfully("produce" + CONFIG + "first.csv");
     runner.runSuccessfully("consume" + CONFIG + "--output results.csv --count " + FILE_EVENT_COUNT);

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.ecstream.bench.measure.MetricsSnapshot;
-import io.ecstream.bench.run.TemporaryCluster;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.AdminClient;
 import io.ecstream.launcher.ClientConfigs;
@@ -13,6 +12,7 @@ import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.MonitoringClient;
+import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
@@ -108,7 +108,7 @@ class DashboardTest {
     try (Browser browser = openDashboard("sink-1")) {
       waitForSummary(browser, "all nodes are up");
 
-      cluster.pauseNode("processor-0");
+      cluster.pauseNodes(List.of("processor-0"));
       cluster.killNodes(List.of("processor-1", "source-1"));
       waitForElement(browser, "[data-node=processor-0][data-state=unresponsive]");
       waitForElement(browser, "[data-node=processor-1][data-state=down]");
@@ -117,13 +117,13 @@ class DashboardTest {
       waitForElement(browser, ".group[data-state=down]");
       waitForSummary(browser, "fewer than 2 processors are up");
 
-      cluster.resumeNode("processor-0");
-      cluster.startStoppedNodes();
+      cluster.resumeNodes(List.of("processor-0"));
+      cluster.startStoppedNodes(_ -> {});
       waitForSummary(browser, "all nodes are up");
 
-      cluster.pauseNode("sink-1");
+      cluster.pauseNodes(List.of("sink-1"));
       waitForSummary(browser, "does not answer");
-      cluster.resumeNode("sink-1");
+      cluster.resumeNodes(List.of("sink-1"));
       waitForSummary(browser, "all nodes are up");
     }
   }

@@ -76,7 +76,7 @@ class ResizeTest {
           config.withProcessors(config.getNodes(NodeRole.PROCESSOR).subList(3, 6)),
           cluster.getConfigFile());
       await().atMost(TIMEOUT).until(() -> !fetchPage("/status").contains("processor-0"));
-      cluster.killNode("sink-0");
+      cluster.killNodes(List.of("sink-0"));
       waitForWork("processor-3");
 
       isProducing = false;

@@ -1,12 +1,9 @@
-package io.ecstream.bench.run;
+package io.ecstream.launcher;
 
-import io.ecstream.launcher.ClusterSpec;
-import io.ecstream.launcher.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.commons.io.file.PathUtils;
@@ -16,15 +13,11 @@ import org.apache.commons.io.file.PathUtils;
  * exits. The logs remain unless {@link #discardLogs} was called.
  */
 public final class TemporaryCluster implements AutoCloseable {
-  public static final Duration SERVING_TIMEOUT = Duration.ofMinutes(3);
-
-  private static final long PROGRESS_INTERVAL_NANOS = 2_000_000_000L;
 
   private final Path directory;
   private final LocalCluster cluster;
   private final Consumer<String> progress;
   private final Thread shutdownHook = new Thread(this::removeCluster);
-  private long lastProgressNanos = System.nanoTime();
   private volatile boolean keepsLogs = true;
 
   /** Writes the configuration in a new subdirectory of {@code parentDirectory}. Starts no node. */
@@ -52,8 +45,8 @@ public final class TemporaryCluster implements AutoCloseable {
 
   public void startNodes() throws IOException, InterruptedException {
     progress.accept("starting " + cluster.getConfig().nodes().size() + " nodes in " + directory);
-    cluster.startStoppedNodes(this::reportProgress);
-    cluster.waitUntilServing(SERVING_TIMEOUT);
+    cluster.startStoppedNodes(progress);
+    cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT);
   }
 
   public void discardLogs() {
@@ -64,13 +57,6 @@ public final class TemporaryCluster implements AutoCloseable {
   public void close() {
     removeCluster();
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
-  }
-
-  private synchronized void reportProgress(String line) {
-    if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL_NANOS) {
-      lastProgressNanos = System.nanoTime();
-      progress.accept(line);
-    }
   }
 
   private void removeCluster() {
