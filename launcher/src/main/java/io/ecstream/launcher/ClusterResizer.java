@@ -6,7 +6,6 @@ import io.ecstream.launcher.process.ProcessSet;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.ClusterConfigFile;
 import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.HostPort;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.security.CertificateGenerator;
@@ -54,7 +53,7 @@ public final class ClusterResizer {
     new CodeParameters(config.dataPieceCount(), config.parityPieceCount())
         .validateProcessorCount(processorCount);
     for (NodeConfig node : config.nodes()) {
-      if (!HostPort.parse(node.address()).isLoopback()) {
+      if (!node.isOnLoopback()) {
         throw new ConfigException(
             "node %s belongs to host %s; on several hosts, edit the processors in %s as docs/deployment.md describes"
                 .formatted(node.id(), node.getHost(), directory.getConfigFile()));
@@ -70,7 +69,7 @@ public final class ClusterResizer {
             .limit(processorCount)
             .collect(Collectors.toCollection(ArrayList::new));
     Set<String> usedIds = config.nodes().stream().map(NodeConfig::id).collect(Collectors.toSet());
-    int groupSize = config.dataPieceCount() + config.parityPieceCount();
+    int groupSize = config.getGroupSize();
     try (LoopbackPlacement placement = new LoopbackPlacement(directory.getConfigFile())) {
       for (int index = 0; processors.size() < processorCount; index++) {
         if (!usedIds.contains(ConfigGenerator.formatNodeId(NodeRole.PROCESSOR, index))) {

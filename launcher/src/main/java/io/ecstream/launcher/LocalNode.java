@@ -2,7 +2,6 @@ package io.ecstream.launcher;
 
 import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.HostPort;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.node.LogRotator;
 import java.io.IOException;
@@ -23,10 +22,6 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
 
   String getId() {
     return config.id();
-  }
-
-  boolean isOnLoopback() {
-    return HostPort.parse(config.address()).isLoopback();
   }
 
   Optional<DetachedProcess> findProcess() {
@@ -61,7 +56,7 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
     if (process.isEmpty()) {
       // The node may run without a pid file: under a service manager, or on another host.
       NodeState state = monitoring.queryHealth(config);
-      boolean isStopped = state == NodeState.UNREACHABLE && isOnLoopback();
+      boolean isStopped = state == NodeState.UNREACHABLE && config.isOnLoopback();
       return new NodeStatus(config, null, isStopped ? NodeState.STOPPED : state);
     }
     NodeState state = process.get().isPaused() ? NodeState.PAUSED : monitoring.queryHealth(config);

@@ -1,6 +1,5 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.bench.run.FaultSpec;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
@@ -35,7 +34,7 @@ record ProcessFaults(FaultContext context) {
     Collections.shuffle(nodes, context.random());
     List<List<String>> steps = new ArrayList<>();
     nodes.forEach(node -> steps.add(List.of(node.id())));
-    List<List<String>> groups = FaultSpec.listGroups(context.getConfig());
+    List<List<String>> groups = List.copyOf(context.getConfig().getProcessorGroups().values());
     int stepSize = Math.max(1, context.getConfig().parityPieceCount());
     for (int index = 0; index < groups.getFirst().size(); index += stepSize) {
       int firstIndex = index;

@@ -1,16 +1,11 @@
 package io.ecstream.bench.run;
 
 import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +31,7 @@ public record FaultSpec(
 
   /** Throws if {@code config} lacks a node that is to fail. */
   public void validateNodes(ClusterConfig config) {
-    int groupSize = config.dataPieceCount() + config.parityPieceCount();
+    int groupSize = config.getGroupSize();
     if (processorsPerGroup < 0 || processorsPerGroup > groupSize) {
       throw new IllegalArgumentException(
           "the fault count is %d; expected 0 to %d, the size of a group"
@@ -57,23 +52,11 @@ public record FaultSpec(
   public static List<String> chooseProcessors(
       ClusterConfig config, int countPerGroup, Random random) {
     List<String> chosenIds = new ArrayList<>();
-    for (List<String> group : listGroups(config)) {
+    for (List<String> group : config.getProcessorGroups().values()) {
       List<String> members = new ArrayList<>(group);
       Collections.shuffle(members, random);
       members.stream().limit(countPerGroup).forEach(chosenIds::add);
     }
     return chosenIds;
-  }
-
-  /** Returns the processor ids of each group. */
-  public static List<List<String>> listGroups(ClusterConfig config) {
-    return List.copyOf(
-        config.getNodes(NodeRole.PROCESSOR).stream()
-            .collect(
-                Collectors.groupingBy(
-                    node -> Objects.requireNonNull(node.group()),
-                    TreeMap::new,
-                    Collectors.mapping(NodeConfig::id, Collectors.toList())))
-            .values());
   }
 }

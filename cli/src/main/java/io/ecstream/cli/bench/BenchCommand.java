@@ -12,7 +12,7 @@ import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.ClusterConfigFile;
-import io.ecstream.server.config.HostPort;
+import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -129,7 +129,7 @@ public final class BenchCommand implements Callable<Integer> {
     Path absoluteFile = file.toAbsolutePath().normalize();
     Path directory = Objects.requireNonNull(absoluteFile.getParent());
     if (new ClusterDirectory(directory).getConfigFile().equals(absoluteFile)
-        && config.nodes().stream().allMatch(node -> HostPort.parse(node.address()).isLoopback())) {
+        && config.nodes().stream().allMatch(NodeConfig::isOnLoopback)) {
       FaultSpec fault =
           faultOptions.createSpec(FaultSpec.Kind.NONE, config.parityPieceCount(), load.duration());
       return benchmark.measureLocalCluster(LocalCluster.open(directory), subscription, fault);

@@ -3,7 +3,6 @@ package io.ecstream.cli.cluster;
 import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.HostPort;
 import io.ecstream.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -66,7 +65,7 @@ final class StartCommand implements Callable<Integer> {
       throw new ConfigException("--tls is given, but this cluster was created without TLS");
     }
     for (NodeConfig node : cluster.getConfig().nodes()) {
-      if (selection.host == null && !HostPort.parse(node.address()).isLoopback()) {
+      if (selection.host == null && !node.isOnLoopback()) {
         throw new ConfigException(
             "node %s belongs to host %s; run this command on each host with --host NAME"
                 .formatted(node.id(), node.getHost()));

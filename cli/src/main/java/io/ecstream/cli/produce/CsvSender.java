@@ -13,7 +13,7 @@ import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.source.RequestPreparer;
+import io.ecstream.server.config.JobDescriptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -32,7 +32,7 @@ public final class CsvSender {
   public CsvSender(
       ClusterConfig config, CsvOptions csvOptions, double eventsPerSecond, PrintWriter errors) {
     this.clientConfig = ClientConfigs.create(config);
-    this.job = RequestPreparer.describeJob(config.job());
+    this.job = JobDescriptions.describeJob(config.job());
     this.csvOptions = csvOptions;
     this.eventsPerSecond = eventsPerSecond;
     this.errors = errors;

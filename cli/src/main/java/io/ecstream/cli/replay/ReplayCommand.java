@@ -8,8 +8,8 @@ import io.ecstream.cli.csv.ResultCsvReader;
 import io.ecstream.cli.model.ModelFile;
 import io.ecstream.client.Result;
 import io.ecstream.core.model.Job;
+import io.ecstream.server.config.JobDescriptions;
 import io.ecstream.server.config.JobFile;
-import io.ecstream.server.source.RequestPreparer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,7 +71,7 @@ public final class ReplayCommand implements Callable<Integer> {
     List<EventCsvReader> readers = new ArrayList<>();
     try {
       for (Path file : inputFiles) {
-        readers.add(EventCsvReader.open(file, csvOptions, RequestPreparer.describeJob(job)));
+        readers.add(EventCsvReader.open(file, csvOptions, JobDescriptions.describeJob(job)));
       }
       EventFinder finder = new EventFinder(readers);
       checkResults(new ReplayChecker(job, finder, imports), finder);

@@ -2,7 +2,11 @@ package io.ecstream.server.config;
 
 import io.ecstream.core.model.Job;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +50,22 @@ public record ClusterConfig(
   /** Returns the ids of the nodes of {@code role} in file order. */
   public List<String> getNodeIds(NodeRole role) {
     return getNodes(role).stream().map(NodeConfig::id).toList();
+  }
+
+  /** Returns k + r, the number of processors in a group. */
+  public int getGroupSize() {
+    return dataPieceCount + parityPieceCount;
+  }
+
+  /** Returns the ids of each group's processors in file order, by ascending group number. */
+  public SortedMap<Integer, List<String>> getProcessorGroups() {
+    SortedMap<Integer, List<String>> groups = new TreeMap<>();
+    for (NodeConfig node : getNodes(NodeRole.PROCESSOR)) {
+      groups
+          .computeIfAbsent(Objects.requireNonNull(node.group()), _ -> new ArrayList<>())
+          .add(node.id());
+    }
+    return groups;
   }
 
   /** Returns this configuration with {@code processors} instead of its own. */

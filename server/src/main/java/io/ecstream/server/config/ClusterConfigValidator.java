@@ -1,10 +1,11 @@
 package io.ecstream.server.config;
 
+import io.ecstream.core.coding.ErasureCode;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** Checks the rules that span several keys of a {@link ClusterConfig}. */
@@ -13,10 +14,7 @@ public final class ClusterConfigValidator {
   public static final int SINK_COUNT = 2;
   public static final int MIN_SOURCE_COUNT = 2;
 
-  private static final int MAX_DATA_PIECE_COUNT = 16;
-  private static final int MAX_PARITY_PIECE_COUNT = 4;
   private static final int MIN_BACKLOG_BATCH_COUNT = 4;
-  private static final int MAX_SUBSCRIPTION_NAME_BYTES = 256;
 
   /** Event id, label, sample weight, result and a short stream name. */
   private static final int EVENT_OVERHEAD_BYTES = 64;
@@ -41,20 +39,20 @@ public final class ClusterConfigValidator {
 
   /** Throws {@link ConfigException} unless the k+r code is supported. */
   public static void validateCode(int dataPieceCount, int parityPieceCount) {
-    check(
+    requireCondition(
         dataPieceCount >= 1
-            && dataPieceCount <= MAX_DATA_PIECE_COUNT
+            && dataPieceCount <= ErasureCode.MAX_DATA_PIECES
             && parityPieceCount >= 0
-            && parityPieceCount <= MAX_PARITY_PIECE_COUNT,
+            && parityPieceCount <= ErasureCode.MAX_PARITY_PIECES,
         "code %d+%d is not supported: k must be 1 to %d, and r 0 to %d",
         dataPieceCount,
         parityPieceCount,
-        MAX_DATA_PIECE_COUNT,
-        MAX_PARITY_PIECE_COUNT);
+        ErasureCode.MAX_DATA_PIECES,
+        ErasureCode.MAX_PARITY_PIECES);
   }
 
   private static void validateId(String key, String id) {
-    check(
+    requireCondition(
         ID_PATTERN.matcher(id).matches(),
         "%s '%s' must be 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit",
         key,
@@ -68,12 +66,14 @@ public final class ClusterConfigValidator {
     for (NodeConfig node : config.nodes()) {
       String id = node.id();
       validateId("node id", id);
-      check(!RESERVED_IDS.contains(id), "node id '%s' is reserved for a certificate file", id);
-      check(ids.add(id), "node id '%s' is used twice", id);
+      requireCondition(
+          !RESERVED_IDS.contains(id), "node id '%s' is reserved for a certificate file", id);
+      requireCondition(ids.add(id), "node id '%s' is used twice", id);
       for (String address : node.getListenAddresses()) {
-        check(addresses.add(HostPort.parse(address)), "node %s: %s is used twice", id, address);
+        requireCondition(
+            addresses.add(HostPort.parse(address)), "node %s: %s is used twice", id, address);
       }
-      check(
+      requireCondition(
           dataDirectories.add(node.getHost() + ":" + node.dataDirectory()),
           "node %s: data_directory %s belongs to another node on the same host",
           id,
@@ -88,7 +88,7 @@ public final class ClusterConfigValidator {
 
   private static void validatePresence(
       NodeConfig node, String key, boolean isPresent, boolean isRequired) {
-    check(
+    requireCondition(
         isPresent == isRequired,
         "node %s: a %s must %shave the key %s",
         node.id(),
@@ -101,17 +101,17 @@ public final class ClusterConfigValidator {
     int controllerCount = config.getNodes(NodeRole.CONTROLLER).size();
     int sourceCount = config.getNodes(NodeRole.SOURCE).size();
     int sinkCount = config.getNodes(NodeRole.SINK).size();
-    check(
+    requireCondition(
         controllerCount == CONTROLLER_COUNT,
         "a cluster needs exactly %d controllers, found %d",
         CONTROLLER_COUNT,
         controllerCount);
-    check(
+    requireCondition(
         sourceCount >= MIN_SOURCE_COUNT,
         "a cluster needs at least %d sources, found %d",
         MIN_SOURCE_COUNT,
         sourceCount);
-    check(
+    requireCondition(
         sinkCount == SINK_COUNT,
         "a cluster needs exactly %d sinks, found %d",
         SINK_COUNT,
@@ -119,21 +119,18 @@ public final class ClusterConfigValidator {
   }
 
   private static void validateGroups(ClusterConfig config) {
-    Map<Integer, Integer> groupSizes = new TreeMap<>();
-    for (NodeConfig processor : config.getNodes(NodeRole.PROCESSOR)) {
-      groupSizes.merge(processor.group(), 1, Integer::sum);
-    }
-    int expectedSize = config.dataPieceCount() + config.parityPieceCount();
-    check(
-        !groupSizes.isEmpty(), "a cluster needs at least one group of %d processors", expectedSize);
-    groupSizes.forEach(
-        (group, size) -> {
-          check(group >= 0, "group %d must not be negative", group);
-          check(
-              size == expectedSize,
+    Map<Integer, List<String>> groups = config.getProcessorGroups();
+    int expectedSize = config.getGroupSize();
+    requireCondition(
+        !groups.isEmpty(), "a cluster needs at least one group of %d processors", expectedSize);
+    groups.forEach(
+        (group, members) -> {
+          requireCondition(group >= 0, "group %d must not be negative", group);
+          requireCondition(
+              members.size() == expectedSize,
               "group %d has %d processors, but code %d+%d needs %d in every group",
               group,
-              size,
+              members.size(),
               config.dataPieceCount(),
               config.parityPieceCount(),
               expectedSize);
@@ -144,19 +141,19 @@ public final class ClusterConfigValidator {
     Set<String> names = new HashSet<>();
     for (String name : config.subscriptions()) {
       int byteCount = name.getBytes(StandardCharsets.UTF_8).length;
-      check(
-          byteCount >= 1 && byteCount <= MAX_SUBSCRIPTION_NAME_BYTES,
+      requireCondition(
+          byteCount >= 1 && byteCount <= Names.MAX_NAME_BYTES,
           "subscription name '%s' must have 1 to %d bytes",
           name,
-          MAX_SUBSCRIPTION_NAME_BYTES);
-      check(names.add(name), "subscription '%s' is listed twice", name);
+          Names.MAX_NAME_BYTES);
+      requireCondition(names.add(name), "subscription '%s' is listed twice", name);
     }
   }
 
   private static void validateBacklog(ClusterConfig config) {
     long eventBytes = (long) config.job().getFeatureCount() * Double.BYTES + EVENT_OVERHEAD_BYTES;
     long minimumBytes = MIN_BACKLOG_BATCH_COUNT * eventBytes * config.job().getBatchEventLimit();
-    check(
+    requireCondition(
         config.settings().maxBacklogBytes() >= minimumBytes,
         "%s is %d, but must be at least %d, the size of %d full micro-batches of this job",
         SettingsFormat.MAX_BACKLOG_BYTES,
@@ -166,7 +163,7 @@ public final class ClusterConfigValidator {
   }
 
   @SuppressWarnings("AnnotateFormatMethod")
-  private static void check(boolean condition, String format, Object... arguments) {
+  private static void requireCondition(boolean condition, String format, Object... arguments) {
     if (!condition) {
       throw new ConfigException(format.formatted(arguments));
     }

@@ -36,4 +36,9 @@ public record NodeConfig(
   public String getHost() {
     return HostPort.parse(address).host();
   }
+
+  /** Returns whether {@link #address} is a loopback address. */
+  public boolean isOnLoopback() {
+    return HostPort.parse(address).isLoopback();
+  }
 }

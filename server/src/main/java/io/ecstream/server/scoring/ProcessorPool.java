@@ -1,15 +1,11 @@
 package io.ecstream.server.scoring;
 
 import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.runtime.PeerMonitor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * Chooses the processors of each dispatch. Groups take turns and rotate their parity. A suspected
@@ -31,13 +27,7 @@ final class ProcessorPool {
 
   void replaceProcessors(ClusterConfig config) {
     processorIds = config.getNodeIds(NodeRole.PROCESSOR);
-    Map<Integer, List<String>> membersByGroup = new TreeMap<>();
-    for (NodeConfig node : config.getNodes(NodeRole.PROCESSOR)) {
-      membersByGroup
-          .computeIfAbsent(Objects.requireNonNull(node.group()), group -> new ArrayList<>())
-          .add(node.id());
-    }
-    groups = List.copyOf(membersByGroup.values());
+    groups = List.copyOf(config.getProcessorGroups().values());
   }
 
   int getGroupCount() {

@@ -2,7 +2,6 @@ package io.ecstream.server.source;
 
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
-import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.Columns;
@@ -11,16 +10,14 @@ import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.ProduceRequest;
-import io.ecstream.server.metadata.Names;
+import io.ecstream.server.config.JobDescriptions;
+import io.ecstream.server.config.Names;
 import io.ecstream.server.wire.ProducerRange;
 import java.nio.ByteBuffer;
 
 /** The per-event work of accepting a request. Thread-safe, so it runs off the role thread. */
 public final class RequestPreparer {
   private static final int MAX_CURSOR_BYTES = 4096;
-
-  /** This many of the longest stream names and 4 MiB of features fit the API's 8 MiB message. */
-  private static final int MAX_REQUEST_EVENTS = 3800;
 
   /** Stream length, event id, label and prediction. */
   private static final int RESULT_BYTES_PER_EVENT = 2 + 8 + 8 + 8;
@@ -30,29 +27,9 @@ public final class RequestPreparer {
   private final Learner learner;
 
   public RequestPreparer(Job job) {
-    description = describeJob(job);
+    description = JobDescriptions.describeJob(job);
     validator = new EventValidator(description);
     learner = new Learner(job);
-  }
-
-  /** Returns what clients need to know of {@code job}. */
-  public static JobDescription describeJob(Job job) {
-    JobDescription.Builder description =
-        JobDescription.newBuilder()
-            .setMaxRequestEvents(Math.min(job.getBatchEventLimit(), MAX_REQUEST_EVENTS))
-            .setLoss(
-                switch (job.loss()) {
-                  case LOGISTIC -> JobDescription.Loss.LOSS_LOGISTIC;
-                  case SQUARED -> JobDescription.Loss.LOSS_SQUARED;
-                });
-    for (Feature feature : job.features()) {
-      description
-          .addFeaturesBuilder()
-          .setName(feature.name())
-          .setOffset(feature.offset())
-          .setScale(feature.scale());
-    }
-    return description.build();
   }
 
   static void validateOpenRequest(OpenProducerRequest request) {

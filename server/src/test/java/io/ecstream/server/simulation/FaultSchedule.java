@@ -101,7 +101,7 @@ final class FaultSchedule {
   }
 
   private void runProcessorFaults() {
-    int groupSize = cluster.config.dataPieceCount() + cluster.config.parityPieceCount();
+    int groupSize = cluster.config.getGroupSize();
     List<SimulatedNode> processors = cluster.getNodes(NodeRole.PROCESSOR);
     for (int round = 0; round < 8; round++) {
       for (int first = 0; first < processors.size(); first += groupSize) {

@@ -10,6 +10,7 @@ import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.config.JobDescriptions;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.wire.ProducerRange;
@@ -52,7 +53,7 @@ class RequestSizeTest {
     int cursorAndHeaderBytes = 8192;
 
     assertThat(
-            RequestPreparer.describeJob(job).getMaxRequestEvents() * eventBytes
+            JobDescriptions.describeJob(job).getMaxRequestEvents() * eventBytes
                 + cursorAndHeaderBytes)
         .isLessThan(8 << 20);
   }

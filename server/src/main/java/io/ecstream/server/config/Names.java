@@ -1,10 +1,10 @@
-package io.ecstream.server.metadata;
+package io.ecstream.server.config;
 
 import java.nio.charset.StandardCharsets;
 
-/** The limit on the names that clients add to the metadata. */
+/** The limit on the names of producers and subscriptions. */
 public final class Names {
-  private static final int MAX_NAME_BYTES = 256;
+  static final int MAX_NAME_BYTES = 256;
 
   private Names() {}
 
