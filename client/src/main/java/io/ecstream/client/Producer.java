@@ -2,6 +2,7 @@ package io.ecstream.client;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.Cursors;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * block.
  */
 public final class Producer implements AutoCloseable {
-  public static final int MAX_CURSOR_BYTES = 4096;
+  public static final int MAX_CURSOR_BYTES = Cursors.MAX_BYTES;
 
   private final NodeChannels channels;
   private final Duration timeout;
@@ -247,9 +248,8 @@ public final class Producer implements AutoCloseable {
     for (EventColumns slice : slices) {
       eventCount += Columns.countEvents(slice);
       ByteString cursor = createCursor.apply(eventCount);
-      if (cursor != null && cursor.size() > MAX_CURSOR_BYTES) {
-        throw new IllegalArgumentException(
-            "cursor has %d bytes, the limit is %d".formatted(cursor.size(), MAX_CURSOR_BYTES));
+      if (cursor != null) {
+        Cursors.validateCursor(cursor);
       }
       cursors.add(cursor);
     }

@@ -11,6 +11,7 @@ import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ResultBatch;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.DoubleStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -123,11 +123,7 @@ public final class ClusterTarget implements LoadTarget {
         admin.importModel(exported.getCoefficients());
         exported = admin.exportModel();
       }
-      double[] coefficients =
-          DoubleStream.concat(
-                  exported.getCoefficients().getWeightsList().stream().mapToDouble(value -> value),
-                  DoubleStream.of(exported.getCoefficients().getIntercept()))
-              .toArray();
+      double[] coefficients = CoefficientArrays.toArray(exported.getCoefficients());
       Learner learner = new Learner(config.job());
       Model model = learner.importCoefficients(learner.createInitialModel(), coefficients);
       long nextOffset = admin.listSubscriptions().getNextOffset();

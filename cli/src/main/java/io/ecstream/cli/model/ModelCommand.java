@@ -4,12 +4,12 @@ import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.client.AdminClient;
 import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.server.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -40,13 +40,8 @@ public final class ModelCommand {
           Path modelFile)
       throws IOException, InterruptedException {
     ClusterConfig config = configOption.readConfig();
-    double[] values = ModelFile.readCoefficients(modelFile, config.job());
-    int featureCount = config.job().getFeatureCount();
     Coefficients coefficients =
-        Coefficients.newBuilder()
-            .addAllWeights(Arrays.stream(values, 0, featureCount).boxed().toList())
-            .setIntercept(values[featureCount])
-            .build();
+        CoefficientArrays.toMessage(ModelFile.readCoefficients(modelFile, config.job()));
     try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {
       ImportModelResponse response = admin.importModel(coefficients);
       StandardOutput.writeText(

@@ -5,6 +5,7 @@ import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.plan.DependenceScheduler;
 import io.ecstream.core.plan.Tag;
+import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.server.wire.PieceReply;
 import java.util.function.Consumer;
@@ -69,7 +70,7 @@ final class UpdateChain {
     if (task.position.hasImportedModel()) {
       model =
           learner.importCoefficients(
-              model, ModelCodec.toCoefficientArray(task.position.getImportedModel()));
+              model, CoefficientArrays.toArray(task.position.getImportedModel()));
     } else {
       Gradient gradient = findGradient(task);
       if (gradient == null) {

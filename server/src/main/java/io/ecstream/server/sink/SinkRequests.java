@@ -2,6 +2,7 @@ package io.ecstream.server.sink;
 
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
+import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
@@ -141,7 +142,7 @@ public final class SinkRequests {
           .responder()
           .respond(
               ExportModelResponse.newBuilder()
-                  .setCoefficients(ModelCodec.toCoefficients(model))
+                  .setCoefficients(CoefficientArrays.toMessage(model.getCoefficients()))
                   .setModelVersion(model.getVersion())
                   .setNextBatch(position.getNextBatch())
                   .build());
@@ -152,7 +153,7 @@ public final class SinkRequests {
     if (request.getImportToken() == 0) {
       throw new IllegalArgumentException("import_token is 0; it must be random and nonzero");
     }
-    learner.validateCoefficients(ModelCodec.toCoefficientArray(request.getCoefficients()));
+    learner.validateCoefficients(CoefficientArrays.toArray(request.getCoefficients()));
   }
 
   private Status validateSubscribe(SubscribeRequest request) {

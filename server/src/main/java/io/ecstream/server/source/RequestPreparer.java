@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.Cursors;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
@@ -17,7 +18,6 @@ import java.nio.ByteBuffer;
 
 /** The per-event work of accepting a request. Thread-safe, so it runs off the role thread. */
 public final class RequestPreparer {
-  private static final int MAX_CURSOR_BYTES = 4096;
 
   /** Stream length, event id, label and prediction. */
   private static final int RESULT_BYTES_PER_EVENT = 2 + 8 + 8 + 8;
@@ -57,11 +57,7 @@ public final class RequestPreparer {
     if (request.getFirstSequence() >>> 62 != 0) {
       throw new IllegalArgumentException("first_sequence must be below 2^62");
     }
-    if (request.getCursor().size() > MAX_CURSOR_BYTES) {
-      throw new IllegalArgumentException(
-          "cursor has %d bytes; the limit is %d"
-              .formatted(request.getCursor().size(), MAX_CURSOR_BYTES));
-    }
+    Cursors.validateCursor(request.getCursor());
     EventColumns events =
         request.getEvents().toBuilder()
             .setUnknownFields(UnknownFieldSet.getDefaultInstance())
