@@ -1,6 +1,7 @@
 package io.ecstream.bench.chaos;
 
 import io.ecstream.bench.check.Violations;
+import io.ecstream.bench.run.FaultSpec;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
@@ -40,10 +41,6 @@ record FaultContext(
   }
 
   void reportAction(String action, List<String> nodeIds) {
-    progress.accept(
-        "  "
-            + action
-            + " "
-            + (nodeIds.size() <= 6 ? String.join(", ", nodeIds) : nodeIds.size() + " nodes"));
+    progress.accept("  " + action + " " + FaultSpec.describeNodes(nodeIds));
   }
 }

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -36,7 +35,7 @@ public final class DiskRoofline {
     Callable<Double> writer = () -> measureWriter(directory, duration, preallocated);
     double bytesPerSecond = 0;
     try (ExecutorService executor = Executors.newFixedThreadPool(WRITER_COUNT)) {
-      List<Callable<Double>> writers = new ArrayList<>(Collections.nCopies(WRITER_COUNT, writer));
+      List<Callable<Double>> writers = Collections.nCopies(WRITER_COUNT, writer);
       for (Future<Double> rate : executor.invokeAll(writers)) {
         bytesPerSecond += rate.get();
       }

@@ -1,8 +1,6 @@
 package io.ecstream.bench.measure;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import io.ecstream.server.monitoring.ProcessMetrics;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -62,13 +60,7 @@ public final class ProcessUsage {
   }
 
   private static double readResidentMegabytes(long pid) {
-    try {
-      return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
-          .filter(line -> line.startsWith("VmRSS:"))
-          .mapToDouble(line -> Math.round(Long.parseLong(line.replaceAll("\\D", "")) / 1024.0))
-          .sum();
-    } catch (IOException exitedOrNotLinux) {
-      return 0;
-    }
+    // Rounding turns the NaN of an exited process into 0.
+    return (double) Math.round(ProcessMetrics.readResidentBytes(pid) / (1 << 20));
   }
 }

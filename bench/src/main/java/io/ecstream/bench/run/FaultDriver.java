@@ -51,7 +51,8 @@ final class FaultDriver {
     }
     clock.sleepUntil(spec.failureTime().toNanos());
     areNodesDown = true;
-    progress.accept("fault: " + EnumNames.format(spec.kind()) + " " + describeNodes());
+    progress.accept(
+        "fault: " + EnumNames.format(spec.kind()) + " " + FaultSpec.describeNodes(nodeIds));
     if (spec.kind() == FaultSpec.Kind.KILL) {
       cluster.killNodes(nodeIds);
     } else {
@@ -60,7 +61,7 @@ final class FaultDriver {
     Duration rejoinTime = spec.rejoinTime();
     if (rejoinTime != null) {
       clock.sleepUntil(rejoinTime.toNanos());
-      progress.accept("rejoin: " + describeNodes());
+      progress.accept("rejoin: " + FaultSpec.describeNodes(nodeIds));
       restoreNodes();
     }
   }
@@ -74,9 +75,5 @@ final class FaultDriver {
       areNodesDown = false;
       rejoinSeconds = clock.getNanos() / 1e9;
     }
-  }
-
-  private String describeNodes() {
-    return nodeIds.size() <= 6 ? String.join(", ", nodeIds) : nodeIds.size() + " nodes";
   }
 }

@@ -59,4 +59,9 @@ public record FaultSpec(
     }
     return chosenIds;
   }
+
+  /** Returns a few ids, or the count of many, for a progress line. */
+  public static String describeNodes(List<String> nodeIds) {
+    return nodeIds.size() <= 6 ? String.join(", ", nodeIds) : nodeIds.size() + " nodes";
+  }
 }

@@ -10,8 +10,6 @@ import java.util.stream.IntStream;
 
 /** Compares the predictions of labelled events with those of the best constant. Unweighted. */
 final class QualityReport {
-  /** Bounds the log loss of a prediction of exactly 0 or 1. */
-  private static final double MIN_LIKELIHOOD = 1e-15;
 
   private static final String ROW_FORMAT = "%-10s%12.4f%12.4f%n";
 
@@ -60,19 +58,18 @@ final class QualityReport {
   }
 
   static double computeLogLoss(double[] labels, double[] predictions) {
-    return IntStream.range(0, labels.length)
-        .mapToDouble(row -> labels[row] == 1 ? predictions[row] : 1 - predictions[row])
-        .map(likelihood -> -Math.log(Math.max(likelihood, MIN_LIKELIHOOD)))
-        .average()
-        .orElseThrow();
+    return computeMeanError(Loss.LOGISTIC, labels, predictions);
   }
 
   static double computeRmse(double[] labels, double[] predictions) {
-    return Math.sqrt(
-        IntStream.range(0, labels.length)
-            .mapToDouble(row -> Math.pow(predictions[row] - labels[row], 2))
-            .average()
-            .orElseThrow());
+    return Math.sqrt(computeMeanError(Loss.SQUARED, labels, predictions));
+  }
+
+  private static double computeMeanError(Loss loss, double[] labels, double[] predictions) {
+    return IntStream.range(0, labels.length)
+        .mapToDouble(row -> loss.computeError(labels[row], predictions[row]))
+        .average()
+        .orElseThrow();
   }
 
   /**

@@ -11,6 +11,18 @@ public enum Loss {
 
   private static final double SQUARED_RESIDUAL_CLIP_FACTOR = 100;
 
+  /** Bounds the log loss of a prediction of exactly 0 or 1. */
+  private static final double MIN_LIKELIHOOD = 1e-15;
+
+  /** Returns the log loss or the squared error of one prediction. For reports, not for training. */
+  public double computeError(double label, double prediction) {
+    return switch (this) {
+      case LOGISTIC ->
+          -Math.log(Math.max(MIN_LIKELIHOOD, label == 1 ? prediction : 1 - prediction));
+      case SQUARED -> (prediction - label) * (prediction - label);
+    };
+  }
+
   /** Returns the magnitude to which prediction - label is clamped. */
   double getMaxResidual(double gradientClip) {
     return this == LOGISTIC ? 1 : SQUARED_RESIDUAL_CLIP_FACTOR * gradientClip;

@@ -16,7 +16,6 @@ import java.util.function.Supplier;
  * each of hundreds of processors, and do not report resident memory.
  */
 public final class ProcessMetrics {
-  private static final Path STATUS_FILE = Path.of("/proc/self/status");
   private static final String RESIDENT_MEMORY_KEY = "VmRSS:";
 
   private ProcessMetrics() {}
@@ -28,7 +27,10 @@ public final class ProcessMetrics {
         .baseUnit("seconds")
         .register(registry);
     registerByteGauge(
-        registry, "process.resident.memory", "Resident memory", ProcessMetrics::readResidentBytes);
+        registry,
+        "process.resident.memory",
+        "Resident memory",
+        () -> readResidentBytes(ProcessHandle.current().pid()));
     registerByteGauge(
         registry,
         "jvm.heap.used",
@@ -57,10 +59,11 @@ public final class ProcessMetrics {
         .orElse(0.0);
   }
 
-  /** Returns NaN on a system without {@code /proc}. */
-  private static double readResidentBytes() {
+  /** Returns NaN if the process has exited, and on a system without {@code /proc}. */
+  public static double readResidentBytes(long pid) {
+    Path statusFile = Path.of("/proc", Long.toString(pid), "status");
     try {
-      for (String line : Files.readAllLines(STATUS_FILE, StandardCharsets.ISO_8859_1)) {
+      for (String line : Files.readAllLines(statusFile, StandardCharsets.ISO_8859_1)) {
         if (line.startsWith(RESIDENT_MEMORY_KEY)) {
           return 1024.0 * Long.parseLong(line.replaceAll("\\D", ""));
         }

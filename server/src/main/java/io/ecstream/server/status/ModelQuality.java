@@ -16,7 +16,6 @@ final class ModelQuality {
   static final int WINDOW_SAMPLE_COUNT = 10_000;
   static final int MAX_SAMPLES_PER_BATCH = 64;
   private static final int MAX_SCANNED_ROW_COUNT = 1024;
-  private static final double MIN_PROBABILITY = 1e-15;
 
   /** {@code baseline} is the loss of always predicting the mean label of the window. */
   record Losses(double model, double baseline) {}
@@ -47,7 +46,7 @@ final class ModelQuality {
       if (!Double.isNaN(label)) {
         int index = (int) (sampleCount++ % WINDOW_SAMPLE_COUNT);
         labels[index] = label;
-        errors[index] = computeError(label, predictions.getDouble(row * Double.BYTES));
+        errors[index] = loss.computeError(label, predictions.getDouble(row * Double.BYTES));
       }
     }
   }
@@ -62,19 +61,13 @@ final class ModelQuality {
     double meanError = Arrays.stream(errors, 0, count).sum() / count;
     if (loss == Loss.LOGISTIC) {
       double entropy =
-          meanLabel * computeError(1, meanLabel) + (1 - meanLabel) * computeError(0, meanLabel);
+          meanLabel * loss.computeError(1, meanLabel)
+              + (1 - meanLabel) * loss.computeError(0, meanLabel);
       return Optional.of(new Losses(meanError, entropy));
     }
     double variance =
-        Arrays.stream(labels, 0, count).map(label -> computeError(label, meanLabel)).sum() / count;
+        Arrays.stream(labels, 0, count).map(label -> loss.computeError(label, meanLabel)).sum()
+            / count;
     return Optional.of(new Losses(Math.sqrt(meanError), Math.sqrt(variance)));
-  }
-
-  private double computeError(double label, double prediction) {
-    return switch (loss) {
-      case LOGISTIC ->
-          -Math.log(Math.max(MIN_PROBABILITY, label == 1 ? prediction : 1 - prediction));
-      case SQUARED -> (prediction - label) * (prediction - label);
-    };
   }
 }
