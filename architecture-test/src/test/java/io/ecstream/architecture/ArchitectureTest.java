@@ -1,0 +1,244 @@
+package io.ecstream.architecture;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.ecstream.server.consensus.Consensus;
+import io.ecstream.server.monitoring.ProcessMetrics;
+import io.ecstream.server.node.NodeMain;
+import io.ecstream.server.processor.ProcessorRole;
+import io.ecstream.server.runtime.ProcessEnvironment;
+import io.ecstream.server.storage.FileDisk;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** Enforces the module and package boundaries. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.ecstream");
+
+  /** The modules that each module may use. */
+  private static final Map<String, List<String>> MODULE_DEPENDENCIES =
+      Map.of(
+          "core", List.of(),
+          "protocol", List.of(),
+          "microbench", List.of("core"),
+          "client", List.of("protocol"),
+          "kafka", List.of("protocol", "client"),
+          "server", List.of("core", "protocol"),
+          "launcher", List.of("core", "protocol", "client", "server"),
+          "bench", List.of("core", "protocol", "client", "server", "launcher"),
+          "cli", List.of("core", "protocol", "client", "kafka", "server", "launcher", "bench"));
+
+  /** The server's packages, lowest layer first. A package may use only those of lower layers. */
+  private static final List<List<String>> SERVER_LAYERS =
+      List.of(
+          List.of("config", "wire"),
+          List.of("runtime", "security"),
+          List.of("storage", "transport", "processor"),
+          List.of("metadata", "consensus"),
+          List.of("controller", "holder", "scoring"),
+          List.of("source", "sink"),
+          List.of("api", "status"),
+          List.of("monitoring"),
+          List.of("node"));
+
+  private static final String SERVER = "io.ecstream.server";
+  private static final String CORE = "io.ecstream.core..";
+  private static final String[] ROLE_PACKAGES = {
+    "io.ecstream.server.metadata..",
+    "io.ecstream.server.source..",
+    "io.ecstream.server.holder..",
+    "io.ecstream.server.scoring..",
+    "io.ecstream.server.sink..",
+    "io.ecstream.server.status..",
+    "io.ecstream.server.processor..",
+    "io.ecstream.server.controller.."
+  };
+
+  private static final DescribedPredicate<JavaAccess<?>> CLOCK =
+      matchAccess(
+          "a clock",
+          "java.lang.System.(nanoTime|currentTimeMillis)\\(.*",
+          "java.time.(Clock|InstantSource)\\..*",
+          "java.time.\\w+.now\\(.*");
+  private static final DescribedPredicate<JavaAccess<?>> THREADS =
+      matchAccess(
+          "threads",
+          "java.lang.Thread[.$].*",
+          "java.util.Timer\\..*",
+          "java.util.concurrent.(Executors|\\w*ExecutorService|\\w*PoolExecutor|ForkJoin\\w+)\\..*",
+          "java.util.concurrent.CompletableFuture.\\w+Async\\(.*",
+          "java.util.concurrent.locks.LockSupport\\..*",
+          "java.util.*.(parallel|parallelStream)\\(\\)");
+  private static final DescribedPredicate<JavaAccess<?>> INPUT_OUTPUT =
+      matchAccess(
+          "files or sockets",
+          "java.io.(RandomAccess)?File\\w*\\..*",
+          "java.nio.(file|channels)\\..*",
+          "java.net\\..*",
+          "java.lang.System.(in|out|err)");
+  private static final DescribedPredicate<JavaAccess<?>> UNSEEDED_RANDOMNESS =
+      matchAccess(
+          "unseeded randomness",
+          "java.lang.(Strict)?Math.random\\(\\)",
+          "java.util.(Splittable)?Random.<init>\\(\\)",
+          "java.util.UUID.randomUUID\\(\\)",
+          "java.util.concurrent.ThreadLocalRandom\\..*",
+          "java.security.SecureRandom\\..*");
+
+  @Test
+  void modulesDependOnlyOnLowerModules() {
+    checkDependencies("io.ecstream", MODULE_DEPENDENCIES);
+  }
+
+  @Test
+  void serverPackagesDependOnlyOnLowerLayers() {
+    Map<String, List<String>> dependencies = new HashMap<>();
+    for (List<String> layer : SERVER_LAYERS) {
+      List<String> lowerPackages = List.copyOf(dependencies.keySet());
+      layer.forEach(name -> dependencies.put(name, lowerPackages));
+    }
+    checkDependencies(SERVER, dependencies);
+  }
+
+  /** The launcher starts {@link NodeMain} and sizes a processor's heap; bench reads memory use. */
+  @Test
+  void otherModulesUseOnlyTheConfigurationAndCertificatesOfTheServer() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(SERVER + "..")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage(SERVER + "..")
+                .and(resideOutsideOfPackages(SERVER + ".config..", SERVER + ".security.."))
+                .and(not(belongToAnyOf(NodeMain.class, ProcessorRole.class, ProcessMetrics.class))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void rolesUseEnvironmentDiskAndConsensusOnlyThroughTheirInterfaces() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(ROLE_PACKAGES)
+        .should()
+        .dependOnClassesThat(
+            belongToAnyOf(ProcessEnvironment.class, FileDisk.class)
+                .or(
+                    resideInAPackage(SERVER + ".consensus..")
+                        .and(not(belongToAnyOf(Consensus.class)))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheConsensusPackageUsesRatis() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(SERVER + ".consensus..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.ratis..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void coreDependsOnlyOnTheJdk() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .dependOnClassesThat()
+        .resideOutsideOfPackages(
+            CORE, "java..", "jdk.incubator.vector..", "com.sun.management..", "org.jspecify..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void coreIsDeterministicAndHasNoInputOrOutput() {
+    forbidSideEffects(CORE);
+  }
+
+  /** The simulation replaces the {@code Environment}; anything else would break its replay. */
+  @Test
+  void rolesGetTimeThreadsAndRandomnessOnlyFromTheirEnvironment() {
+    forbidSideEffects(ROLE_PACKAGES);
+  }
+
+  @Test
+  void rolesKnowNoTransportOrConsensusLibrary() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(ROLE_PACKAGES)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "io.netty..",
+            "io.grpc.netty..",
+            "io.grpc.stub..",
+            "org.apache.ratis..",
+            "io.ecstream.server.api..",
+            "io.ecstream.server.node..",
+            "io.ecstream.server.transport..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void packagesOfAModuleHaveNoCycles() {
+    slices().matching("io.ecstream.(*).(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** Also fails for a subpackage of {@code parent} that is empty or is not in {@code allowed}. */
+  private static void checkDependencies(String parent, Map<String, List<String>> allowed) {
+    var architecture =
+        layeredArchitecture()
+            .consideringOnlyDependenciesInLayers()
+            .ensureAllClassesAreContainedInArchitectureIgnoring(
+                not(resideInAPackage(parent + "..")));
+    for (String name : allowed.keySet()) {
+      architecture = architecture.layer(name).definedBy(parent + "." + name + "..");
+    }
+    for (var entry : allowed.entrySet()) {
+      var layer = architecture.whereLayer(entry.getKey());
+      architecture =
+          entry.getValue().isEmpty()
+              ? layer.mayNotAccessAnyLayer()
+              : layer.mayOnlyAccessLayers(entry.getValue().toArray(String[]::new));
+    }
+    architecture.check(CLASSES);
+  }
+
+  private static void forbidSideEffects(String... packages) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages)
+        // It sleeps while the JIT compiles, before a node takes traffic, and yields no value.
+        .and()
+        .doNotHaveFullyQualifiedName("io.ecstream.core.numeric.VectorWarmUp")
+        .should()
+        .accessTargetWhere(CLOCK.or(THREADS).or(INPUT_OUTPUT).or(UNSEEDED_RANDOMNESS))
+        .check(CLASSES);
+  }
+
+  private static DescribedPredicate<JavaAccess<?>> matchAccess(
+      String description, String... targetPatterns) {
+    Pattern pattern = Pattern.compile(String.join("|", targetPatterns));
+    return DescribedPredicate.describe(
+        "the target is " + description,
+        access -> pattern.matcher(access.getTarget().getFullName()).matches());
+  }
+}
