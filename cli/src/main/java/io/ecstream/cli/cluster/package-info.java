@@ -1,0 +1,2 @@
+/** The commands {@code cluster} and {@code node}. */
+package io.ecstream.cli.cluster;

@@ -1,0 +1,2 @@
+/** The commands {@code kafka import} and {@code kafka export}. */
+package io.ecstream.cli.kafka;

@@ -1,0 +1,4 @@
+/**
+ * The deterministic mathematics, without I/O. This package warms up the kernels of its subpackages.
+ */
+package io.ecstream.core;

@@ -1,0 +1,2 @@
+/** The HTTP server of a node: health, metrics and the dashboard. See docs/monitoring.md. */
+package io.ecstream.server.monitoring;
