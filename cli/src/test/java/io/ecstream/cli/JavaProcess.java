@@ -15,23 +15,24 @@ public record JavaProcess(Process process) implements AutoCloseable {
 
   public static JavaProcess startMainClass(Path logFile, String mainClass, Object... arguments)
       throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx1g",
-                "-XX:TieredStopAtLevel=1",
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-cp",
-                System.getProperty("java.class.path"),
-                mainClass));
-    Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
     return new JavaProcess(
-        new ProcessBuilder(command)
+        createProcessBuilder(
+                List.of("-Xmx1g", "-XX:TieredStopAtLevel=1"), mainClass, Arrays.asList(arguments))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
             .start());
+  }
+
+  public static ProcessBuilder createProcessBuilder(
+      List<String> jvmOptions, String mainClass, List<?> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmOptions);
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+    arguments.stream().map(String::valueOf).forEach(command::add);
+    return new ProcessBuilder(command);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.ecstream.core.model.Job;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
+import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.Closeable;
@@ -26,6 +27,10 @@ public final class SmallCluster implements Closeable {
         new TemporaryCluster(directory, new ClusterSpec(JOB, 3, new CodeParameters(2, 1)), _ -> {});
     temporary.startNodes();
     admin = new AdminClient(ClientConfigs.createAdmin(temporary.getCluster().getConfig()));
+  }
+
+  public LocalCluster getCluster() {
+    return temporary.getCluster();
   }
 
   public String getConfigOption() {

@@ -1,34 +1,41 @@
 package io.ecstream.cli.cluster;
 
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
-/** Headless Chromium from Debian's packages. Each query is one script, so it sees one rendering. */
+/** Headless Chromium from PATH. Each query is one script, so it sees one rendering. */
 final class Browser implements AutoCloseable {
-  private static final Path DRIVER = Path.of("/usr/bin/chromedriver");
-  private static final Path BINARY = Path.of("/usr/bin/chromium");
 
   private final ChromeDriver driver;
 
   Browser(Path profileDirectory) {
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(BINARY.toFile())
-            // Chromium's sandbox does not start as root, which CI containers use.
-            .addArguments("--headless", "--no-sandbox", "--disable-dev-shm-usage")
+            .setBinary(findExecutable("chromium").orElseThrow())
+            .addArguments("--headless", "--disable-dev-shm-usage")
             .addArguments("--no-proxy-server", "--disable-background-networking")
             .addArguments("--window-size=1360,1000", "--user-data-dir=" + profileDirectory);
+    if (new UnixSystem().getUid() == 0) {
+      // Chromium's sandbox does not start as root, which CI containers use.
+      options.addArguments("--no-sandbox");
+    }
     driver =
         new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(DRIVER.toFile()).build(),
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findExecutable("chromedriver").orElseThrow())
+                .build(),
             options);
   }
 
   static boolean isInstalled() {
-    return DRIVER.toFile().canExecute() && BINARY.toFile().canExecute();
+    return findExecutable("chromedriver").isPresent() && findExecutable("chromium").isPresent();
   }
 
   void openPage(String url) {
@@ -51,5 +58,12 @@ final class Browser implements AutoCloseable {
   @Override
   public void close() {
     driver.quit();
+  }
+
+  private static Optional<File> findExecutable(String name) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .map(directory -> new File(directory, name))
+        .filter(File::canExecute)
+        .findFirst();
   }
 }

@@ -8,11 +8,8 @@ import io.ecstream.bench.measure.MetricsSnapshot;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.AdminClient;
 import io.ecstream.launcher.ClientConfigs;
-import io.ecstream.launcher.ClusterSpec;
-import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.MonitoringClient;
-import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
@@ -35,17 +32,14 @@ class DashboardTest {
   private static final int EVENT_COUNT = 5000;
   private static final String MARKUP_NAME = "<img src=x><b>\"a\" & b</b>";
 
-  private TemporaryCluster temporary;
+  private SmallCluster smallCluster;
   private LocalCluster cluster;
   @TempDir Path profileDirectory;
 
   @BeforeAll
   void startClusterAndProduce(@TempDir Path directory) throws Exception {
-    temporary =
-        new TemporaryCluster(
-            directory, new ClusterSpec(SmallCluster.JOB, 3, new CodeParameters(2, 1)), _ -> {});
-    temporary.startNodes();
-    cluster = temporary.getCluster();
+    smallCluster = new SmallCluster(directory);
+    cluster = smallCluster.getCluster();
     try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(cluster.getConfig()))) {
       admin.createSubscription(MARKUP_NAME, false);
     }
@@ -60,7 +54,7 @@ class DashboardTest {
 
   @AfterAll
   void stopCluster() throws IOException {
-    temporary.close();
+    smallCluster.close();
   }
 
   @Test

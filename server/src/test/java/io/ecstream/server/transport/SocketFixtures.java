@@ -1,6 +1,6 @@
 package io.ecstream.server.transport;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,12 +67,12 @@ public final class SocketFixtures {
   }
 
   public static void waitUntil(String description, BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      assertThat(deadlineNanos - System.nanoTime())
-          .as("time left until " + description)
-          .isPositive();
-      LockSupport.parkNanos(1_000_000);
-    }
+    await(description)
+        .atMost(TIMEOUT)
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(1))
+        .until(condition::getAsBoolean);
   }
 }
