@@ -28,7 +28,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public ListSubscriptionsResponse listSubscriptions() throws InterruptedException {
-    return caller.call(
+    return caller.callMethod(
         ResultsGrpc.getListSubscriptionsMethod(), ListSubscriptionsRequest.getDefaultInstance());
   }
 
@@ -39,7 +39,7 @@ public final class AdminClient implements AutoCloseable {
    */
   public Subscription createSubscription(String name, boolean startsAtEnd)
       throws InterruptedException {
-    return caller.call(
+    return caller.callMethod(
         AdminGrpc.getCreateSubscriptionMethod(),
         CreateSubscriptionRequest.newBuilder().setName(name).setStartAtEnd(startsAtEnd).build());
   }
@@ -56,7 +56,7 @@ public final class AdminClient implements AutoCloseable {
       throw new UnknownSubscriptionException(name);
     }
     try {
-      caller.call(
+      caller.callMethod(
           AdminGrpc.getDeleteSubscriptionMethod(),
           DeleteSubscriptionRequest.newBuilder().setName(name).build());
     } catch (ClientException e) {
@@ -68,14 +68,15 @@ public final class AdminClient implements AutoCloseable {
 
   /** Returns the model after everything that was committed before the call. */
   public ExportModelResponse exportModel() throws InterruptedException {
-    return caller.call(AdminGrpc.getExportModelMethod(), ExportModelRequest.getDefaultInstance());
+    return caller.callMethod(
+        AdminGrpc.getExportModelMethod(), ExportModelRequest.getDefaultInstance());
   }
 
   /**
    * Replaces the coefficients and resets the optimizer state, once, at one position in the order.
    */
   public ImportModelResponse importModel(Coefficients coefficients) throws InterruptedException {
-    return caller.call(
+    return caller.callMethod(
         AdminGrpc.getImportModelMethod(),
         ImportModelRequest.newBuilder()
             .setCoefficients(coefficients)

@@ -28,14 +28,14 @@ public final class EventColumnsBuilder {
           event.eventId(),
           "the length of stream, %d bytes, does not fit its column".formatted(name.length));
     }
-    streamLengths.reserve(Character.BYTES).putChar((char) name.length);
-    streamNames.reserve(name.length).put(name);
-    eventIds.reserve(Long.BYTES).putLong(event.eventId());
-    labels.reserve(Double.BYTES).putDouble(event.label());
-    sampleWeights.reserve(Double.BYTES).putDouble(event.sampleWeight());
+    streamLengths.reserveBytes(Character.BYTES).putChar((char) name.length);
+    streamNames.reserveBytes(name.length).put(name);
+    eventIds.reserveBytes(Long.BYTES).putLong(event.eventId());
+    labels.reserveBytes(Double.BYTES).putDouble(event.label());
+    sampleWeights.reserveBytes(Double.BYTES).putDouble(event.sampleWeight());
     hasSampleWeights |= event.sampleWeight() != 1;
     int featureBytes = event.features().length * Double.BYTES;
-    ByteBuffer values = features.reserve(featureBytes);
+    ByteBuffer values = features.reserveBytes(featureBytes);
     for (double value : event.features()) {
       values.putDouble(value);
     }
@@ -68,7 +68,7 @@ public final class EventColumnsBuilder {
   private static final class Column {
     private ByteBuffer buffer = ByteBuffer.allocate(0);
 
-    ByteBuffer reserve(int byteCount) {
+    ByteBuffer reserveBytes(int byteCount) {
       if (buffer.remaining() < byteCount) {
         int capacity = Math.max(Math.addExact(buffer.position(), byteCount), 2 * buffer.capacity());
         buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());

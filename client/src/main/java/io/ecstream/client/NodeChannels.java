@@ -85,7 +85,7 @@ final class NodeChannels implements AutoCloseable {
       close();
       throw e;
     }
-    eventLoop.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    eventLoop.scheduleWithFixedDelay(this::handleTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
 
     eventLoop.scheduleWithFixedDelay(
         this::connectChannels, 0, RECONNECT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -190,7 +190,7 @@ final class NodeChannels implements AutoCloseable {
         .build();
   }
 
-  private void tick() {
+  private void handleTick() {
     long nowNanos = System.nanoTime();
     clockNanos +=
         Math.min(nowNanos - lastTickNanos, TimeUnit.MILLISECONDS.toNanos(MAX_TICK_CREDIT_MILLIS));

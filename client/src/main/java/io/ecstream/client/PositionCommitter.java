@@ -43,7 +43,7 @@ final class PositionCommitter {
             .setNextOffset(requestedOffset)
             .build();
     return caller
-        .callAsync(ResultsGrpc.getCommitPositionMethod(), request)
+        .callMethodAsync(ResultsGrpc.getCommitPositionMethod(), request)
         .<Void>thenApply(response -> null)
         .exceptionallyCompose(
             failure ->

@@ -42,12 +42,12 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
   private long refusalBackoffMillis;
   private long resumeMillis;
   private long lastProgressMillis;
-  private int fruitlessFailoverCount;
+  private int failoverCountSinceCommit;
   private boolean isStopped;
   private volatile ProducerStatus status;
 
   /**
-   * Creates a session that {@link #tick} starts.
+   * Creates a session that {@link #handleTick} starts.
    *
    * @param template the producer id and epoch, and the committed sequence and cursor
    */
@@ -78,15 +78,15 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
     return status;
   }
 
-  void tick() {
+  void handleTick() {
     if (!isStopped) {
-      streams.forEach(SourceStream::tick);
+      streams.forEach(SourceStream::handleTick);
       onStateChanged();
     }
   }
 
   /** Ends the session; the outcome of its uncommitted events stays unknown. */
-  void abandon(String reason) {
+  void stopWithUnknownOutcome(String reason) {
     stop(
         new UnknownOutcomeException(
             ("%s, so the outcome of the events of producer '%s' from sequence %d on is unknown; open"
@@ -144,7 +144,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
       restartCall();
       onStateChanged();
     } else {
-      abandon(stream.describeProblem());
+      stopWithUnknownOutcome(stream.describeProblem());
     }
   }
 
@@ -156,7 +156,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
     PendingRequest last = requests.get(requests.size() - 1);
     status = status.withCommit(last.getEndSequence(), last.message().getCursor());
     lastProgressMillis = channels.getClockMillis();
-    fruitlessFailoverCount = 0;
+    failoverCountSinceCommit = 0;
     refusalBackoffMillis = 0;
     long byteCount = 0;
     for (PendingRequest request : requests) {
@@ -171,7 +171,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
       completeRequests(response.getCommittedSequence());
       stop(new ProducerFencedException(producerId, response.getCommittedSequence()));
     } else {
-      abandon(
+      stopWithUnknownOutcome(
           "other instances opened the producer id and its final sequence is no longer recorded");
     }
   }
@@ -204,7 +204,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
 
   private void failOverIfNeeded() {
     long stallTimeoutMillis =
-        STALL_TIMEOUT_MILLIS << Math.min(fruitlessFailoverCount, MAX_STALL_DOUBLINGS);
+        STALL_TIMEOUT_MILLIS << Math.min(failoverCountSinceCommit, MAX_STALL_DOUBLINGS);
     boolean isStalled =
         !pipeline.isEmpty() && channels.getClockMillis() - lastProgressMillis >= stallTimeoutMillis;
     if (!isStalled && (activeStream.isUsable() || activeStream.isStarting())) {
@@ -234,7 +234,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
           problem);
       status = status.withFailover(problem);
     }
-    if (!pipeline.isEmpty() && fruitlessFailoverCount++ > 0) {
+    if (!pipeline.isEmpty() && failoverCountSinceCommit++ > 0) {
       pipeline.startProbing();
     }
     activeStream.cancelCall();

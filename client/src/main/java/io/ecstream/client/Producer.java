@@ -55,7 +55,7 @@ public final class Producer implements AutoCloseable {
     this.validator = new EventValidator(job);
     this.session = session;
     this.window = session.getWindow();
-    channels.setTickListener(session::tick);
+    channels.setTickListener(session::handleTick);
   }
 
   /** Opens {@code producerId} with the default options. */
@@ -79,7 +79,7 @@ public final class Producer implements AutoCloseable {
               sourceCount);
       UnaryCaller caller = new UnaryCaller(channels, config.timeout(), preferredIndex);
       JobDescription job =
-          caller.call(IngestGrpc.getGetJobMethod(), GetJobRequest.getDefaultInstance());
+          caller.callMethod(IngestGrpc.getGetJobMethod(), GetJobRequest.getDefaultInstance());
       ProduceSession session =
           new ProduceSession(
               channels,
@@ -205,7 +205,7 @@ public final class Producer implements AutoCloseable {
     String problem = getStatus().problem();
     channels.executeAndWait(
         () ->
-            session.abandon(
+            session.stopWithUnknownOutcome(
                 "the producer was closed" + (problem.isEmpty() ? "" : " (" + problem + ")")));
     channels.close();
     window.throwIfIncomplete();
@@ -219,7 +219,7 @@ public final class Producer implements AutoCloseable {
             .setOwnerToken(UnaryCaller.createToken());
     OpenProducerResponse response;
     do {
-      response = caller.call(IngestGrpc.getOpenProducerMethod(), request.build());
+      response = caller.callMethod(IngestGrpc.getOpenProducerMethod(), request.build());
       request.setExpectedEpoch(response.getEpoch());
     } while (!response.getIsOpened());
     return ProduceRequest.newBuilder()

@@ -61,17 +61,17 @@ final class SendWindow {
     this.reportedSequence = template.getFirstSequence();
   }
 
-  /** Waits for room, and then returns {@code addition}'s value. */
+  /** Waits for free capacity, and then returns {@code addition}'s value. */
   synchronized <T> T addWhenFree(Supplier<T> addition) throws InterruptedException {
-    while (!hasRoom()) {
+    while (!hasCapacity()) {
       wait();
     }
     return addition.get();
   }
 
-  /** Returns {@code addition}'s value if there is room. */
+  /** Returns {@code addition}'s value if there is free capacity. */
   synchronized <T> Optional<T> addIfFree(Supplier<T> addition) {
-    return hasRoom() ? Optional.of(addition.get()) : Optional.empty();
+    return hasCapacity() ? Optional.of(addition.get()) : Optional.empty();
   }
 
   synchronized CompletableFuture<Long> addEvent(Event event) {
@@ -177,7 +177,7 @@ final class SendWindow {
     }
   }
 
-  private boolean hasRoom() {
+  private boolean hasCapacity() {
     throwIfFailed();
     if (isClosed) {
       throw new IllegalStateException("producer '" + template.getProducerId() + "' is closed");

@@ -97,7 +97,7 @@ final class SourceStream {
     }
   }
 
-  void tick() {
+  void handleTick() {
     if (call == null && getSilenceMillis() >= REOPEN_DELAY_MILLIS) {
       openCall();
     } else if (call != null && getSilenceMillis() >= NodeChannels.CONNECTION_TIMEOUT_MILLIS) {

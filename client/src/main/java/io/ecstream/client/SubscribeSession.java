@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * Keeps one Subscribe call open, and moves it to another sink at the same offset when it fails, is
  * silent or reports that it is unhealthy. Runs on the I/O thread.
  *
- * <p>The next response is requested only while the queue has room, so gRPC flow control holds back
- * the sink. Silence counts only while a response is requested.
+ * <p>The next response is requested only while the queue is not full, so gRPC flow control holds
+ * back the sink. Silence counts only while a response is requested.
  */
 final class SubscribeSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubscribeSession.class);
@@ -67,7 +67,7 @@ final class SubscribeSession {
     return problem;
   }
 
-  void tick() {
+  void handleTick() {
     long nowMillis = channels.getClockMillis();
     if (call == null) {
       openCallIfDue();

@@ -28,7 +28,7 @@ public final class Subscriber implements AutoCloseable {
     this.committer =
         new PositionCommitter(
             new UnaryCaller(channels, config.timeout(), 0), request.getSubscription());
-    channels.setTickListener(session::tick);
+    channels.setTickListener(session::handleTick);
   }
 
   /**

@@ -59,13 +59,13 @@ final class UnaryCaller {
     }
   }
 
-  <Q, R> R call(MethodDescriptor<Q, R> method, Q request) throws InterruptedException {
+  <Q, R> R callMethod(MethodDescriptor<Q, R> method, Q request) throws InterruptedException {
     channels.checkMayBlock();
-    return awaitResult(callAsync(method, request));
+    return awaitResult(callMethodAsync(method, request));
   }
 
   /** Returns a future that fails only with a {@link ClientException}. */
-  <Q, R> CompletableFuture<R> callAsync(MethodDescriptor<Q, R> method, Q request) {
+  <Q, R> CompletableFuture<R> callMethodAsync(MethodDescriptor<Q, R> method, Q request) {
     HedgedCall<Q, R> call = new HedgedCall<>(method, request);
     channels.execute(call::start);
     return call.result;

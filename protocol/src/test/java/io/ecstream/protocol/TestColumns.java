@@ -12,10 +12,10 @@ final class TestColumns {
 
   /** Returns one unlabelled event per stream, with ids from 100 and features (row, -row). */
   static EventColumns createEvents(String... streams) {
-    ByteBuffer lengths = allocate(2 * streams.length);
-    ByteBuffer ids = allocate(8 * streams.length);
-    ByteBuffer labels = allocate(8 * streams.length);
-    ByteBuffer features = allocate(16 * streams.length);
+    ByteBuffer lengths = allocateColumn(2 * streams.length);
+    ByteBuffer ids = allocateColumn(8 * streams.length);
+    ByteBuffer labels = allocateColumn(8 * streams.length);
+    ByteBuffer features = allocateColumn(16 * streams.length);
     for (int row = 0; row < streams.length; row++) {
       lengths.putChar((char) ByteString.copyFromUtf8(streams[row]).size());
       ids.putLong(100L + row);
@@ -32,12 +32,12 @@ final class TestColumns {
   }
 
   static ByteString packDoubles(double... values) {
-    ByteBuffer buffer = allocate(8 * values.length);
+    ByteBuffer buffer = allocateColumn(8 * values.length);
     Arrays.stream(values).forEach(buffer::putDouble);
     return ByteString.copyFrom(buffer.flip());
   }
 
-  private static ByteBuffer allocate(int byteCount) {
+  private static ByteBuffer allocateColumn(int byteCount) {
     return ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
   }
 }

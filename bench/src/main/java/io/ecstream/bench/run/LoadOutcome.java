@@ -10,7 +10,7 @@ import io.ecstream.bench.measure.OutputRecorder;
 /** What the clients observed during a completed {@link LoadRun}. */
 record LoadOutcome(
     LoadSpec spec,
-    ProducerLedger ledger,
+    ProducerRecorder producers,
     OutputRecorder output,
     ResultChecker checker,
     Violations violations) {
@@ -27,7 +27,7 @@ record LoadOutcome(
   BenchReport createReport() {
     long missingCount =
         Math.max(0, spec.createSchedule().countMeasuredEvents() - getMeasuredCount());
-    long refusedCount = ledger.getRefusedCount() + missingCount;
+    long refusedCount = producers.getRefusedCount() + missingCount;
     LatencyDistribution latencies = new LatencyDistribution();
     latencies.addAll(output.getLatencies());
     latencies.recordInfiniteLatency(refusedCount);
@@ -45,10 +45,10 @@ record LoadOutcome(
     report.putFigure("missing_count", missingCount);
     report.putFigure("checked_count", checker.getCheckedCount());
     report.putFigure("wrong_count", checker.getWrongCount());
-    report.putFigure("ack_latency_p50_ms", ledger.getLatencyMillis(50));
-    report.putFigure("ack_latency_p999_ms", ledger.getLatencyMillis(99.9));
-    report.putFigure("ack_latency_max_ms", ledger.getLatencyMillis(100));
-    report.putFigure("max_ack_gap_ms", ledger.getTimeline().getMaxGapMillis(0, Long.MAX_VALUE));
+    report.putFigure("ack_latency_p50_ms", producers.getLatencyMillis(50));
+    report.putFigure("ack_latency_p999_ms", producers.getLatencyMillis(99.9));
+    report.putFigure("ack_latency_max_ms", producers.getLatencyMillis(100));
+    report.putFigure("max_ack_gap_ms", producers.getTimeline().getMaxGapMillis(0, Long.MAX_VALUE));
     report.putFigure("offered_events_per_second", Math.round(spec.eventsPerSecond()));
     report.putFigure("duration_seconds", spec.duration().toMillis() / 1e3);
     report.putFigure("label_share", spec.labelShare());

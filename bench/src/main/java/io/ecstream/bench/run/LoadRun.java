@@ -34,7 +34,7 @@ final class LoadRun {
   private final SendSchedule schedule;
   private final Violations violations = new Violations();
   private final ResultReceiver receiver = new ResultReceiver();
-  private final ProducerLedger ledger;
+  private final ProducerRecorder producers;
   private final OutputRecorder output;
   private final ResultChecker checker;
   private long progressNanos;
@@ -46,7 +46,7 @@ final class LoadRun {
     this.target = target;
     this.progress = progress;
     schedule = spec.createSchedule();
-    ledger = new ProducerLedger(schedule);
+    producers = new ProducerRecorder(schedule);
     output = new OutputRecorder(schedule);
     checker = new ResultChecker(workload, spec.producerCount(), target.getStartState(), violations);
     progressNanos = -schedule.getWarmUpNanos();
@@ -78,11 +78,11 @@ final class LoadRun {
     }
     for (int producer = 0; producer < spec.producerCount(); producer++) {
       checker.checkProducerTotal(
-          producer, ledger.getAcknowledgedCount(producer), ledger.getSentCount(producer));
+          producer, producers.getAcknowledgedCount(producer), producers.getSentCount(producer));
     }
     output.getTimeline().completeInterval();
-    ledger.getTimeline().completeInterval();
-    return new LoadOutcome(spec, ledger, output, checker, violations);
+    producers.getTimeline().completeInterval();
+    return new LoadOutcome(spec, producers, output, checker, violations);
   }
 
   private void sendEvents(int producer, RunClock clock) throws InterruptedException {
@@ -99,9 +99,9 @@ final class LoadRun {
             .sendRequest(producer, events)
             .thenAccept(
                 outcome ->
-                    ledger.recordAcknowledgement(
+                    producers.recordAcknowledgement(
                         producer, sequence, eventCount, outcome, clock.getNanos()));
-    ledger.recordSend(producer, eventCount);
+    producers.recordSend(producer, eventCount);
   }
 
   private void processReceipt(ResultReceiver.Receipt receipt) {
@@ -115,11 +115,11 @@ final class LoadRun {
 
   private void awaitResults(TaskGroup consumers, RunClock clock)
       throws ExecutionException, InterruptedException {
-    long sentCount = ledger.getSentCount();
+    long sentCount = producers.getSentCount();
     long receivedCount = -1;
     long deadlineNanos = 0;
     while (consumers.isRunning()
-        && (receivedCount < sentCount || ledger.getAcknowledgedCount() < sentCount)) {
+        && (receivedCount < sentCount || producers.getAcknowledgedCount() < sentCount)) {
       if (receiver.getReceivedCount() > receivedCount) {
         receivedCount = receiver.getReceivedCount();
         deadlineNanos = clock.getNanos() + STALL_TIMEOUT.toNanos();
@@ -130,7 +130,7 @@ final class LoadRun {
                 .formatted(
                     STALL_TIMEOUT.toSeconds(),
                     sentCount,
-                    ledger.getAcknowledgedCount(),
+                    producers.getAcknowledgedCount(),
                     receivedCount));
         return;
       }
@@ -158,7 +158,7 @@ final class LoadRun {
             (receivedCount - progressCount) * 1e9 / (nowNanos - progressNanos),
             output.getTimeline().getMaxLatencyMillis(startNanos, completeNanos),
             output.getTimeline().getMaxGapMillis(startNanos, completeNanos),
-            Math.max(0, ledger.getSentCount() - ledger.getAcknowledgedCount()),
+            Math.max(0, producers.getSentCount() - producers.getAcknowledgedCount()),
             checker.getCheckedCount(),
             checker.getWrongCount(),
             nowNanos < 0 ? "  (warm-up)" : ""));

@@ -30,7 +30,7 @@ public final class Gradient {
   /** Indexed by digit and then by coefficient. The last digit is nonzero for some coefficient. */
   private final long[][] digits;
 
-  /** Takes ownership of {@code digits}, whose last has room for the carries of the others. */
+  /** Takes ownership of {@code digits}, whose last can absorb the carries of the others. */
   Gradient(int labelledCount, int coefficientCount, long[][] digits) {
     this.labelledCount = labelledCount;
     this.coefficientCount = coefficientCount;

@@ -81,13 +81,13 @@ class ErasureCodeTest {
   @Test
   void omitsParityAboveTheSizeLimitAndThenEncodesAgain() {
     SplittableRandom random = new SplittableRandom(1);
-    ByteBuffer hostileRows = createView(RowDistribution.RANDOM_BITS.drawRows(random, 500, 40));
+    ByteBuffer wideRangeRows = createView(RowDistribution.RANDOM_BITS.drawRows(random, 500, 40));
     ByteBuffer normalRows = createView(RowDistribution.NORMAL.drawRows(random, 500, 40));
     List<Optional<ByteBuffer>> expected = CODE.encodeParity(normalRows, 40, Integer.MAX_VALUE);
     int pieceBytes = expected.getFirst().orElseThrow().remaining();
 
     assertThat(pieceBytes).isLessThan(normalRows.remaining() / 8 * 16 / 10);
-    assertThat(CODE.encodeParity(hostileRows, 40, pieceBytes))
+    assertThat(CODE.encodeParity(wideRangeRows, 40, pieceBytes))
         .containsExactly(Optional.empty(), Optional.empty());
     assertThat(CODE.encodeParity(normalRows, 40, pieceBytes - 1))
         .containsExactly(Optional.empty(), Optional.empty());

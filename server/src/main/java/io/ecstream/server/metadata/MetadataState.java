@@ -132,11 +132,11 @@ public final class MetadataState {
    */
   public boolean isRecordObsolete(RecordId id) {
     SessionState session = getSession(id.getSourceId());
-    boolean isJudged =
+    boolean isDecided =
         id.getIncarnation() < session.getIncarnation()
             || (id.getIncarnation() == session.getIncarnation()
                 && id.getIndex() < session.getNextRecordIndex());
-    return isJudged && order.findRetainedRecord(id) == null;
+    return isDecided && order.findRetainedRecord(id) == null;
   }
 
   /** Returns whether every result below {@code offset} is consumed or synced on both sinks. */
@@ -217,7 +217,7 @@ public final class MetadataState {
     };
   }
 
-  /** Judges each range by itself, and orders the accepted rows as one micro-batch. */
+  /** Accepts or rejects each range by itself, and orders the accepted rows as one micro-batch. */
   private Outcome commitRecord(String sourceId, CommitRecord command) {
     long nextRecordIndex = command.getRecord().getId().getIndex() + 1;
     sessions.put(
@@ -257,7 +257,7 @@ public final class MetadataState {
       order.appendBatch(batch.getEventCount() == firstRow ? batch.clearAcceptedRows() : batch);
       subscriptions.addResults(batch.getEventCount(), resultBytes);
     }
-    return new Outcome.Judged(responses);
+    return new Outcome.RangeResponses(responses);
   }
 
   private Outcome recordSinkProgress(String sinkId, ReportSinkProgress report) {

@@ -18,8 +18,8 @@ public sealed interface Outcome {
   /** See {@link #APPLIED}. */
   record Applied() implements Outcome {}
 
-  /** The verdict on each range of a committed record. */
-  record Judged(List<ProduceResponse> responses) implements Outcome {}
+  /** The response to each range of a committed record. */
+  record RangeResponses(List<ProduceResponse> responses) implements Outcome {}
 
   /** The response to the public request that the command holds. */
   record Answered(Message response) implements Outcome {}

@@ -31,7 +31,7 @@ public final class ProducerTable {
   }
 
   /**
-   * Returns the response to a range that is already committed or fenced. Neither verdict can
+   * Returns the response to a range that is already committed or fenced. Neither response can
    * change, so a replica that lags may give it.
    */
   public Optional<ProduceResponse> findFinalResponse(ProducerRange range) {

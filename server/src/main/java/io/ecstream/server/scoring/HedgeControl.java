@@ -113,7 +113,7 @@ final class HedgeControl {
         (long) (ROUND_TRIPS_PER_DELAY * roundTripNanos), maxDelayNanos / 5, maxDelayNanos);
   }
 
-  /** Checks the first waiting task of an attempt; the others share its fate. */
+  /** Checks the first waiting task of an attempt; the outcome applies to all of them. */
   private void checkTask(
       BatchTask task, Attempt attempt, boolean isOldest, boolean isOverdue, long nowNanos) {
     if (nowNanos - task.waitStartNanos >= GRADIENT_GRACE_NANOS) {
@@ -131,7 +131,7 @@ final class HedgeControl {
         && !isHolderDelivering(attempt.holderId, nowNanos)) {
       penalizeHolder(attempt, nowNanos);
     }
-    if ((isOverdue || isAttemptFutile(task, attempt, nowNanos))
+    if ((isOverdue || isAttemptUnrecoverable(task, attempt, nowNanos))
         && (isOldest || budgetBatches >= 1)) {
       List<BatchTask> waitingTasks = attempt.getWaitingTasks();
       int hedgedCount = sender.dispatchTasks(waitingTasks, nowNanos);
@@ -172,7 +172,7 @@ final class HedgeControl {
     peers.penalizePeer(attempt.holderId, nowNanos + HOLDER_PENALTY_NANOS);
   }
 
-  private boolean isAttemptFutile(BatchTask task, Attempt attempt, long nowNanos) {
+  private boolean isAttemptUnrecoverable(BatchTask task, Attempt attempt, long nowNanos) {
     if (!attempt.hasManifests || !attempt.hasReplies || task.events == null) {
       String holderId = sender.selectHolder(task, nowNanos);
       if (!peers.isAvailable(attempt.holderId, nowNanos) && peers.isAvailable(holderId, nowNanos)) {

@@ -132,7 +132,7 @@ public final class ScoringPipeline {
    * Advances every stage, and returns the results that are next in order.
    *
    * @param order must not have released anything that this pipeline has not returned
-   * @param admitsBatches false while the owner has no room for more results
+   * @param admitsBatches false while the owner has no capacity for more results
    */
   public Optional<ResultShipment> poll(BatchOrder order, boolean admitsBatches, long nowNanos) {
     startDecoding();

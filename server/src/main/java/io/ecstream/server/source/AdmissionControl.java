@@ -9,7 +9,7 @@ import java.util.Optional;
  * Decides whether a request fits under the backlog bound and the bound on uncommitted bytes.
  *
  * <p>A producer must leave free as many bytes as it has offered in about the last second, up to a
- * quarter of the bound. So a flooding producer is refused while a quiet one still finds room.
+ * quarter of the bound. So a flooding producer is refused while a quiet one is still admitted.
  */
 final class AdmissionControl {
   private static final int RESERVE_DIVISOR = 4;

@@ -188,8 +188,8 @@ public final class SourceRole implements Role {
   private void handleOutcome(List<AdmittedRequest> requests, Outcome outcome) {
     for (int index = 0; index < requests.size(); index++) {
       AdmittedRequest request = requests.get(index);
-      if (outcome instanceof Outcome.Judged judged) {
-        answerRequest(request, judged.responses().get(index));
+      if (outcome instanceof Outcome.RangeResponses ranges) {
+        answerRequest(request, ranges.responses().get(index));
       } else {
         uncommittedBytes -= request.chargedBytes();
         request.call().failCall(((Outcome.Failed) outcome).status());

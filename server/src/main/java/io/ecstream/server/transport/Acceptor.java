@@ -31,7 +31,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
     this.pipelineBuilder = pipelineBuilder;
     for (NodeConfig peer : config.nodes()) {
       if (LinkType.isDialing(peer.role(), localRole)) {
-        linkTypes.put(peer.id(), LinkType.between(peer.role(), localRole));
+        linkTypes.put(peer.id(), LinkType.selectType(peer.role(), localRole));
       }
     }
   }

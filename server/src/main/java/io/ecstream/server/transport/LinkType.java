@@ -41,7 +41,7 @@ enum LinkType {
     this.handshakeTimeoutMillis = handshakeTimeoutMillis;
   }
 
-  static LinkType between(NodeRole first, NodeRole second) {
+  static LinkType selectType(NodeRole first, NodeRole second) {
     if (first == NodeRole.PROCESSOR || second == NodeRole.PROCESSOR) {
       return PROCESSOR;
     }

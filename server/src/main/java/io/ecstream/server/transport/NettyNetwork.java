@@ -84,7 +84,7 @@ public final class NettyNetwork implements Network {
       return;
     }
     removePeer(peer.id());
-    LinkType type = LinkType.between(localNode.role(), peer.role());
+    LinkType type = LinkType.selectType(localNode.role(), peer.role());
     List<Dialer> dialers = new ArrayList<>();
     for (int index = 0; index < type.connectionCount; index++) {
       dialers.add(new Dialer(peer, type, index, group.next(), resolverExecutor, pipelineBuilder));

@@ -42,8 +42,10 @@ class ControllerRoleTest {
 
   @Test
   void sendsTheEmptySnapshotThenPushesEachPollsProposalsTogether() {
-    assertThat(follow(0, true)).singleElement().matches(NodeMessage::hasMetadataSnapshot);
-    follow(0, false);
+    assertThat(sendFollowRequest(0, true))
+        .singleElement()
+        .matches(NodeMessage::hasMetadataSnapshot);
+    sendFollowRequest(0, false);
 
     List<ByteString> proposals = List.of(commitProposal(10), commitProposal(20));
     role.poll();
@@ -58,21 +60,22 @@ class ControllerRoleTest {
   void repeatsOnlyOnceTheFollowerHasStalled() {
     commitProposal(10);
     long firstHash = expectedState.getHistoryHash();
-    follow(1, false);
+    sendFollowRequest(1, false);
     ByteString lostProposal = commitProposal(20);
     role.poll();
     network.takeMessages(SOURCE_ID);
     MetadataEntries.Builder position =
         MetadataEntries.newBuilder().setAppliedCount(1).setHistoryHash(firstHash);
 
-    assertThat(follow(1, false).getFirst().getMetadataEntries()).isEqualTo(position.build());
-    assertThat(follow(1, false).getFirst().getMetadataEntries())
+    assertThat(sendFollowRequest(1, false).getFirst().getMetadataEntries())
+        .isEqualTo(position.build());
+    assertThat(sendFollowRequest(1, false).getFirst().getMetadataEntries())
         .isEqualTo(position.addProposals(lostProposal).build());
   }
 
   @Test
   void skipsWhatTheFollowerHasFromAnotherController() {
-    follow(2, false);
+    sendFollowRequest(2, false);
     commitProposal(10);
     commitProposal(20);
     role.poll();
@@ -82,7 +85,7 @@ class ControllerRoleTest {
 
   @Test
   void stopsPushingToASilentFollower() {
-    follow(0, false);
+    sendFollowRequest(0, false);
     scheduler.runFor(Duration.ofSeconds(1));
     commitProposal(10);
     role.poll();
@@ -93,12 +96,12 @@ class ControllerRoleTest {
   @Test
   void withholdsASnapshotBelowTheRecordedCountAndLimitsTheirRate() {
     commitProposal(10);
-    assertThat(follow(2, true)).singleElement().matches(NodeMessage::hasMetadataEntries);
+    assertThat(sendFollowRequest(2, true)).singleElement().matches(NodeMessage::hasMetadataEntries);
 
     commitProposal(10);
-    assertThat(follow(2, true).getFirst().getMetadataSnapshot())
+    assertThat(sendFollowRequest(2, true).getFirst().getMetadataSnapshot())
         .isEqualTo(expectedState.toSnapshot());
-    assertThat(follow(2, true)).singleElement().matches(NodeMessage::hasMetadataEntries);
+    assertThat(sendFollowRequest(2, true)).singleElement().matches(NodeMessage::hasMetadataEntries);
   }
 
   @Test
@@ -106,9 +109,9 @@ class ControllerRoleTest {
     for (int index = 0; index < 20; index++) {
       commitProposal(1 << 20);
     }
-    follow(1, false);
+    sendFollowRequest(1, false);
 
-    assertThat(follow(1, false).getFirst().getMetadataSnapshot())
+    assertThat(sendFollowRequest(1, false).getFirst().getMetadataSnapshot())
         .isEqualTo(expectedState.toSnapshot());
   }
 
@@ -119,7 +122,7 @@ class ControllerRoleTest {
     long restoredHash = expectedState.getHistoryHash();
     commitProposal(20);
 
-    MetadataEntries entries = follow(1, false).getFirst().getMetadataEntries();
+    MetadataEntries entries = sendFollowRequest(1, false).getFirst().getMetadataEntries();
 
     assertThat(entries.getHistoryHash()).isEqualTo(restoredHash);
     assertThat(entries.getProposalsCount()).isEqualTo(1);
@@ -131,9 +134,9 @@ class ControllerRoleTest {
   void isSilentOutsideAQuorumButRecordsRunningWitnesses() {
     consensus.isInQuorum = false;
 
-    assertThat(follow(7, true)).isEmpty();
+    assertThat(sendFollowRequest(7, true)).isEmpty();
     assertThat(consensus.witnessedCounts).isEmpty();
-    assertThat(follow(9, false)).isEmpty();
+    assertThat(sendFollowRequest(9, false)).isEmpty();
     assertThat(consensus.witnessedCounts).containsExactly(Map.entry(SOURCE_ID, 9L));
     assertThat(role.isHealthy()).isFalse();
   }
@@ -196,7 +199,7 @@ class ControllerRoleTest {
   }
 
   /** Sends the source's next FollowMetadata, and returns the answer. */
-  private List<NodeMessage> follow(long appliedCount, boolean needsSnapshot) {
+  private List<NodeMessage> sendFollowRequest(long appliedCount, boolean needsSnapshot) {
     scheduler.runFor(Duration.ofMillis(20));
     FollowMetadata.Builder request =
         FollowMetadata.newBuilder().setAppliedCount(appliedCount).setNeedsSnapshot(needsSnapshot);

@@ -41,7 +41,7 @@ class MetadataStateTest {
   }
 
   @Test
-  void judgesEachRangeOfARecordByItself() {
+  void acceptsOrRejectsEachRangeOfARecordByItself() {
     commitRecord(0, createRange("a", 1, 0));
     openProducer("a", 2, 1);
 
@@ -166,7 +166,8 @@ class MetadataStateTest {
   }
 
   private List<ProduceResponse> commitRecord(long index, ProducerRange... ranges) {
-    return ((Outcome.Judged) applyCommand("source", createCommit(index, ranges))).responses();
+    return ((Outcome.RangeResponses) applyCommand("source", createCommit(index, ranges)))
+        .responses();
   }
 
   private void reportProgress(String sinkId, long offset) {

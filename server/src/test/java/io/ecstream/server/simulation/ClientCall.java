@@ -47,7 +47,7 @@ final class ClientCall<T> implements ResponseStream<T>, Responder<T> {
   <R extends Role> void sendToServer(Class<R> roleType, Consumer<R> handler) {
     instance.ifPresent(
         server ->
-            toServer.transmit(
+            toServer.transmitMessage(
                 () ->
                     server.process().execute(() -> handler.accept(roleType.cast(server.role())))));
   }
@@ -96,7 +96,7 @@ final class ClientCall<T> implements ResponseStream<T>, Responder<T> {
 
   private void sendToClient(Runnable handler) {
     if (!isClosedAtServer && !isCancelled) {
-      toClient.transmit(
+      toClient.transmitMessage(
           () -> {
             if (!isCancelled) {
               handler.run();
@@ -115,7 +115,7 @@ final class ClientCall<T> implements ResponseStream<T>, Responder<T> {
       this.receiverId = receiverId;
     }
 
-    void transmit(Runnable delivery) {
+    void transmitMessage(Runnable delivery) {
       deliveries.add(delivery);
       if (deliveries.size() == 1) {
         cluster.scheduler.schedule(cluster.network.drawLatencyNanos(), this::deliverMessages);

@@ -64,7 +64,7 @@ final class CommittedHistory {
   }
 
   void recordAcknowledgement(SubmittedRequest request) {
-    Invariant.P1_SAVED.require(
+    Invariant.P1_SAVED.requireCondition(
         request.batch != SubmittedRequest.NOT_ORDERED,
         () -> request + " is acknowledged but not ordered");
     lastAcknowledgedBatch = Math.max(lastAcknowledgedBatch, request.batch);
@@ -109,15 +109,15 @@ final class CommittedHistory {
   }
 
   private void orderRequest(SubmittedRequest request, long batch) {
-    Invariant.P2_EXACTLY_ONCE.require(
+    Invariant.P2_EXACTLY_ONCE.requireCondition(
         request.batch == SubmittedRequest.NOT_ORDERED,
         () -> request + " is in micro-batches " + request.batch + " and " + batch);
     String producerId = request.message.getProducerId();
     long nextSequence = nextSequences.getOrDefault(producerId, 0L);
-    Invariant.P3_ORDER.require(
+    Invariant.P3_ORDER.requireCondition(
         request.message.getFirstSequence() == nextSequence,
         () -> request + " is ordered at sequence " + nextSequence);
-    Invariant.P3_ORDER.require(
+    Invariant.P3_ORDER.requireCondition(
         batch > request.precedingBatch,
         () ->
             request

@@ -49,7 +49,7 @@ final class ExpectedResults {
   }
 
   ResultBatch getBatchAt(long offset) {
-    Invariant.P2_EXACTLY_ONCE.require(
+    Invariant.P2_EXACTLY_ONCE.requireCondition(
         offset < endOffset, () -> "offset " + offset + " has a result but no event");
     return resultsByOffset.floorEntry(offset).getValue();
   }
@@ -84,20 +84,20 @@ final class ExpectedResults {
   void verifyResults(ResultBatch actual) {
     long offset = actual.getFirstOffset();
     ResultBatch expected = Columns.sliceResults(getBatchAt(offset), offset);
-    Invariant.P3_ORDER.require(
+    Invariant.P3_ORDER.requireCondition(
         actual.getBatch() == expected.getBatch(),
         () ->
             "offset %d is in micro-batch %d, not %d"
                 .formatted(offset, actual.getBatch(), expected.getBatch()));
-    Invariant.P2_EXACTLY_ONCE.require(
+    Invariant.P2_EXACTLY_ONCE.requireCondition(
         actual.getEvents().equals(expected.getEvents()),
         () -> "the results at offset " + offset + " are of other events");
-    Invariant.P4_EXACT_MODEL_VERSION.require(
+    Invariant.P4_EXACT_MODEL_VERSION.requireCondition(
         actual.getModelVersion() == expected.getModelVersion(),
         () ->
             "offset %d has model version %d, not %d"
                 .formatted(offset, actual.getModelVersion(), expected.getModelVersion()));
-    Invariant.P6_ACCURACY.require(
+    Invariant.P6_ACCURACY.requireCondition(
         actual.getPredictions().equals(expected.getPredictions()),
         () -> "the predictions at offset " + offset + " differ from the reference run");
   }
@@ -105,7 +105,7 @@ final class ExpectedResults {
   /** Checks an export that was requested when {@code committedBatchCount} positions existed. */
   void verifyExport(ExportModelResponse export, long committedBatchCount) {
     Model expected = models.get((int) export.getNextBatch());
-    Invariant.P4_EXACT_MODEL_VERSION.require(
+    Invariant.P4_EXACT_MODEL_VERSION.requireCondition(
         export.getNextBatch() >= committedBatchCount
             && export.getModelVersion() == expected.getVersion()
             && Arrays.equals(toArray(export.getCoefficients()), expected.getCoefficients()),
@@ -116,7 +116,7 @@ final class ExpectedResults {
 
   /** Checks that {@code coefficients} took effect at position {@code batch}. */
   void verifyImport(Coefficients coefficients, long batch) {
-    Invariant.P4_EXACT_MODEL_VERSION.require(
+    Invariant.P4_EXACT_MODEL_VERSION.requireCondition(
         Arrays.equals(toArray(coefficients), models.get((int) batch + 1).getCoefficients()),
         () -> "position " + batch + " is not the import that its response names");
   }

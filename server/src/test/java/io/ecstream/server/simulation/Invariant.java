@@ -25,7 +25,7 @@ enum Invariant {
   /** Without faults, data regains two copies, everything is delivered and all space is released. */
   CONVERGENCE;
 
-  void require(boolean condition, Supplier<String> violation) {
+  void requireCondition(boolean condition, Supplier<String> violation) {
     if (!condition) {
       throw createViolation(violation.get());
     }

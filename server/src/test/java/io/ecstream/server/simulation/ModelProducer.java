@@ -163,7 +163,7 @@ final class ModelProducer {
     if (response.hasCommittedSequence()) {
       acknowledgeRequests(response.getCommittedSequence());
       for (SubmittedRequest request : pendingRequests.values()) {
-        Invariant.P2_EXACTLY_ONCE.require(
+        Invariant.P2_EXACTLY_ONCE.requireCondition(
             request.batch == SubmittedRequest.NOT_ORDERED,
             () -> request + " is ordered but reported as fenced");
       }

@@ -116,19 +116,19 @@ final class ModelSubscriber {
           response.getBatchesCount() > 0
               ? response.getBatches(0).getFirstOffset()
               : response.getNextOffset();
-      Invariant.P2_EXACTLY_ONCE.require(
+      Invariant.P2_EXACTLY_ONCE.requireCondition(
           nextOffset <= durableOffset,
           () -> this + " resumes at " + nextOffset + ", past what it has consumed");
     }
     for (ResultBatch batch : response.getBatchesList()) {
-      Invariant.P3_ORDER.require(
+      Invariant.P3_ORDER.requireCondition(
           batch.getFirstOffset() == nextOffset,
           () -> this + " got offset " + batch.getFirstOffset());
       cluster.history.getExpectedResults().verifyResults(batch);
       nextOffset += Columns.countEvents(batch.getEvents());
       outputListener.run();
     }
-    Invariant.P3_ORDER.require(
+    Invariant.P3_ORDER.requireCondition(
         response.getNextOffset() == nextOffset,
         () -> this + " got next_offset " + response.getNextOffset());
   }
@@ -144,7 +144,7 @@ final class ModelSubscriber {
   }
 
   private static void requireRetryable(Status status) {
-    Invariant.P2_EXACTLY_ONCE.require(
+    Invariant.P2_EXACTLY_ONCE.requireCondition(
         status.getCode() == Status.Code.UNAVAILABLE,
         () -> "a valid subscriber call failed with " + status);
   }

@@ -29,8 +29,8 @@ final class RetentionChecker {
     history.addBatchListener(this::checkTwoSyncedCopies);
     history.addBatchListener(batch -> checkBacklogBound());
     for (SimulatedNode node : holders) {
-      node.payloadLedger.setReleaseListener(id -> checkPayloadRelease(node, id));
-      node.resultLedger.setReleaseListener(offset -> checkResultRelease(node, offset));
+      node.payloadTracker.setReleaseListener(id -> checkPayloadRelease(node, id));
+      node.resultTracker.setReleaseListener(offset -> checkResultRelease(node, offset));
     }
   }
 
@@ -40,9 +40,9 @@ final class RetentionChecker {
         .allMatch(
             node ->
                 !node.hasUnassessedDamage()
-                    && node.payloadLedger.getLostKeys().stream()
+                    && node.payloadTracker.getLostKeys().stream()
                         .allMatch(history.getState()::isRecordObsolete)
-                    && node.resultLedger.getLostKeys().stream()
+                    && node.resultTracker.getLostKeys().stream()
                         .allMatch(offset -> getEndOffset(offset) <= getRetainedOffset()));
   }
 
@@ -51,27 +51,30 @@ final class RetentionChecker {
         .allMatch(
             batch ->
                 streamHolders(batch)
-                    .allMatch(node -> node.payloadLedger.isHeld(batch.getRecord().getId())));
+                    .allMatch(node -> node.payloadTracker.isHeld(batch.getRecord().getId())));
   }
 
   boolean hasTwoResultCopies() {
     return history.getExpectedResults().getResultsFrom(getRetainedOffset()).stream()
         .allMatch(
             batch ->
-                sinks.stream().allMatch(sink -> sink.resultLedger.isHeld(batch.getFirstOffset())));
+                sinks.stream().allMatch(sink -> sink.resultTracker.isHeld(batch.getFirstOffset())));
   }
 
   boolean isAllSpaceReleased() {
     return history.getState().getBacklogBytes() == 0
         && holders.stream()
-            .allMatch(node -> node.payloadLedger.isEmpty() && node.resultLedger.isEmpty());
+            .allMatch(node -> node.payloadTracker.isEmpty() && node.resultTracker.isEmpty());
   }
 
   private void checkTwoSyncedCopies(OrderedBatch batch) {
     RecordId id = batch.getRecord().getId();
     long copyCount =
-        streamHolders(batch).distinct().filter(node -> node.payloadLedger.isHeldOrLost(id)).count();
-    Invariant.P1_SAVED.require(
+        streamHolders(batch)
+            .distinct()
+            .filter(node -> node.payloadTracker.isHeldOrLost(id))
+            .count();
+    Invariant.P1_SAVED.requireCondition(
         copyCount >= 2,
         () ->
             "micro-batch "
@@ -89,7 +92,7 @@ final class RetentionChecker {
             .mapToLong(ResultBatch::getSerializedSize)
             .sum();
     long backlogBytes = Math.max(payloadBytes + resultBytes, history.getState().getBacklogBytes());
-    Invariant.P7_BACKPRESSURE.require(
+    Invariant.P7_BACKPRESSURE.requireCondition(
         backlogBytes <= cluster.config.settings().maxBacklogBytes(),
         () -> "the backlog has " + backlogBytes + " bytes");
   }
@@ -103,8 +106,8 @@ final class RetentionChecker {
               long offset = batch.getFirstOffset();
               boolean areResultsSafe =
                   isConsumed(offset)
-                      || sinks.stream().allMatch(sink -> sink.resultLedger.isHeldOrLost(offset));
-              Invariant.P1_SAVED.require(
+                      || sinks.stream().allMatch(sink -> sink.resultTracker.isHeldOrLost(offset));
+              Invariant.P1_SAVED.requireCondition(
                   areResultsSafe
                       && batch.getBatch()
                           < history.getState().getOrder().getCheckpoint().getNextBatch(),
@@ -115,7 +118,7 @@ final class RetentionChecker {
   }
 
   private void checkResultRelease(SimulatedNode node, long firstOffset) {
-    Invariant.P2_EXACTLY_ONCE.require(
+    Invariant.P2_EXACTLY_ONCE.requireCondition(
         isConsumed(firstOffset),
         () -> node + " released the unconsumed results at offset " + firstOffset);
   }

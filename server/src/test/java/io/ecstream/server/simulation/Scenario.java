@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 /** What a seed chooses before the run: the kind of faults, the cluster and the job. */
 record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
   /** A bound on in-memory queues that no run reaches. */
-  static final long AMPLE_QUEUE_BYTES = 384L << 20;
+  static final long UNREACHED_QUEUE_BYTES = 384L << 20;
 
   /** Safety and convergence are checked in every kind; timing only where it is promised. */
   enum Kind {
@@ -46,7 +46,7 @@ record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
           Kind.BACKPRESSURE,
           Kind.FAILOVER);
 
-  static Scenario draw(RandomGenerator random) {
+  static Scenario drawScenario(RandomGenerator random) {
     Kind kind = pickElement(random, WEIGHTED_KINDS);
     int dataPieceCount = pickElement(random, List.of(1, 2, 2, 3, 4, 8, 8, 16));
     int parityPieceCount = random.nextInt(kind == Kind.PROCESSOR_FAULTS ? 1 : 0, 5);
@@ -79,7 +79,7 @@ record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
             nodes),
         kind == Kind.CHAOS && random.nextBoolean()
             ? 16L << random.nextInt(10, 15)
-            : AMPLE_QUEUE_BYTES);
+            : UNREACHED_QUEUE_BYTES);
   }
 
   static <T> T pickElement(RandomGenerator random, List<T> elements) {

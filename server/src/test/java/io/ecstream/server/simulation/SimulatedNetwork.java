@@ -54,9 +54,9 @@ public final class SimulatedNetwork {
         if (!isConnected(receiverId)) {
           return false;
         }
-        transmit(senderId, receiverId, message);
+        transmitMessage(senderId, receiverId, message);
         if (drawEvent(conditions.duplicationProbability())) {
-          transmit(senderId, receiverId, message);
+          transmitMessage(senderId, receiverId, message);
         }
         return true;
       }
@@ -111,7 +111,7 @@ public final class SimulatedNetwork {
   }
 
   /** A delayed message may reach a later process of the receiver than the one it was sent to. */
-  private void transmit(String senderId, String receiverId, NodeMessage message) {
+  private void transmitMessage(String senderId, String receiverId, NodeMessage message) {
     if (!isReachable(senderId, receiverId) || drawLoss()) {
       return;
     }

@@ -23,11 +23,12 @@ final class SimulatedNode {
   record Instance(SimulatedProcess process, Role role) {}
 
   final NodeConfig config;
-  final LogLedger<RecordId> payloadLedger =
-      new LogLedger<>(key -> Protobufs.parseMessage(RecordReference.parser(), key).getId());
+  final LogTracker<RecordId> payloadTracker =
+      new LogTracker<>(key -> Protobufs.parseMessage(RecordReference.parser(), key).getId());
 
   /** By the first offset of a micro-batch. */
-  final LogLedger<Long> resultLedger = new LogLedger<>(key -> key.asReadOnlyByteBuffer().getLong());
+  final LogTracker<Long> resultTracker =
+      new LogTracker<>(key -> key.asReadOnlyByteBuffer().getLong());
 
   private final SimulatedCluster cluster;
   private SimulatedDisk disk;
@@ -119,8 +120,8 @@ final class SimulatedNode {
     boolean isDamaged = hasUnassessedDamage;
     hasUnassessedDamage = false;
     return new NodeStorage(
-        payloadLedger.observeLog(storage.payloadLog(), isDamaged),
-        resultLedger.observeLog(storage.resultLog(), isDamaged),
+        payloadTracker.observeLog(storage.payloadLog(), isDamaged),
+        resultTracker.observeLog(storage.resultLog(), isDamaged),
         storage.historyLog());
   }
 }

@@ -39,7 +39,7 @@ public final class SimulatedProcess implements Environment {
   private boolean isPaused;
   private boolean isAlive = true;
   private int slowdownFactor = 1;
-  private long maxQueueBytes = Scenario.AMPLE_QUEUE_BYTES;
+  private long maxQueueBytes = Scenario.UNREACHED_QUEUE_BYTES;
 
   public SimulatedProcess(
       String nodeId,

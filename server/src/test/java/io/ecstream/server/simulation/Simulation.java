@@ -34,7 +34,7 @@ final class Simulation {
   Simulation(long seed) {
     this.seed = seed;
     SplittableRandom random = new SplittableRandom(seed);
-    scenario = Scenario.draw(random);
+    scenario = Scenario.drawScenario(random);
     cluster = new SimulatedCluster(random, scenario);
     timing = new TimingChecker(cluster.scheduler, scenario.kind());
     workload = new Workload(cluster, scenario.kind(), timing);
@@ -114,7 +114,7 @@ final class Simulation {
   private void awaitCondition(String description, BooleanSupplier condition) {
     long endNanos = cluster.scheduler.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
-      Invariant.CONVERGENCE.require(
+      Invariant.CONVERGENCE.requireCondition(
           cluster.scheduler.getNowNanos() < endNanos, () -> "timeout waiting for " + description);
       cluster.scheduler.runFor(CHECK_INTERVAL);
     }

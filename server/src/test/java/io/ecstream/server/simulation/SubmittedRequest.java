@@ -44,7 +44,7 @@ final class SubmittedRequest {
 
     /** Records that an attempt was refused or ordered; no attempt can be both. */
     void closeAttempt() {
-      Invariant.P2_EXACTLY_ONCE.require(
+      Invariant.P2_EXACTLY_ONCE.requireCondition(
           --openCount >= 0, () -> "a refused attempt of " + getRequest() + " is ordered");
     }
   }

@@ -43,7 +43,7 @@ final class TimingChecker implements ModelProducer.Listener {
     lastProgressNanos.forEach(this::checkGap);
     isChecking = false;
     if (kind == Kind.BACKPRESSURE) {
-      Invariant.P7_BACKPRESSURE.require(
+      Invariant.P7_BACKPRESSURE.requireCondition(
           refusedProducerIds.indexOf(Workload.FLOODING_PRODUCER_ID) == 0,
           () -> "the flooding producer was not refused first: " + refusedProducerIds);
     }
@@ -68,7 +68,7 @@ final class TimingChecker implements ModelProducer.Listener {
   @Override
   public void recordLatency(long latencyNanos) {
     if (isChecking && kind == Kind.BACKPRESSURE) {
-      Invariant.P7_BACKPRESSURE.require(
+      Invariant.P7_BACKPRESSURE.requireCondition(
           latencyNanos <= MAX_ANSWER_NANOS,
           () -> "a request waited " + latencyNanos / 1e6 + " ms for its answer");
     }

@@ -116,7 +116,7 @@ class HandshakeTest {
       }
       assertThat(processor.getCount("errors")).isEqualTo(inputs.size());
       assertThat(source.network.send("processor-0", createMessage(1, 10))).isTrue();
-      assertThat(processor.receive().message()).isEqualTo(createMessage(1, 10));
+      assertThat(processor.receiveMessage().message()).isEqualTo(createMessage(1, 10));
     }
   }
 

@@ -48,7 +48,7 @@ class NettyNetworkTest {
       messages.parallelStream()
           .forEach(message -> assertThat(source.network.send("sink-0", message)).isTrue());
       for (int count = 0; count < messages.size(); count++) {
-        Delivery delivery = sink.receive();
+        Delivery delivery = sink.receiveMessage();
         int index = delivery.message().getStoreRecord().getChecksum();
         assertThat(delivery.equals(new Delivery("source-0", messages.get(index))))
             .as("message %d is intact", index)
@@ -65,7 +65,8 @@ class NettyNetworkTest {
         NetworkNode sink = new NetworkNode(config, "sink-0")) {
       processor.waitForConnection("sink-0");
       assertThat(processor.network.send("sink-0", createMessage(1, 10))).isTrue();
-      assertThat(sink.receive()).isEqualTo(new Delivery("processor-0", createMessage(1, 10)));
+      assertThat(sink.receiveMessage())
+          .isEqualTo(new Delivery("processor-0", createMessage(1, 10)));
     }
   }
 
@@ -74,7 +75,7 @@ class NettyNetworkTest {
     try (NetworkNode source = new NetworkNode(config, "source-0")) {
       NodeMessage message = createMessage(1, 10);
       assertThat(source.network.send("source-0", message)).isTrue();
-      assertThat(source.receive()).isEqualTo(new Delivery("source-0", message));
+      assertThat(source.receiveMessage()).isEqualTo(new Delivery("source-0", message));
       assertThat(source.network.send("sink-0", message)).isFalse();
       assertThat(source.network.send("unknown-0", message)).isFalse();
       assertThat(source.getCount("dropped.bytes"))
@@ -89,7 +90,7 @@ class NettyNetworkTest {
         try (NetworkNode processor = new NetworkNode(config, "processor-0")) {
           source.waitForConnection("processor-0");
           assertThat(source.network.send("processor-0", createMessage(index, 10))).isTrue();
-          assertThat(processor.receive().message()).isEqualTo(createMessage(index, 10));
+          assertThat(processor.receiveMessage().message()).isEqualTo(createMessage(index, 10));
         }
         source.waitForDisconnection("processor-0");
       }
@@ -115,7 +116,7 @@ class NettyNetworkTest {
             controller.network.send("source-0", createMessage(1, 10));
             return source.getCount("received.bytes") > 0;
           });
-      assertThat(source.receive().senderId()).isEqualTo("controller-0");
+      assertThat(source.receiveMessage().senderId()).isEqualTo("controller-0");
     }
   }
 
@@ -143,7 +144,7 @@ class NettyNetworkTest {
 
       List<Integer> indexes = new ArrayList<>();
       while (indexes.size() <= acceptedCount) {
-        indexes.add(sink.receive().message().getStoreRecord().getChecksum());
+        indexes.add(sink.receiveMessage().message().getStoreRecord().getChecksum());
       }
       assertThat(indexes).containsOnlyOnce(2);
     }
@@ -156,7 +157,7 @@ class NettyNetworkTest {
       source.waitForConnection("processor-0");
       NodeMessage message = createMessage(1, 4 * LinkType.PROCESSOR.maxSendQueueBytes);
       assertThat(source.network.send("processor-0", message)).isTrue();
-      assertThat(processor.receive().message().equals(message)).isTrue();
+      assertThat(processor.receiveMessage().message().equals(message)).isTrue();
     }
   }
 

@@ -15,7 +15,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
-/** A started {@link NettyNetwork} whose role thread is the thread that calls {@link #receive}. */
+/**
+ * A started {@link NettyNetwork} whose role thread is the thread that calls {@link
+ * #receiveMessage}.
+ */
 final class NetworkNode implements AutoCloseable {
   record Delivery(String senderId, NodeMessage message) {}
 
@@ -40,7 +43,7 @@ final class NetworkNode implements AutoCloseable {
         .build();
   }
 
-  Delivery receive() throws InterruptedException {
+  Delivery receiveMessage() throws InterruptedException {
     Objects.requireNonNull(
             roleTasks.poll(SocketFixtures.TIMEOUT.toSeconds(), TimeUnit.SECONDS),
             "no message arrived")

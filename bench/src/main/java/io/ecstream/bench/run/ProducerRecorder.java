@@ -7,7 +7,7 @@ import io.ecstream.bench.workload.SendSchedule;
 import java.util.Arrays;
 
 /** What the producers sent, and when it was acknowledged. Thread-safe. */
-final class ProducerLedger {
+final class ProducerRecorder {
   private final SendSchedule schedule;
   private final long[] sentCounts;
   private final long[] acknowledgedCounts;
@@ -15,7 +15,7 @@ final class ProducerLedger {
   private final Timeline timeline;
   private long refusedCount;
 
-  ProducerLedger(SendSchedule schedule) {
+  ProducerRecorder(SendSchedule schedule) {
     this.schedule = schedule;
     sentCounts = new long[schedule.getProducerCount()];
     acknowledgedCounts = new long[schedule.getProducerCount()];

@@ -20,13 +20,13 @@ import java.util.function.Function;
  *
  * @param <K> the decoded key of a record
  */
-final class LogLedger<K> {
+final class LogTracker<K> {
   private final Function<ByteString, K> keyDecoder;
   private final Map<K, Integer> heldCounts = new HashMap<>();
   private final Set<K> lostKeys = new HashSet<>();
   private Consumer<K> releaseListener = key -> {};
 
-  LogLedger(Function<ByteString, K> keyDecoder) {
+  LogTracker(Function<ByteString, K> keyDecoder) {
     this.keyDecoder = keyDecoder;
   }
 
@@ -53,14 +53,14 @@ final class LogLedger<K> {
     return lostKeys;
   }
 
-  /** Returns a view of a freshly recovered log that keeps this ledger current. */
+  /** Returns a view of a freshly recovered log that keeps this tracker current. */
   RecordLog observeLog(RecordLog log, boolean isDiskDamaged) {
     Set<K> missingKeys = new HashSet<>(heldCounts.keySet());
     heldCounts.clear();
     List<StoredRecord> recoveredRecords = log.takeRecoveredRecords();
     recoveredRecords.forEach(this::addRecord);
     missingKeys.removeAll(heldCounts.keySet());
-    Invariant.P1_SAVED.require(
+    Invariant.P1_SAVED.requireCondition(
         isDiskDamaged || missingKeys.isEmpty(),
         () -> "recovery lost the synced records " + missingKeys);
     lostKeys.addAll(missingKeys);
@@ -96,7 +96,7 @@ final class LogLedger<K> {
           key,
           value,
           record -> {
-            record.ifPresent(LogLedger.this::addRecord);
+            record.ifPresent(LogTracker.this::addRecord);
             completion.accept(record);
           });
     }
