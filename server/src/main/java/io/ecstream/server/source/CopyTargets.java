@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that can hold a source's second copy. The one with the fewest unconfirmed bytes is
- * chosen, and a sink only if every other source is unavailable or far behind.
+ * chosen, and a sink only if every other source is unavailable or far behind this source's own
+ * disk.
  */
 final class CopyTargets {
   private static final long SINK_BIAS_BYTES = 8 << 20;
@@ -29,13 +30,14 @@ final class CopyTargets {
       lastSyncNanos = nowNanos;
     }
 
-    private long getCost() {
-      return biasBytes + unconfirmedBytes;
+    private long getCost(long localUnsyncedBytes) {
+      return unconfirmedBytes + (biasBytes == 0 ? 0 : biasBytes + localUnsyncedBytes);
     }
   }
 
   private final PeerMonitor peers;
   private final List<Target> targets = new ArrayList<>();
+  private long localUnsyncedBytes;
 
   CopyTargets(String sourceId, ClusterConfig config, PeerMonitor peers, long nowNanos) {
     this.peers = peers;
@@ -67,12 +69,16 @@ final class CopyTargets {
   @Nullable Target findAvailableTarget(long nowNanos) {
     Target best = null;
     for (Target target : targets) {
-      if ((best == null || target.getCost() < best.getCost())
+      if ((best == null || target.getCost(localUnsyncedBytes) < best.getCost(localUnsyncedBytes))
           && peers.isAvailable(target.nodeId, nowNanos)) {
         best = target;
       }
     }
     return best;
+  }
+
+  void addLocalUnsyncedBytes(long byteCount) {
+    localUnsyncedBytes += byteCount;
   }
 
   void recordSync(String nodeId, long nowNanos) {

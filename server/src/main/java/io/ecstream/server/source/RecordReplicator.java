@@ -97,10 +97,12 @@ final class RecordReplicator {
     PendingRecord pending = new PendingRecord(record, environment.getNanoTime(), completion);
     pendingRecords.put(record.getId(), pending);
     sendCopy(pending, pending.startNanos);
+    targets.addLocalUnsyncedBytes(payload.size());
     node.getHolder()
         .storeRecord(
             record,
             isSynced -> {
+              targets.addLocalUnsyncedBytes(-payload.size());
               pending.isSyncedLocally = isSynced;
               pending.hasFailedLocally = !isSynced;
               pending.waitStartNanos = environment.getNanoTime();

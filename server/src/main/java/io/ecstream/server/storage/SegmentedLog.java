@@ -27,8 +27,12 @@ final class SegmentedLog implements RecordLog {
   /** Smaller queues wait for a running write: every write and sync has a fixed cost in CPU time. */
   private static final int MIN_CONCURRENT_WRITE_BYTES = 1 << 20;
 
-  /** Bounds the threads and direct buffers that reads occupy. */
-  private static final int MAX_CONCURRENT_READS = 8;
+  /**
+   * Bounds the threads and direct buffers that reads occupy. A saturated disk serves in proportion
+   * to the bytes in flight, so reads must match the writes, or a backlog would starve its own
+   * replay.
+   */
+  private static final int MAX_CONCURRENT_READS = 64;
 
   private record Append(
       ByteString key, ByteString value, Consumer<Optional<StoredRecord>> completion) {
