@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.ecstream.bench.run.TemporaryCluster;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
@@ -15,6 +14,7 @@ import io.ecstream.client.TlsFiles;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
+import io.ecstream.launcher.TemporaryCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
