@@ -47,6 +47,11 @@ record ProcessFaults(FaultContext context) {
       stopNodes(nodeIds, /* isKill= */ true);
       restoreNodes(nodeIds);
       context.probe().awaitRecovery();
+      // Where nodes start slowly, the audit's own subscription would reach the backlog bound.
+      if (context.probe().readBacklogBytes()
+          > context.getConfig().settings().maxBacklogBytes() / 2) {
+        context.audit().compareAndRetainAgain();
+      }
     }
   }
 

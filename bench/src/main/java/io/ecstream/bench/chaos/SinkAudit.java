@@ -72,6 +72,14 @@ final class SinkAudit {
     position = -1;
   }
 
+  /** Like {@link #compareAndRelease}, but then retains the later results. */
+  void compareAndRetainAgain() throws ExecutionException, InterruptedException {
+    if (position >= 0) {
+      compareAndRelease();
+      retainResults();
+    }
+  }
+
   /** Checks that every sink refuses to serve offset 0 once it is released. */
   void checkReleasedOffset() throws InterruptedException {
     if (admin.listSubscriptions().getRetainedOffset() == 0) {
