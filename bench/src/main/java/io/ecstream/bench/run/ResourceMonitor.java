@@ -39,6 +39,8 @@ final class ResourceMonitor {
   }
 
   void takeSample() {
+    // An unrelated process may later get the pid of a killed node.
+    roleByPid.keySet().removeIf(pid -> ProcessHandle.of(pid).isEmpty());
     usage.sampleProcesses(roleByPid);
   }
 
