@@ -48,7 +48,8 @@ class ArchitectureTest {
   /** The server's packages, lowest layer first. A package may use only those of lower layers. */
   private static final List<List<String>> SERVER_LAYERS =
       List.of(
-          List.of("config", "wire"),
+          List.of("files", "wire"),
+          List.of("config"),
           List.of("runtime", "security"),
           List.of("storage", "transport", "processor"),
           List.of("metadata", "consensus"),
@@ -91,6 +92,7 @@ class ArchitectureTest {
           "files or sockets",
           "java.io.(RandomAccess)?File\\w*\\..*",
           "java.nio.(file|channels)\\..*",
+          "io.ecstream.server.files\\..*",
           "java.net\\..*",
           "java.lang.System.(in|out|err)");
   private static final DescribedPredicate<JavaAccess<?>> UNSEEDED_RANDOMNESS =
@@ -119,14 +121,16 @@ class ArchitectureTest {
 
   /** The launcher starts {@link NodeMain} and sizes a processor's heap; bench reads memory use. */
   @Test
-  void otherModulesUseOnlyTheConfigurationAndCertificatesOfTheServer() {
+  void otherModulesUseOnlyTheConfigurationFilesAndCertificatesOfTheServer() {
     noClasses()
         .that()
         .resideOutsideOfPackage(SERVER + "..")
         .should()
         .dependOnClassesThat(
             resideInAPackage(SERVER + "..")
-                .and(resideOutsideOfPackages(SERVER + ".config..", SERVER + ".security.."))
+                .and(
+                    resideOutsideOfPackages(
+                        SERVER + ".config..", SERVER + ".files..", SERVER + ".security.."))
                 .and(not(belongToAnyOf(NodeMain.class, ProcessorRole.class, ProcessMetrics.class))))
         .check(CLASSES);
   }

@@ -5,7 +5,6 @@ import io.ecstream.client.TlsFiles;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.security.Identity;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 
@@ -27,11 +26,10 @@ public final class ClientConfigs {
     ClientConfig plaintext =
         new ClientConfig(
             getApiAddresses(config, NodeRole.SOURCE), getApiAddresses(config, NodeRole.SINK));
-    Path tlsDirectory = config.tlsDirectory();
-    if (tlsDirectory == null) {
+    var files = io.ecstream.server.security.TlsFiles.findFiles(config, identity.name());
+    if (files == null) {
       return plaintext;
     }
-    var files = io.ecstream.server.security.TlsFiles.locate(tlsDirectory, identity.name());
     return plaintext.withTls(
         new TlsFiles(files.authorityFile(), files.certificateFile(), files.keyFile()));
   }

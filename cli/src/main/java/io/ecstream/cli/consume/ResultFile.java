@@ -2,6 +2,7 @@ package io.ecstream.cli.consume;
 
 import io.ecstream.cli.csv.ResultCsvWriter;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.files.FileSync;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -47,9 +48,7 @@ final class ResultFile extends OutputStream {
       }
       ResultFile resultFile = new ResultFile(file, subscription.getName(), channel);
       resultFile.seekPosition(subscription.getPosition(), subscription.getLag());
-      try (FileChannel directory = FileChannel.open(file.toRealPath().resolveSibling("."))) {
-        directory.force(true);
-      }
+      FileSync.syncPath(file.toRealPath().resolveSibling("."));
       return resultFile;
     } catch (IOException | RuntimeException e) {
       channel.close();

@@ -1,12 +1,11 @@
 package io.ecstream.server.config;
 
+import io.ecstream.server.files.FileSync;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,17 +99,11 @@ public final class ClusterConfigFile {
     Path temporaryFile = directory.resolve(file.getFileName() + ".tmp");
     try {
       Files.writeString(temporaryFile, text);
-      syncPath(temporaryFile);
+      FileSync.syncPath(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      syncPath(directory);
+      FileSync.syncPath(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 

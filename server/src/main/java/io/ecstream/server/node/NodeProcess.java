@@ -78,8 +78,7 @@ final class NodeProcess {
 
   /** Returns null if the cluster runs without TLS. */
   @Nullable TlsFiles getTlsFiles() {
-    Path tlsDirectory = config.tlsDirectory();
-    return tlsDirectory == null ? null : TlsFiles.locate(tlsDirectory, node.id());
+    return TlsFiles.findFiles(config, node.id());
   }
 
   /** Connects {@code role} to the other nodes, starts polling it, and reports its health. */

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.sun.nio.file.ExtendedOpenOption;
+import io.ecstream.server.files.FileSync;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -144,13 +145,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void syncDirectory() throws IOException {
-    syncDirectory(directory);
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(/* metaData= */ true);
-    }
+    FileSync.syncPath(directory);
   }
 
   @Override
@@ -215,7 +210,7 @@ public final class FileDisk implements Disk, Closeable {
     for (Path parent = directory.toRealPath().getParent();
         parent != null && Files.isWritable(parent) && Files.getFileStore(parent).equals(fileStore);
         parent = parent.getParent()) {
-      syncDirectory(parent);
+      FileSync.syncPath(parent);
     }
   }
 

@@ -12,7 +12,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +65,7 @@ final class PipelineBuilder {
             .setJobFingerprint(config.job().computeFingerprint())
             .setSenderId(nodeId)
             .build();
-    Path tlsDirectory = config.tlsDirectory();
-    TlsFiles tlsFiles = tlsDirectory == null ? null : TlsFiles.locate(tlsDirectory, nodeId);
+    TlsFiles tlsFiles = TlsFiles.findFiles(config, nodeId);
     this.serverTls = tlsFiles == null ? null : TlsContexts.createServerContext(tlsFiles);
     this.clientTls = tlsFiles == null ? null : TlsContexts.createClientContext(tlsFiles);
     this.roleExecutor = roleExecutor;
