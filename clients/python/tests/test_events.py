@@ -27,7 +27,7 @@ def test_frame_columns_are_matched_by_name_and_encoded_by_row() -> None:
     assert columns.sample_weights == b""
 
 
-def test_large_values_are_judged_by_their_own_feature() -> None:
+def test_large_values_are_checked_against_their_own_feature() -> None:
     assert len(convert_columns(wide=[1e308, -1e308])) == 2
 
 

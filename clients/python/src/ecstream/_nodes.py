@@ -94,7 +94,9 @@ class Nodes:
         self._channels[index].close()
         self._channels[index] = self._create_channel(self._addresses[index])
 
-    def call(self, method: str, request: Message, response_type: type[ResponseT]) -> ResponseT:
+    def call_method(
+        self, method: str, request: Message, response_type: type[ResponseT]
+    ) -> ResponseT:
         """Makes an idempotent call of `method`, such as Ingest/GetJob.
 
         While a node does not answer, the call is repeated on the next one without cancelling the

@@ -69,7 +69,7 @@ class ProduceSession:
             previous_sequence = self.committed_sequence
             for response in self._stream.reader.take_responses(TICK_SECONDS):
                 self._handle_response(response)
-            self._clock.tick()
+            self._clock.advance_time()
             now = time.monotonic()
             if self.committed_sequence > previous_sequence:
                 commit_time = warning_time = now
@@ -105,7 +105,7 @@ class ProduceSession:
             self._fail_over_if_needed()
         for stream in self._streams:
             if stream.repair_call() and stream is self._stream:
-                self._rewind()
+                self._rewind_requests()
 
     def _fail_over_if_needed(self) -> None:
         doubling_count = min(self._fruitless_failover_count, _MAX_STALL_DOUBLINGS)
@@ -130,9 +130,9 @@ class ProduceSession:
         self._stream.reopen_call()
         self._stream = target
         self._progress_seconds = self._clock.seconds
-        self._rewind()
+        self._rewind_requests()
 
-    def _rewind(self) -> None:
+    def _rewind_requests(self) -> None:
         self._sent_count = self._unanswered_count = 0
         self._is_refused = False
 
@@ -140,7 +140,7 @@ class ProduceSession:
         if self._is_refused:
             if self._unanswered_count > 0 or self._clock.seconds < self._resume_seconds:
                 return
-            self._rewind()
+            self._rewind_requests()
         while self._sent_count < min(self._sent_limit, len(self._requests)):
             self._stream.send_request(self._requests[self._sent_count].create_message)
             self._sent_count += 1

@@ -29,7 +29,7 @@ class Clock:
         self.seconds = 0.0
         self._last_tick = time.monotonic()
 
-    def tick(self) -> None:
+    def advance_time(self) -> None:
         now = time.monotonic()
         self.seconds += min(now - self._last_tick, _MAX_TICK_CREDIT_SECONDS)
         self._last_tick = now

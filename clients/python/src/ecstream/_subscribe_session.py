@@ -36,7 +36,7 @@ class SubscribeSession:
         # Read first: if nothing is queued afterwards, no result preceded this heartbeat.
         heartbeat = self._reader.heartbeat
         responses = self._reader.take_responses(timeout_seconds)
-        self._clock.tick()
+        self._clock.advance_time()
         batches = [batch for response in responses for batch in response.batches]
         if batches:
             self._accept_offset(batches[0].first_offset)

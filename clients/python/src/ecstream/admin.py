@@ -35,7 +35,7 @@ class AdminClient:
         self._nodes = Nodes("sink", config.sink_addresses, config.tls, config.timeout_seconds)
 
     def list_subscriptions(self) -> list[Subscription]:
-        response = self._nodes.call(
+        response = self._nodes.call_method(
             "Results/ListSubscriptions",
             messages.ListSubscriptionsRequest(),
             messages.ListSubscriptionsResponse,
@@ -46,7 +46,7 @@ class AdminClient:
         """Creates a subscription at the first retained offset, or returns the existing one."""
         request = messages.CreateSubscriptionRequest(name=name, start_at_end=start_at_end)
         return _convert_subscription(
-            self._nodes.call("Admin/CreateSubscription", request, messages.Subscription)
+            self._nodes.call_method("Admin/CreateSubscription", request, messages.Subscription)
         )
 
     def delete_subscription(self, name: str) -> None:
@@ -55,14 +55,14 @@ class AdminClient:
             raise UnknownSubscriptionError(name)
         request = messages.DeleteSubscriptionRequest(name=name)
         try:
-            self._nodes.call("Admin/DeleteSubscription", request, messages.Subscription)
+            self._nodes.call_method("Admin/DeleteSubscription", request, messages.Subscription)
         except RejectionError as error:
             if error.code != grpc.StatusCode.NOT_FOUND:
                 raise
 
     def export_model(self) -> Model:
         """Returns the model after everything that was committed before the call."""
-        response = self._nodes.call(
+        response = self._nodes.call_method(
             "Admin/ExportModel", messages.ExportModelRequest(), messages.ExportModelResponse
         )
         coefficients = response.coefficients
@@ -76,7 +76,7 @@ class AdminClient:
             ),
             import_token=create_token(),
         )
-        return self._nodes.call(
+        return self._nodes.call_method(
             "Admin/ImportModel", request, messages.ImportModelResponse
         ).first_offset
 

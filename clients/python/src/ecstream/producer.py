@@ -30,7 +30,7 @@ class Producer:
         self._producer_id = producer_id
         self._is_closed = False
         try:
-            self._job = self._nodes.call(
+            self._job = self._nodes.call_method(
                 "Ingest/GetJob", messages.GetJobRequest(), messages.JobDescription
             )
             opening = self._open_epoch()
@@ -118,7 +118,7 @@ class Producer:
             producer_id=self._producer_id, owner_token=create_token()
         )
         while True:
-            response = self._nodes.call(
+            response = self._nodes.call_method(
                 "Ingest/OpenProducer", request, messages.OpenProducerResponse
             )
             if response.is_opened:

@@ -79,7 +79,7 @@ class Subscriber:
         name = self._session.request.subscription
         request = messages.CommitPositionRequest(subscription=name, next_offset=next_offset)
         try:
-            self._nodes.call("Results/CommitPosition", request, messages.Subscription)
+            self._nodes.call_method("Results/CommitPosition", request, messages.Subscription)
         except RejectionError as error:
             if error.code == grpc.StatusCode.NOT_FOUND:
                 raise UnknownSubscriptionError(name) from error
