@@ -84,8 +84,7 @@ public final class LocalCluster {
 
   /** Returns the URL of the first sink's dashboard. */
   public String getDashboardUrl() {
-    String scheme = config.tlsDirectory() == null ? "http" : "https";
-    return scheme + "://" + config.getNodes(NodeRole.SINK).getFirst().httpAddress() + "/";
+    return MonitoringClient.formatUrl(config, config.getNodes(NodeRole.SINK).getFirst(), "/");
   }
 
   public Path getLogFile(String nodeId) {

@@ -34,14 +34,17 @@ public final class MonitoringClient {
     this.config = config;
   }
 
+  static String formatUrl(ClusterConfig config, NodeConfig node, String path) {
+    return (config.tlsDirectory() == null ? "http://" : "https://") + node.httpAddress() + path;
+  }
+
   /** Prepares a GET request for {@code path}, such as {@code /metrics}. Thread-safe. */
   public HttpURLConnection openConnection(NodeConfig node, String path) throws IOException {
     if (node.httpAddress() == null) {
       throw new IOException("node " + node.id() + " has no http_address");
     }
     Path tlsDirectory = config.tlsDirectory();
-    URI uri =
-        URI.create((tlsDirectory == null ? "http://" : "https://") + node.httpAddress() + path);
+    URI uri = URI.create(formatUrl(config, node, path));
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     if (tlsDirectory != null) {
       ((HttpsURLConnection) connection).setSSLSocketFactory(getTlsSocketFactory(tlsDirectory));

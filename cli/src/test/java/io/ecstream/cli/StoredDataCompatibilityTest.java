@@ -1,0 +1,96 @@
+package io.ecstream.cli;
+
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.ecstream.launcher.ClusterSpec;
+import io.ecstream.launcher.CodeParameters;
+import io.ecstream.launcher.LocalCluster;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.ClusterConfigFile;
+import io.ecstream.server.config.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.compress.archivers.examples.Expander;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Opens the stopped clusters that src/test/fixtures/create wrote, one per release. */
+class StoredDataCompatibilityTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void continuesTheClusterOfARelease(Path archive) throws Exception {
+    try (var content =
+        new TarArchiveInputStream(new XZCompressorInputStream(Files.newInputStream(archive)))) {
+      new Expander().expand(content, directory);
+    }
+    Path clusterDirectory = directory.resolve("cluster");
+    assignFreePorts(clusterDirectory);
+    String config = "--config=" + clusterDirectory.resolve("cluster.yaml");
+    Path events = directory.resolve("events.csv");
+    Path results = directory.resolve("results.csv");
+    List<String> expectedLines = Files.readAllLines(directory.resolve("expected-results.csv"));
+    try {
+      runSuccessfully("cluster", "start", clusterDirectory);
+
+      runSuccessfully("consume", config, "--output", results, "--until-end");
+      assertThat(Files.readAllLines(results)).isEqualTo(expectedLines);
+      List<String> auditLines =
+          runSuccessfully("consume", config, "--subscription=audit", "--until-end")
+              .output()
+              .lines()
+              .skip(1)
+              .toList();
+      assertThat(auditLines)
+          .isEqualTo(expectedLines.subList(expectedLines.size() - 300, expectedLines.size()));
+      assertThat(runSuccessfully("model", "export", config).output())
+          .isEqualTo(Files.readString(directory.resolve("expected-model.json")));
+
+      // The stored producer and its cursor make produce send only the appended row.
+      Files.writeString(events, "appended,-1,1,1,2,3\n", StandardOpenOption.APPEND);
+      runSuccessfully("produce", config, events);
+      runSuccessfully("consume", config, "--output", results, "--until-end");
+      assertThat(Files.readAllLines(results)).hasSize(expectedLines.size() + 1);
+    } finally {
+      LocalCluster.open(clusterDirectory).stop();
+    }
+    Path importPosition = directory.resolve("import-position.json");
+    long importBatch = new ObjectMapper().readTree(importPosition.toFile()).get("batch").asLong();
+    runSuccessfully(
+        "replay",
+        "--job=" + directory.resolve("job.yaml"),
+        "--input=" + events,
+        "--results=" + results,
+        "--import=" + importBatch + "=" + directory.resolve("imported.json"));
+  }
+
+  static List<Path> listArchives() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/fixtures"))) {
+      return files.filter(file -> file.toString().endsWith(".tar.xz")).sorted().toList();
+    }
+  }
+
+  /** Takes the nodes of a new cluster, which has the same ids and data directories. */
+  private static void assignFreePorts(Path clusterDirectory) throws IOException {
+    Path configFile = clusterDirectory.resolve("cluster.yaml");
+    ClusterConfig stored = ClusterConfigFile.read(configFile);
+    Files.delete(configFile);
+    ClusterSpec spec =
+        new ClusterSpec(
+            stored.job(),
+            stored.getNodes(NodeRole.PROCESSOR).size(),
+            new CodeParameters(stored.dataPieceCount(), stored.parityPieceCount()));
+    ClusterConfig generated = LocalCluster.create(clusterDirectory, spec).getConfig();
+    ClusterConfigFile.write(stored.withNodes(generated.nodes()), configFile);
+  }
+}
