@@ -1,7 +1,9 @@
 package io.ecstream.cli;
 
+import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.ClusterConfigFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
@@ -11,14 +13,14 @@ public final class ConfigOption {
       names = "--config",
       required = true,
       paramLabel = "FILE",
-      description = "The cluster's configuration, such as DIR/cluster.yaml.")
+      description = "The cluster's configuration: DIR/cluster.yaml, or just DIR.")
   private Path file;
 
   public Path getFile() {
-    return file;
+    return Files.isDirectory(file) ? new ClusterDirectory(file).getConfigFile() : file;
   }
 
   public ClusterConfig readConfig() {
-    return ClusterConfigFile.read(file);
+    return ClusterConfigFile.read(getFile());
   }
 }

@@ -36,7 +36,7 @@ class StoredDataCompatibilityTest {
     }
     Path clusterDirectory = directory.resolve("cluster");
     assignFreePorts(clusterDirectory);
-    String config = "--config=" + clusterDirectory.resolve("cluster.yaml");
+    String config = "--config=" + clusterDirectory;
     Path events = directory.resolve("events.csv");
     Path results = directory.resolve("results.csv");
     List<String> expectedLines = Files.readAllLines(directory.resolve("expected-results.csv"));

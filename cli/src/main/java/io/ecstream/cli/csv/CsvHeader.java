@@ -43,7 +43,7 @@ public record CsvHeader(
       throw closest.createMissingException(requiredNames);
     }
     throw new CsvException(
-        "%s: found no header; expected a CSV row with the columns %s within the first %d lines"
+        "%s: found no header; expected a CSV row with the columns %s within the first %d lines; add or rename columns, as docs/files.md describes"
             .formatted(input.name(), String.join(", ", requiredNames), MAX_HEADER_LINE));
   }
 
