@@ -113,6 +113,5 @@ refused events, when the host was short of memory and the controllers logged pau
 to 3.3 s. The second checked 1,250,000 results, with none wrong, missing or refused, and had no
 unprovoked election after start-up. Its longest gap in acknowledgements was 724 ms.
 
-Open: on a busy machine a JVM that leads for the first time takes about 300 ms to send its first
-append, presumably loading classes, and is sometimes deposed before that. An ahead-of-time cache
-for controllers is the next thing to try.
+These runs precede the warm-up of the leader path, which removed about 300 ms of class loading from a
+first leadership ([library review](library-review.md)).

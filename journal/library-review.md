@@ -1,0 +1,64 @@
+# Library review
+
+The code was read against the source jars of Ratis 3.3.1, kafka-clients 4.4.0 and grpc-stub 1.85.1,
+and the JDK 25 source of `FileChannelImpl`. No source jar of grpc-core, grpc-netty or protobuf was
+available: gRPC's flow control was read in older public source, and the uses of protobuf and Netty were
+read on our side only. Figures are from 4 cores at the lowest priority on a shared machine.
+
+## A first-time leader
+
+A class-loading log showed about 245 classes, most of them lambdas, and 310 to 350 ms between becoming
+leader and the first append. That exceeds the election timeout, so one cold start took four terms.
+
+| Option | Verdict |
+| --- | --- |
+| `Class.forName` on Ratis's classes | Not tried: it links no lambda |
+| An ahead-of-time cache | Not tried: its training run must lead, and only the launcher would use it |
+| A temporary group of two members on loopback, before the controller listens (`RaftWarmUp`) | Chosen |
+
+`ControllerBenchmark`, leader killed 2 s into the load, three alternating runs, load average 4 to 12:
+
+| | Before | After |
+| --- | --- | --- |
+| Pause of one proposer, ms | 1,070, 576, 986 | 461, 367, 417 |
+| Most classes that a survivor loaded within 2 s | 338, 361, 347 | 53, 21, 40 |
+| Term before the kill | 2, 3, 1 | 1, 1, 1 |
+| Start until listening, s | 3.1 to 4.6 | 5.5 to 9.2 |
+
+The "after" build also has the directory change below. The cost is the longer start, and two
+plaintext loopback ports that are open during it and serve only the temporary group. Three more
+rounds at a load average of 56 to 93 starved both versions and showed nothing.
+
+## Other mismatches, fixed
+
+| Library | What it does | Remedy |
+| --- | --- | --- |
+| Ratis | `getLatestSnapshot`, called before every append, lists the directory while no snapshot exists, and can return one whose name is not yet synced | `SnapshotStore` returns a field |
+| Ratis | Calls `flush` before every sync, where `LogDirectorySyncer` listed the log | Two file checks instead. Before both changes, strace counted 512 `openat` and 1,026 `getdents64` for 115 proposals; no count under load or CPU figure was obtained afterwards |
+| Ratis | Fails to start on a full disk | The controller waits for 8 MiB. Checked once on a full tmpfs; no automated test |
+| gRPC | Refills the connection window by itself, so each call can buffer 8 MiB; limits calls only per connection | `CallLimiter`, and one byte budget for all Produce calls (`ApiMemoryTest`) |
+| gRPC | Accepts 8 MiB, while a Raft entry holds 4 MiB | `CommandChannel` rejects the command |
+| gRPC | Wraps the reason of a failed TLS handshake | The Java client reports the root cause (`ClientTlsTest`) |
+| gRPC, Python | Uses the environment's HTTP proxy by default | Turned off; not tested |
+| slf4j-simple | Never rotates | `LogRotator` copies and truncates, which also covers the JVM's own output |
+
+## Checked and left
+
+- Ratis ignores an error when it closes a segment, but has synced every entry before that task runs.
+- Ratis syncs neither a truncation nor the rename of the term file. A tail that reappears fails
+  verification and is refilled, and the admission floor covers a forgotten vote.
+- With a cancel handler set, writing to a cancelled gRPC call does not throw. Only the role thread
+  writes a streaming call.
+- Kafka's `commitTransaction` throws the failure of any send; after its timeout the exporter closes
+  the producer, as required. `nextOffsets` passes transaction markers even in an empty poll, and
+  `LogTruncationException` is an `OffsetOutOfRangeException`, so it reaches the lost-records error.
+- No thread that uses `FileDisk` is ever interrupted, so no channel is closed under it. A segment
+  whose sync failed is retired, never synced again.
+
+## Open
+
+- A stalled Produce call is charged an estimate: 4,096 requests of its current size, at most the
+  window. A partly received message (up to 8 MiB per call) is not charged, and connections are
+  limited only by file descriptors.
+- A controller's remaining CPU time is spread over Ratis's threads; the hand-offs between them were
+  not reduced.
