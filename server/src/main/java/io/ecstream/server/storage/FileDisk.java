@@ -19,12 +19,10 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
   private static final String LOCK_FILE_NAME = "storage.lock";
-  private static final int BUFFER_BYTES = 2 << 20;
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
   private final Path directory;
@@ -41,9 +38,6 @@ public final class FileDisk implements Disk, Closeable {
   private final FileChannel lockChannel;
   private final Set<OpenOption> openOptions;
   private final Map<String, FileChannel> channels = new ConcurrentHashMap<>();
-
-  /** Aligned direct buffers; there are as many as the peak number of concurrent transfers. */
-  private final Deque<ByteBuffer> idleBuffers = new ConcurrentLinkedDeque<>();
 
   /**
    * Creates {@code dataDirectory} if needed, and locks it until {@link #close} or process exit.
@@ -92,7 +86,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void write(String fileName, long position, List<ByteString> parts) throws IOException {
     FileChannel channel = getChannel(fileName);
-    ByteBuffer buffer = acquireBuffer();
+    ByteBuffer buffer = TransferBuffers.acquireBuffer();
     try {
       long nextPosition = position;
       for (ByteString part : parts) {
@@ -108,7 +102,7 @@ public final class FileDisk implements Disk, Closeable {
       buffer.put(ZERO_BLOCK, 0, Disk.roundUpToBlock(buffer.position()) - buffer.position());
       writeBuffer(channel, nextPosition, buffer);
     } finally {
-      idleBuffers.push(buffer);
+      TransferBuffers.releaseBuffer(buffer);
     }
   }
 
@@ -116,14 +110,14 @@ public final class FileDisk implements Disk, Closeable {
   public ByteString read(String fileName, long position, int byteCount) throws IOException {
     FileChannel channel = getChannel(fileName);
     byte[] bytes = new byte[byteCount];
-    ByteBuffer buffer = acquireBuffer();
+    ByteBuffer buffer = TransferBuffers.acquireBuffer();
     try {
       for (int copiedBytes = 0; copiedBytes < byteCount; ) {
         int skippedBytes = (int) ((position + copiedBytes) % BLOCK_BYTES);
         int missingBytes = byteCount - copiedBytes;
         buffer
             .clear()
-            .limit(Math.min(BUFFER_BYTES, Disk.roundUpToBlock(skippedBytes + missingBytes)));
+            .limit(Math.min(buffer.capacity(), Disk.roundUpToBlock(skippedBytes + missingBytes)));
         int readBytes = channel.read(buffer, position + copiedBytes - skippedBytes) - skippedBytes;
         if (readBytes <= 0) {
           throw new EOFException(fileName + " ends before position " + (position + byteCount));
@@ -133,7 +127,7 @@ public final class FileDisk implements Disk, Closeable {
         copiedBytes += usedBytes;
       }
     } finally {
-      idleBuffers.push(buffer);
+      TransferBuffers.releaseBuffer(buffer);
     }
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
@@ -181,15 +175,6 @@ public final class FileDisk implements Disk, Closeable {
       channels.put(fileName, channel);
     }
     return channel;
-  }
-
-  private ByteBuffer acquireBuffer() {
-    ByteBuffer buffer = idleBuffers.poll();
-    return buffer != null
-        ? buffer.clear()
-        : ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES)
-            .alignedSlice(BLOCK_BYTES)
-            .slice(0, BUFFER_BYTES);
   }
 
   /** Writes and clears {@code buffer}, and returns the number of bytes written. */
