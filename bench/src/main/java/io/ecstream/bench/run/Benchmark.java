@@ -55,6 +55,7 @@ public record Benchmark(LoadSpec load, Consumer<String> progress) {
       throws ExecutionException, InterruptedException, IOException {
     ClusterConfig config = cluster.getConfig();
     FaultDriver faults = new FaultDriver(cluster, fault, load.seed(), progress);
+    faults.warmUpSignals();
     ClusterCounters counters = ClusterCounters.scrapeNodes(config);
     ResourceMonitor resources = new ResourceMonitor();
     resources.addNodes(cluster.getStatus());

@@ -45,6 +45,15 @@ final class FaultDriver {
     }
   }
 
+  /**
+   * Sends the nodes SIGCONT, which changes nothing for them. Call it before the load: the first
+   * native call loads classes that deoptimize this JVM's buffer and vector code, and the load
+   * generator's own stall would count as the fault's latency (journal/throughput.md).
+   */
+  void warmUpSignals() throws IOException {
+    cluster.resumeNodes(nodeIds);
+  }
+
   void injectFault(RunClock clock) throws IOException, InterruptedException {
     if (nodeIds.isEmpty()) {
       return;
