@@ -1,8 +1,8 @@
 package io.ecstream.server.consensus;
 
+import io.ecstream.server.files.FileSync;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -20,13 +20,6 @@ final class DurableFiles {
 
   private DurableFiles() {}
 
-  /** Syncs a file or a directory. */
-  static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(/* metaData= */ true);
-    }
-  }
-
   /** Creates or replaces {@code file} atomically. One call at a time per directory. */
   static void replaceFile(Path file, ContentWriter writer) throws IOException {
     Path temporaryFile = file.resolveSibling(TEMPORARY_FILE_NAME);
@@ -34,12 +27,12 @@ final class DurableFiles {
       try (OutputStream output = Files.newOutputStream(temporaryFile)) {
         writer.writeContent(output);
       }
-      syncPath(temporaryFile);
+      FileSync.syncPath(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
-    syncPath(file.resolveSibling(""));
+    FileSync.syncPath(file.resolveSibling(""));
   }
 
   /** Returns the entries of {@code directory} in name order; none if it does not exist. */

@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import io.ecstream.server.files.FileSync;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ final class LogDirectorySyncer implements StateMachine.DataApi {
       if (!modifiedTime.equals(syncedModifiedTime)
           || syncedOpenSegment == null
           || !Files.exists(syncedOpenSegment)) {
-        DurableFiles.syncPath(directory.getLogDirectory());
+        FileSync.syncPath(directory.getLogDirectory());
         syncedOpenSegment = directory.findOpenSegment().orElse(null);
         syncedModifiedTime = modifiedTime;
       }

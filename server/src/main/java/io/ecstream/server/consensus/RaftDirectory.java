@@ -2,6 +2,7 @@ package io.ecstream.server.consensus;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.ecstream.server.files.FileSync;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,10 +85,10 @@ final class RaftDirectory {
 
   /** Makes the directories durable that Ratis creates at start and at a snapshot installation. */
   void syncDirectories() throws IOException {
-    DurableFiles.syncPath(getLogDirectory());
-    DurableFiles.syncPath(getSnapshotDirectory());
-    DurableFiles.syncPath(groupDirectory);
-    DurableFiles.syncPath(storageDirectory);
+    FileSync.syncPath(getLogDirectory());
+    FileSync.syncPath(getSnapshotDirectory());
+    FileSync.syncPath(groupDirectory);
+    FileSync.syncPath(storageDirectory);
   }
 
   private Path getSnapshotDirectory() {

@@ -2,6 +2,7 @@ package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.server.files.FileSync;
 import io.ecstream.server.wire.ConsensusSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -98,7 +99,7 @@ final class RaftStateMachine extends BaseStateMachine {
     SingleFileSnapshotInfo latest = snapshotStore.loadLatestSnapshot();
     if (latest != null) {
       Path file = latest.getFile().getPath();
-      DurableFiles.syncPath(file);
+      FileSync.syncPath(file);
       ConsensusSnapshot snapshot = SnapshotStore.readSnapshot(file);
       delivery.queueSnapshot(snapshot);
       setLastAppliedTermIndex(latest.getTermIndex());

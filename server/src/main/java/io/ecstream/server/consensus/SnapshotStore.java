@@ -2,6 +2,7 @@ package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.server.files.FileSync;
 import io.ecstream.server.wire.ConsensusSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,7 +63,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     MD5Hash checksum = computeChecksum(content);
     // The checksum is durable first, so that a snapshot without one is always damage.
     MD5FileUtil.saveMD5File(file.toFile(), checksum);
-    DurableFiles.syncPath(file.resolveSibling(""));
+    FileSync.syncPath(file.resolveSibling(""));
     DurableFiles.replaceFile(file, output -> output.write(content));
     updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, checksum), lastEntry));
     super.cleanupOldSnapshots(RETENTION);
