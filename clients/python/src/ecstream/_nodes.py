@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ecstream.config import TlsFiles
+from ecstream.config import ClientConfig
 from ecstream.errors import ClientError, UnknownOutcomeError
 
 ResponseT = TypeVar("ResponseT", bound=Message)
@@ -17,6 +17,8 @@ ResponseT = TypeVar("ResponseT", bound=Message)
 RETRY_DELAY_SECONDS = 0.02
 _HEDGE_DELAY_SECONDS = 0.2
 _ATTEMPT_TIMEOUT_SECONDS = 5
+_CLUSTER_ID_HEADER = "ecstream-cluster-id"
+_CLUSTER_MISMATCH_CODE = grpc.StatusCode.FAILED_PRECONDITION
 _CHANNEL_OPTIONS = (
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 100),
@@ -56,23 +58,22 @@ def create_token() -> int:
     return secrets.randbits(64) | 1
 
 
-def is_retryable(call: grpc.Call) -> bool:
-    return call.code() in _RETRYABLE_CODES
-
-
 def describe_status(call: grpc.Call) -> str:
     return f"{call.code().name}: {call.details()}"
 
 
 class Nodes:
-    def __init__(
-        self, role: str, addresses: Sequence[str], tls: TlsFiles | None, timeout_seconds: float
-    ) -> None:
+    def __init__(self, role: str, addresses: Sequence[str], config: ClientConfig) -> None:
         if not addresses:
             raise ValueError(f"{role}_addresses is empty")
         self._role = role
         self._addresses = list(addresses)
-        self._timeout_seconds = timeout_seconds
+        self._timeout_seconds = config.timeout_seconds
+        self.call_metadata = (
+            () if config.cluster_id is None else ((_CLUSTER_ID_HEADER, config.cluster_id),)
+        )
+        self._mismatched_indexes: set[int] = set()
+        tls = config.tls
         self._credentials = tls and grpc.ssl_channel_credentials(
             tls.ca_certificate.read_bytes(),
             tls.private_key.read_bytes(),
@@ -93,6 +94,20 @@ class Nodes:
     def replace_connection(self, index: int) -> None:
         self._channels[index].close()
         self._channels[index] = self._create_channel(self._addresses[index])
+
+    def record_failure(self, index: int, call: grpc.Call) -> bool:
+        """Records that `call` to node `index` has ended, and returns whether a retry can help.
+
+        One stale address must not stop a client whose cluster still runs. So a cluster id mismatch
+        is retryable until every node has answered with one since `record_success`.
+        """
+        if call.code() != _CLUSTER_MISMATCH_CODE:
+            return call.code() in _RETRYABLE_CODES
+        self._mismatched_indexes.add(index)
+        return len(self._mismatched_indexes) < len(self)
+
+    def record_success(self) -> None:
+        self._mismatched_indexes.clear()
 
     def call_method(
         self, method: str, request: Message, response_type: type[ResponseT]
@@ -122,9 +137,10 @@ class Nodes:
                 attempt = attempts.pop(index)
                 if attempt.code() == grpc.StatusCode.OK:
                     self._first_index = index
+                    self.record_success()
                     return response_type.FromString(attempt.result())
                 failures[index] = describe_status(attempt)
-                if not is_retryable(attempt):
+                if not self.record_failure(index, attempt):
                     message = f"{self.describe_node(index)} rejected {method}: {failures[index]}"
                     raise RejectionError(message, attempt.code())
                 time.sleep(RETRY_DELAY_SECONDS)
@@ -145,7 +161,11 @@ class Nodes:
         return (
             self._channels[index]
             .unary_unary(f"/ecstream.v1.{method}")
-            .future(request.SerializeToString(), timeout=_ATTEMPT_TIMEOUT_SECONDS)
+            .future(
+                request.SerializeToString(),
+                timeout=_ATTEMPT_TIMEOUT_SECONDS,
+                metadata=self.call_metadata,
+            )
         )
 
     def _create_channel(self, address: str) -> grpc.Channel:

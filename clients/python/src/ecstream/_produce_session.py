@@ -42,6 +42,7 @@ class ProduceSession:
         self.cursor = opening.cursor
         self.refusal_count = 0
         self.failover_count = 0
+        self._nodes = nodes
         self._producer_id = producer_id
         self._clock = Clock()
         self._streams = [SourceStream(nodes, index, self._clock) for index in range(len(nodes))]
@@ -73,6 +74,7 @@ class ProduceSession:
             now = time.monotonic()
             if self.committed_sequence > previous_sequence:
                 commit_time = warning_time = now
+                self._nodes.record_success()
             elif now - commit_time >= timeout_seconds:
                 raise self._create_unknown_outcome(
                     f"nothing was committed for {timeout_seconds} s ({self._describe_problem()})"

@@ -3,7 +3,7 @@
 import queue
 from collections.abc import Callable
 
-from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status, is_retryable
+from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status
 from ecstream._streaming import (
     CONNECTION_TIMEOUT_SECONDS,
     SILENCE_TIMEOUT_SECONDS,
@@ -35,7 +35,9 @@ class SourceStream:
 
     def is_rejected(self) -> bool:
         """Returns whether the call ended with a status that a retry would not change."""
-        return self.reader.is_exhausted() and not is_retryable(self.reader.call)
+        return self.reader.is_exhausted() and not self._nodes.record_failure(
+            self._index, self.reader.call
+        )
 
     def describe_problem(self) -> str:
         if self.reader.has_ended:
@@ -56,6 +58,7 @@ class SourceStream:
         """Reopens a call that has ended or is long silent, and returns whether it did."""
         if self.reader.is_exhausted() and self.reader.get_age_seconds() >= RETRY_DELAY_SECONDS:
             self._last_failure = describe_status(self.reader.call)
+            self._nodes.record_failure(self._index, self.reader.call)
         elif self.reader.get_silence_seconds() >= CONNECTION_TIMEOUT_SECONDS:
             self._nodes.replace_connection(self._index)
         else:
@@ -87,7 +90,10 @@ class SourceStream:
         )
         # The queue is unbounded, but holds at most one response per request in flight.
         self.reader: ResponseReader[ProduceResponse] = ResponseReader(
-            produce(create_request() for create_request in iter(self._requests.get, None)),
+            produce(
+                (create_request() for create_request in iter(self._requests.get, None)),
+                metadata=self._nodes.call_metadata,
+            ),
             self._clock,
             lambda response: response.status == ProduceResponse.STATUS_HEARTBEAT,
             capacity=0,

@@ -4,7 +4,7 @@ import logging
 
 import grpc
 
-from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status, is_retryable
+from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status
 from ecstream._streaming import SILENCE_TIMEOUT_SECONDS, Clock, ResponseReader
 from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
 from ecstream.results import count_results
@@ -52,6 +52,7 @@ class SubscribeSession:
 
     def _accept_offset(self, offset: int) -> None:
         self.is_receiving = True
+        self._nodes.record_success()
         self._rejection_count = 0
         if not self.request.HasField("first_offset"):
             self.request.first_offset = offset
@@ -88,7 +89,7 @@ class SubscribeSession:
 
     def _handle_end(self, call: grpc.Call) -> None:
         # One sink may lag or have lost its disk, so a rejection is final only when it is repeated.
-        self._rejection_count += not is_retryable(call)
+        self._rejection_count += not self._nodes.record_failure(self._index, call)
         if self._rejection_count < len(self._nodes):
             self._switch_sink(describe_status(call))
             return
@@ -119,7 +120,7 @@ class SubscribeSession:
             SubscribeResponse.FromString,
         )
         return ResponseReader(
-            subscribe(self.request),
+            subscribe(self.request, metadata=self._nodes.call_metadata),
             self._clock,
             lambda response: not response.batches,
             _MAX_QUEUED_RESPONSES,

@@ -32,7 +32,7 @@ class AdminClient:
     """With TLS it needs the admin certificate. A call that times out raises UnknownOutcomeError."""
 
     def __init__(self, config: ClientConfig) -> None:
-        self._nodes = Nodes("sink", config.sink_addresses, config.tls, config.timeout_seconds)
+        self._nodes = Nodes("sink", config.sink_addresses, config)
 
     def list_subscriptions(self) -> list[Subscription]:
         response = self._nodes.call_method(

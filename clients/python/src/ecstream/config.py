@@ -21,13 +21,15 @@ class TlsFiles:
 class ClientConfig:
     """The `api_address` of every source and sink, as host:port.
 
-    Opening, committing and administrative calls keep retrying for `timeout_seconds`.
+    Opening, committing and administrative calls keep retrying for `timeout_seconds`. With a
+    `cluster_id`, the nodes of any other cluster reject the calls.
     """
 
     source_addresses: Sequence[str]
     sink_addresses: Sequence[str]
     tls: TlsFiles | None = None
     timeout_seconds: float = 30
+    cluster_id: str | None = None
 
     @classmethod
     def read_file(cls, path: str | Path, identity: str = "client") -> Self:
@@ -47,4 +49,4 @@ class ClientConfig:
             [node["api_address"] for node in document["nodes"] if node["role"] == role]
             for role in ("source", "sink")
         )
-        return cls(sources, sinks, tls)
+        return cls(sources, sinks, tls, cluster_id=document["cluster_id"])

@@ -26,7 +26,7 @@ class Producer:
     """
 
     def __init__(self, config: ClientConfig, producer_id: str) -> None:
-        self._nodes = Nodes("source", config.source_addresses, config.tls, config.timeout_seconds)
+        self._nodes = Nodes("source", config.source_addresses, config)
         self._producer_id = producer_id
         self._is_closed = False
         try:
@@ -86,7 +86,7 @@ class Producer:
         Raises:
             InvalidEventError: nothing was sent.
             ProducerFencedError: another instance opened the producer id.
-            UnknownOutcomeError: the timeout expired.
+            UnknownOutcomeError: the timeout expired, or every source belongs to another cluster.
         """
         if self._is_closed:
             raise ClientError(f"producer {self._producer_id!r} is closed; open it again")

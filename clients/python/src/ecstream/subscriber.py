@@ -31,7 +31,7 @@ class Subscriber:
         self, config: ClientConfig, subscription: str = "default", first_offset: int | None = None
     ) -> None:
         request = messages.SubscribeRequest(subscription=subscription, first_offset=first_offset)
-        self._nodes = Nodes("sink", config.sink_addresses, config.tls, config.timeout_seconds)
+        self._nodes = Nodes("sink", config.sink_addresses, config)
         self._session = SubscribeSession(self._nodes, request)
         self._batches: list[messages.ResultBatch] = []
         self._is_closed = False

@@ -23,7 +23,7 @@ public final class AdminClient implements AutoCloseable {
   private final UnaryCaller caller;
 
   public AdminClient(ClientConfig config) {
-    this.channels = new NodeChannels("sink", config.sinkAddresses(), config.tls());
+    this.channels = new NodeChannels("sink", config.sinkAddresses(), config);
     this.caller = new UnaryCaller(channels, config.timeout(), 0);
   }
 

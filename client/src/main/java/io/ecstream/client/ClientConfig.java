@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param sinkAddresses the {@code api_address} of every sink
  * @param tls the files for mutual TLS, or null for plaintext
  * @param timeout how long opening, closing, committing and administrative calls keep retrying
+ * @param clusterId the {@code cluster_id} that the nodes must have, or null to accept any cluster
  */
 public record ClientConfig(
     List<String> sourceAddresses,
     List<String> sinkAddresses,
     @Nullable TlsFiles tls,
-    Duration timeout) {
+    Duration timeout,
+    @Nullable String clusterId) {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
   public ClientConfig {
@@ -25,18 +27,27 @@ public record ClientConfig(
     if (timeout.isNegative() || timeout.isZero()) {
       throw new IllegalArgumentException("timeout must be positive, found " + timeout);
     }
+    // gRPC drops a header with other characters, which would disable the check.
+    if (clusterId != null && !clusterId.matches("\\p{Graph}+")) {
+      throw new IllegalArgumentException(
+          "clusterId must be printable ASCII without whitespace, found '" + clusterId + "'");
+    }
   }
 
-  /** Creates a plaintext configuration with the default timeout. */
+  /** Creates a plaintext configuration with the default timeout, which accepts any cluster. */
   public ClientConfig(List<String> sourceAddresses, List<String> sinkAddresses) {
-    this(sourceAddresses, sinkAddresses, null, DEFAULT_TIMEOUT);
+    this(sourceAddresses, sinkAddresses, null, DEFAULT_TIMEOUT, null);
   }
 
   public ClientConfig withTls(TlsFiles tls) {
-    return new ClientConfig(sourceAddresses, sinkAddresses, tls, timeout);
+    return new ClientConfig(sourceAddresses, sinkAddresses, tls, timeout, clusterId);
   }
 
   public ClientConfig withTimeout(Duration timeout) {
-    return new ClientConfig(sourceAddresses, sinkAddresses, tls, timeout);
+    return new ClientConfig(sourceAddresses, sinkAddresses, tls, timeout, clusterId);
+  }
+
+  public ClientConfig withClusterId(String clusterId) {
+    return new ClientConfig(sourceAddresses, sinkAddresses, tls, timeout, clusterId);
   }
 }

@@ -60,6 +60,7 @@ final class NodeChannels implements AutoCloseable {
 
   private final String roleName;
   private final List<String> addresses;
+  private final @Nullable ClusterIdCheck clusterIdCheck;
   private final EventLoopGroup eventLoopGroup;
   private final EventLoop eventLoop;
   private final List<ManagedChannel> channels = new ArrayList<>();
@@ -67,14 +68,18 @@ final class NodeChannels implements AutoCloseable {
   private long lastTickNanos = System.nanoTime();
   private long clockNanos;
 
-  NodeChannels(String roleName, List<String> addresses, @Nullable TlsFiles tls) {
+  NodeChannels(String roleName, List<String> addresses, ClientConfig config) {
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException(roleName + "Addresses is empty");
     }
+    TlsFiles tls = config.tls();
     ChannelCredentials credentials =
         tls == null ? InsecureChannelCredentials.create() : tls.loadCredentials();
     this.roleName = roleName;
     this.addresses = addresses;
+    String clusterId = config.clusterId();
+    this.clusterIdCheck =
+        clusterId == null ? null : new ClusterIdCheck(clusterId, addresses.size());
     this.eventLoopGroup =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("ecstream-client", true), NioIoHandler.newFactory());
@@ -112,7 +117,8 @@ final class NodeChannels implements AutoCloseable {
 
   <Q, R> ClientCall<Q, R> createCall(
       int nodeIndex, MethodDescriptor<Q, R> method, CallOptions options) {
-    return channels.get(nodeIndex).newCall(method, options);
+    ClientCall<Q, R> call = channels.get(nodeIndex).newCall(method, options);
+    return clusterIdCheck == null ? call : clusterIdCheck.wrapCall(nodeIndex, call);
   }
 
   boolean isConnected(int nodeIndex) {

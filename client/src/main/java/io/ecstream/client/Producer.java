@@ -69,7 +69,7 @@ public final class Producer implements AutoCloseable {
    */
   public static Producer open(ClientConfig config, String producerId, ProducerOptions options)
       throws InterruptedException {
-    NodeChannels channels = new NodeChannels("source", config.sourceAddresses(), config.tls());
+    NodeChannels channels = new NodeChannels("source", config.sourceAddresses(), config);
     try {
       int sourceCount = channels.getNodeCount();
       int preferredIndex =

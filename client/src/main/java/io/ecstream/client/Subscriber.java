@@ -23,7 +23,7 @@ public final class Subscriber implements AutoCloseable {
   private volatile long nextOffset;
 
   private Subscriber(ClientConfig config, SubscribeRequest request) {
-    this.channels = new NodeChannels("sink", config.sinkAddresses(), config.tls());
+    this.channels = new NodeChannels("sink", config.sinkAddresses(), config);
     this.session = new SubscribeSession(channels, request);
     this.committer =
         new PositionCommitter(
@@ -64,7 +64,8 @@ public final class Subscriber implements AutoCloseable {
    * Waits up to {@code timeout} for results, and returns all that have arrived. While no sink is
    * reachable it returns empty lists and keeps reconnecting.
    *
-   * @throws ClientException if the subscription was deleted or the next offset was released
+   * @throws ClientException if the subscription was deleted, the next offset was released, or every
+   *     sink belongs to another cluster
    */
   public List<ResultColumns> poll(Duration timeout) throws InterruptedException {
     channels.checkMayBlock();

@@ -1,7 +1,11 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.ClusterIdHeader;
 import io.grpc.BindableService;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 abstract class FakeNode implements AutoCloseable {
   volatile boolean isSilent;
   volatile boolean isHealthy = true;
+  volatile String clusterId = "original";
 
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private @Nullable Server server;
@@ -32,7 +37,7 @@ abstract class FakeNode implements AutoCloseable {
         NettyServerBuilder.forAddress(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     createServices().forEach(builder::addService);
-    server = builder.build().start();
+    server = builder.intercept(this::checkClusterId).build().start();
     port = server.getPort();
   }
 
@@ -63,5 +68,17 @@ abstract class FakeNode implements AutoCloseable {
   public void close() {
     Objects.requireNonNull(server).shutdownNow();
     timer.shutdownNow();
+  }
+
+  private <Q, R> ServerCall.Listener<Q> checkClusterId(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    String expectedId = headers.get(ClusterIdHeader.KEY);
+    if (expectedId == null || expectedId.equals(clusterId)) {
+      return next.startCall(call, headers);
+    }
+    String description = "expected " + expectedId + ", found " + clusterId;
+    call.close(
+        ClusterIdHeader.MISMATCH_CODE.toStatus().withDescription(description), new Metadata());
+    return new ServerCall.Listener<>() {};
   }
 }

@@ -16,7 +16,8 @@ class NodeChannelsTest {
   void aPauseOfTheClientDoesNotCountAsSilence() throws Exception {
     try (FakeSink sink = new FakeSink()) {
       sink.start();
-      try (NodeChannels channels = new NodeChannels("sink", List.of(sink.getAddress()), null)) {
+      ClientConfig config = new ClientConfig(List.of(), List.of(sink.getAddress()));
+      try (NodeChannels channels = new NodeChannels("sink", config.sinkAddresses(), config)) {
         List<Long> tickMillis = new CopyOnWriteArrayList<>();
         channels.setTickListener(
             () -> {

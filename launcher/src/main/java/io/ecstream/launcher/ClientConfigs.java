@@ -25,7 +25,8 @@ public final class ClientConfigs {
   private static ClientConfig createWithIdentity(ClusterConfig config, Identity identity) {
     ClientConfig plaintext =
         new ClientConfig(
-            getApiAddresses(config, NodeRole.SOURCE), getApiAddresses(config, NodeRole.SINK));
+                getApiAddresses(config, NodeRole.SOURCE), getApiAddresses(config, NodeRole.SINK))
+            .withClusterId(config.clusterId());
     var files = io.ecstream.server.security.TlsFiles.findFiles(config, identity.name());
     if (files == null) {
       return plaintext;

@@ -142,6 +142,7 @@ final class SinkAudit {
         clientConfig.sourceAddresses(),
         List.of(address),
         clientConfig.tls(),
-        clientConfig.timeout());
+        clientConfig.timeout(),
+        clientConfig.clusterId());
   }
 }

@@ -2,6 +2,7 @@ package io.ecstream.server.node;
 
 import io.ecstream.server.api.ApiLimits;
 import io.ecstream.server.api.CallLimiter;
+import io.ecstream.server.api.ClusterIdInterceptor;
 import io.ecstream.server.config.HostPort;
 import io.ecstream.server.security.AuthorizationInterceptor;
 import io.ecstream.server.security.TlsContexts;
@@ -35,6 +36,7 @@ final class ApiServer {
   static Server start(
       EventLoopGroup group,
       String address,
+      String clusterId,
       @Nullable TlsFiles tlsFiles,
       List<BindableService> services) {
     HostPort hostPort = HostPort.parse(address);
@@ -46,6 +48,7 @@ final class ApiServer {
             .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
             .directExecutor()
             .intercept(new CallLimiter(ApiLimits.BUDGET_BYTES))
+            .intercept(new ClusterIdInterceptor(clusterId))
             .flowControlWindow(ApiLimits.FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(MAX_INBOUND_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)

@@ -104,6 +104,7 @@ final class NodeAssembly {
     ApiServer.start(
         EventLoops.createGroup("api", NodeProcess.getIoThreadCount(node.role())),
         Objects.requireNonNull(node.apiAddress()),
+        config.clusterId(),
         process.getTlsFiles(),
         services);
   }

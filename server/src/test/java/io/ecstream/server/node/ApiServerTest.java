@@ -5,6 +5,7 @@ import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
+import io.ecstream.protocol.ClusterIdHeader;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.server.security.CertificateGenerator;
@@ -13,8 +14,12 @@ import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.SocketFixtures;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
 import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
@@ -23,12 +28,14 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCalls;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +58,7 @@ class ApiServerTest {
         ApiServer.start(
             group,
             address,
+            "test",
             TlsFiles.locate(directory, "sink-0"),
             List.of(
                 createEchoService(ResultsGrpc.SERVICE_NAME),
@@ -63,8 +71,8 @@ class ApiServerTest {
     }
     ManagedChannel channel = Grpc.newChannelBuilder(address, credentials.build()).build();
     try {
-      assertThat(callEcho(channel, ResultsGrpc.SERVICE_NAME)).isEqualTo(resultsCode);
-      assertThat(callEcho(channel, AdminGrpc.SERVICE_NAME)).isEqualTo(adminCode);
+      assertThat(callEcho(channel, ResultsGrpc.SERVICE_NAME).getCode()).isEqualTo(resultsCode);
+      assertThat(callEcho(channel, AdminGrpc.SERVICE_NAME).getCode()).isEqualTo(adminCode);
     } finally {
       channel.shutdownNow();
       server.shutdownNow();
@@ -72,16 +80,46 @@ class ApiServerTest {
     }
   }
 
-  private static Status.Code callEcho(ManagedChannel channel, String serviceName) {
+  @Test
+  void rejectsOnlyACallThatExpectsAnotherCluster() throws IOException {
+    String address = SocketFixtures.allocateAddress();
+    String service = ResultsGrpc.SERVICE_NAME;
+    EventLoopGroup group = EventLoops.createGroup("test", 1);
+    Server server =
+        ApiServer.start(group, address, "test", null, List.of(createEchoService(service)));
+    ManagedChannel channel =
+        Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).build();
+    try {
+      assertThat(callEcho(channel, service)).isEqualTo(Status.OK);
+      assertThat(callEcho(attachClusterId(channel, "test"), service)).isEqualTo(Status.OK);
+
+      Status mismatch = callEcho(attachClusterId(channel, "other"), service);
+      assertThat(mismatch.getCode()).isEqualTo(Status.Code.FAILED_PRECONDITION);
+      assertThat(mismatch.getDescription()).contains("expects cluster_id 'other'", "has 'test'");
+    } finally {
+      channel.shutdownNow();
+      server.shutdownNow();
+      group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+
+  private static Channel attachClusterId(Channel channel, String clusterId) {
+    Metadata headers = new Metadata();
+    headers.put(ClusterIdHeader.KEY, clusterId);
+    return ClientInterceptors.intercept(
+        channel, MetadataUtils.newAttachHeadersInterceptor(headers));
+  }
+
+  private static Status callEcho(Channel channel, String serviceName) {
     try {
       ClientCalls.blockingUnaryCall(
           channel,
           createEchoMethod(serviceName),
           CallOptions.DEFAULT.withDeadlineAfter(SocketFixtures.TIMEOUT),
           Empty.getDefaultInstance());
-      return Status.Code.OK;
+      return Status.OK;
     } catch (StatusRuntimeException e) {
-      return e.getStatus().getCode();
+      return e.getStatus();
     }
   }
 

@@ -1,0 +1,63 @@
+package io.ecstream.client;
+
+import io.ecstream.protocol.ClusterIdHeader;
+import io.grpc.ClientCall;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.BitSet;
+
+/**
+ * Sends the expected cluster id with each call to the nodes of one role. Confined to the I/O
+ * thread.
+ *
+ * <p>One stale address must not stop a client whose cluster still runs. So a mismatch is reported
+ * as UNAVAILABLE, which causes a failover, until every node has answered with one since the last
+ * accepted call.
+ */
+final class ClusterIdCheck {
+  private final String clusterId;
+  private final int nodeCount;
+  private final BitSet mismatchedNodes = new BitSet();
+
+  ClusterIdCheck(String clusterId, int nodeCount) {
+    this.clusterId = clusterId;
+    this.nodeCount = nodeCount;
+  }
+
+  <Q, R> ClientCall<Q, R> wrapCall(int nodeIndex, ClientCall<Q, R> call) {
+    return new SimpleForwardingClientCall<>(call) {
+      @Override
+      public void start(Listener<R> listener, Metadata headers) {
+        headers.put(ClusterIdHeader.KEY, clusterId);
+        super.start(wrapListener(nodeIndex, listener), headers);
+      }
+    };
+  }
+
+  private <R> ClientCall.Listener<R> wrapListener(int nodeIndex, ClientCall.Listener<R> listener) {
+    return new SimpleForwardingClientCallListener<>(listener) {
+      // Only an accepted call has response headers.
+      @Override
+      public void onHeaders(Metadata headers) {
+        mismatchedNodes.clear();
+        super.onHeaders(headers);
+      }
+
+      @Override
+      public void onClose(Status status, Metadata trailers) {
+        boolean isMismatch = status.getCode() == ClusterIdHeader.MISMATCH_CODE;
+        super.onClose(isMismatch ? recordMismatch(nodeIndex, status) : status, trailers);
+      }
+    };
+  }
+
+  /** Returns the status that the caller sees. */
+  private Status recordMismatch(int nodeIndex, Status status) {
+    mismatchedNodes.set(nodeIndex);
+    return mismatchedNodes.cardinality() == nodeCount
+        ? status
+        : Status.UNAVAILABLE.withDescription(status.getDescription());
+  }
+}

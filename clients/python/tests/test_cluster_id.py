@@ -1,0 +1,80 @@
+"""Clients whose addresses lead to a node of another cluster."""
+
+import shutil
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+import grpc
+import pytest
+import yaml
+from local_cluster import LocalCluster, generate_frame, run_command, start_cluster
+
+from ecstream import AdminClient, ClientError, Producer, Subscriber, UnknownOutcomeError
+
+TIMEOUT_SECONDS = 60
+
+
+class MismatchHandler:
+    """A grpc.GenericRpcHandler for every method."""
+
+    def service(self, _: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler:
+        return grpc.stream_stream_rpc_method_handler(
+            lambda _, context: context.abort(grpc.StatusCode.FAILED_PRECONDITION, "mismatch")
+        )
+
+
+@contextmanager
+def start_mismatched_node() -> Iterator[str]:
+    """Yields the address of a server that rejects every call, as a node of another cluster does."""
+    server = grpc.server(ThreadPoolExecutor(2), [MismatchHandler()])
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    try:
+        yield f"127.0.0.1:{port}"
+    finally:
+        server.stop(0)
+
+
+def replace_cluster(cluster: LocalCluster, cluster_id: str) -> None:
+    """Starts an empty cluster with `cluster_id` on the addresses of `cluster`."""
+    run_command("cluster", "stop", cluster.directory)
+    text = cluster.config_file.read_text()
+    shutil.rmtree(cluster.directory)
+    cluster.directory.mkdir()
+    cluster.config_file.write_text(text.replace(yaml.safe_load(text)["cluster_id"], cluster_id))
+    run_command("cluster", "start", cluster.directory)
+
+
+def test_clients_fail_only_when_every_node_belongs_to_another_cluster(tmp_path: Path) -> None:
+    frame = generate_frame(10, seed=1)
+    with start_cluster(tmp_path) as cluster, start_mismatched_node() as stale_address:
+        config = cluster.read_config()
+        config = replace(
+            config,
+            source_addresses=[stale_address, config.source_addresses[1]],
+            sink_addresses=[stale_address, config.sink_addresses[1]],
+        )
+        with (
+            Producer(config, "p") as producer,
+            Subscriber(config) as subscriber,
+            AdminClient(config) as admin,
+        ):
+            assert producer.send(frame, timeout_seconds=TIMEOUT_SECONDS) == len(frame)
+            assert len(subscriber.poll(TIMEOUT_SECONDS, min_count=len(frame))) == len(frame)
+            assert len(admin.list_subscriptions()) == 1
+
+            replace_cluster(cluster, "replacement")
+
+            with pytest.raises(UnknownOutcomeError, match=r"^source \S+ FAILED_PRECONDITION"):
+                producer.send(frame, timeout_seconds=TIMEOUT_SECONDS)
+            with pytest.raises(ClientError, match=r"rejected .* FAILED_PRECONDITION"):
+                subscriber.commit(len(frame))
+            with pytest.raises(ClientError, match=r"rejected .* FAILED_PRECONDITION"):
+                subscriber.poll(TIMEOUT_SECONDS)
+            with pytest.raises(ClientError, match=r"rejected .* FAILED_PRECONDITION"):
+                admin.list_subscriptions()
+        with pytest.raises(ClientError, match=f"'{config.cluster_id}', but .* 'replacement'"):
+            Producer(replace(cluster.read_config(), cluster_id=config.cluster_id), "p")
