@@ -12,7 +12,8 @@ import java.util.SequencedCollection;
 /**
  * Dispatches again what will not finish otherwise: at once if its holder or more than r of its
  * processors are suspected, and after the hedge delay if output has stopped. Hedges draw on a
- * budget, so that overload cannot feed itself; the oldest micro-batches are exempt.
+ * budget, so that overload cannot feed itself. The oldest micro-batches may overdraw it, but then
+ * wait for the longest backoff: after so many hedges, the cause is probably a saturated link.
  */
 final class HedgeControl {
   private static final long CHECK_PERIOD_NANOS = 1_000_000;
@@ -21,6 +22,7 @@ final class HedgeControl {
   private static final long HOLDER_PENALTY_NANOS = 200_000_000;
   private static final int MAX_BACKOFF_SHIFT = 3;
   private static final double MAX_BUDGET_BATCHES = 512;
+  private static final double MIN_BUDGET_BATCHES = -128;
   private static final double BUDGET_PER_BATCH = 0.1;
   private static final int MAX_FOLLOWING_BATCHES = 64;
   private static final int MAX_FOLLOWING_BYTES = 1500 << 10;
@@ -36,6 +38,7 @@ final class HedgeControl {
   private double budgetBatches = MAX_BUDGET_BATCHES;
   private double roundTripNanos = 1e6;
   private long lastProgressNanos;
+
   private long lastCheckNanos;
 
   HedgeControl(
@@ -95,7 +98,10 @@ final class HedgeControl {
         continue;
       }
       boolean isOldest = task == tasks.getFirst();
-      long backoffNanos = delayNanos << Math.min(task.attemptCount - 1, MAX_BACKOFF_SHIFT);
+      long backoffNanos =
+          budgetBatches < 1
+              ? maxDelayNanos << MAX_BACKOFF_SHIFT
+              : delayNanos << Math.min(task.attemptCount - 1, MAX_BACKOFF_SHIFT);
       boolean isOverdue =
           isOutputStopped
               && nowNanos - task.waitStartNanos >= backoffNanos
@@ -133,15 +139,18 @@ final class HedgeControl {
     }
     if ((isOverdue || isAttemptUnrecoverable(task, attempt, nowNanos))
         && (isOldest || budgetBatches >= 1)) {
-      List<BatchTask> waitingTasks = attempt.getWaitingTasks();
-      int hedgedCount = sender.dispatchTasks(waitingTasks, nowNanos);
-      budgetBatches = Math.max(0, budgetBatches - hedgedCount);
-      metrics.hedgedBatches().increment(hedgedCount);
+      hedgeTasks(attempt.getWaitingTasks(), nowNanos);
     }
   }
 
+  private void hedgeTasks(List<BatchTask> tasks, long nowNanos) {
+    int hedgedCount = sender.dispatchTasks(tasks, nowNanos);
+    budgetBatches = Math.max(MIN_BUDGET_BATCHES, budgetBatches - hedgedCount);
+    metrics.hedgedBatches().increment(hedgedCount);
+  }
+
   /**
-   * Hedges a bounded run behind the oldest task, outside the budget. Whatever lost the oldest has
+   * Hedges a bounded run behind the oldest task, whatever the budget. Whatever lost the oldest has
    * probably lost these too, and finding that out for each in turn would cost a hedge delay each.
    */
   private void hedgeFollowingTasks(Collection<BatchTask> tasks, long minWaitNanos, long nowNanos) {
@@ -158,7 +167,7 @@ final class HedgeControl {
         staleTasks.add(task);
       }
     }
-    metrics.hedgedBatches().increment(sender.dispatchTasks(staleTasks, nowNanos));
+    hedgeTasks(staleTasks, nowNanos);
   }
 
   /** A holder that has completed other micro-batches within the hedge delay is only behind. */

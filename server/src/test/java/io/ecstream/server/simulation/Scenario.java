@@ -51,11 +51,8 @@ record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
     int dataPieceCount = pickElement(random, List.of(1, 2, 2, 3, 4, 8, 8, 16));
     int parityPieceCount = random.nextInt(kind == Kind.PROCESSOR_FAULTS ? 1 : 0, 5);
     int groupSize = dataPieceCount + parityPieceCount;
-    List<NodeConfig> nodes = new ArrayList<>();
-    addNodes(nodes, NodeRole.CONTROLLER, 3, groupSize);
-    addNodes(nodes, NodeRole.SOURCE, pickElement(random, List.of(2, 2, 2, 3)), groupSize);
-    addNodes(nodes, NodeRole.SINK, 2, groupSize);
-    addNodes(nodes, NodeRole.PROCESSOR, groupSize * random.nextInt(1, 4), groupSize);
+    List<NodeConfig> nodes =
+        createNodes(pickElement(random, List.of(2, 2, 2, 3)), random.nextInt(1, 4), groupSize);
     long defaultBacklogBytes = Settings.DEFAULTS.maxBacklogBytes();
     long maxBacklogBytes =
         switch (kind) {
@@ -80,6 +77,15 @@ record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
         kind == Kind.CHAOS && random.nextBoolean()
             ? 16L << random.nextInt(10, 15)
             : UNREACHED_QUEUE_BYTES);
+  }
+
+  static List<NodeConfig> createNodes(int sourceCount, int groupCount, int groupSize) {
+    List<NodeConfig> nodes = new ArrayList<>();
+    addNodes(nodes, NodeRole.CONTROLLER, 3, groupSize);
+    addNodes(nodes, NodeRole.SOURCE, sourceCount, groupSize);
+    addNodes(nodes, NodeRole.SINK, 2, groupSize);
+    addNodes(nodes, NodeRole.PROCESSOR, groupCount * groupSize, groupSize);
+    return nodes;
   }
 
   static <T> T pickElement(RandomGenerator random, List<T> elements) {

@@ -38,6 +38,11 @@ public final class SimulatedNetwork {
   /** Whether a partition resets connections, or drops packets silently. */
   private final boolean closesBlockedConnections;
 
+  private final Map<NodeMessage.KindCase, Long> bytesPerSecondByKind = new HashMap<>();
+
+  /** When each sender's link has carried the bandwidth-limited messages so far. */
+  private final Map<String, Long> idleNanosBySender = new HashMap<>();
+
   private Conditions conditions = Conditions.HEALTHY;
 
   public SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
@@ -81,6 +86,11 @@ public final class SimulatedNetwork {
     this.conditions = conditions;
   }
 
+  /** Limits how fast each node sends the messages of one kind. */
+  void limitBandwidth(NodeMessage.KindCase kind, long bytesPerSecond) {
+    bytesPerSecondByKind.put(kind, bytesPerSecond);
+  }
+
   /** Blocks the directed links that {@code partition} accepts, and returns the undo action. */
   Runnable addPartition(BiPredicate<String, String> partition) {
     partitions.add(partition);
@@ -116,13 +126,27 @@ public final class SimulatedNetwork {
       return;
     }
     scheduler.schedule(
-        drawLatencyNanos(),
+        drawLatencyNanos() + drawQueueingNanos(senderId, message),
         () -> {
           BiConsumer<String, NodeMessage> receiver = receivers.get(receiverId);
           if (receiver != null) {
             receiver.accept(senderId, message);
           }
         });
+  }
+
+  /** Connections share a link unevenly, so a message may overtake those queued before it. */
+  private long drawQueueingNanos(String senderId, NodeMessage message) {
+    Long bytesPerSecond = bytesPerSecondByKind.get(message.getKindCase());
+    if (bytesPerSecond == null) {
+      return 0;
+    }
+    long nowNanos = scheduler.getNowNanos();
+    long queueingNanos =
+        Math.max(0, idleNanosBySender.getOrDefault(senderId, nowNanos) - nowNanos)
+            + message.getSerializedSize() * 1_000_000_000L / bytesPerSecond;
+    idleNanosBySender.put(senderId, nowNanos + queueingNanos);
+    return (long) (queueingNanos * random.nextDouble(0.8, 1.2));
   }
 
   private boolean drawEvent(double probability) {

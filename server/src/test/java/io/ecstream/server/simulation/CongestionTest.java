@@ -1,0 +1,85 @@
+package io.ecstream.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Loss;
+import io.ecstream.core.model.OptimizerSettings;
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.config.Settings;
+import io.ecstream.server.wire.NodeMessage.KindCase;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Offers more than a link carries, so that every hedge takes bandwidth from useful work. */
+final class CongestionTest {
+  private static final int FEATURE_COUNT = 10;
+  private static final int PRODUCER_COUNT = 16;
+
+  @ParameterizedTest
+  @CsvSource({"PIECES, 4000000", "MANIFESTS, 2500000", "MANIFESTS, 1500000"})
+  void keepsHedgesNearTheirBudgetOnASaturatedLink(KindCase kind, long bytesPerSecond) {
+    SimulatedCluster cluster = new SimulatedCluster(new SplittableRandom(1), createScenario());
+    cluster.network.limitBandwidth(kind, bytesPerSecond);
+    TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
+    EventGenerator generator = new EventGenerator(cluster.random, cluster.config.job());
+    for (int index = 0; index < PRODUCER_COUNT; index++) {
+      var _ = new ModelProducer(cluster, "producer-" + index, generator, timing, 2_000_000);
+    }
+    ModelSubscriber subscriber = new ModelSubscriber(cluster, "default", () -> {});
+    cluster.getAllNodes().forEach(SimulatedNode::start);
+
+    // The budget's burst is spent first.
+    cluster.scheduler.runFor(Duration.ofMillis(1500));
+    double dispatchedCount = -countBatches(cluster, "dispatched");
+    double hedgedCount = -countBatches(cluster, "hedged");
+    cluster.scheduler.runFor(Duration.ofMillis(1500));
+    dispatchedCount += countBatches(cluster, "dispatched");
+    hedgedCount += countBatches(cluster, "hedged");
+
+    long committedCount = cluster.history.getExpectedResults().getEndOffset();
+    assertThat(subscriber.getDurableOffset())
+        .as("results, which the link limits")
+        .isBetween(committedCount / 3, committedCount * 19 / 20);
+    assertThat(hedgedCount).isLessThan(0.2 * dispatchedCount);
+  }
+
+  private static double countBatches(SimulatedCluster cluster, String counterName) {
+    return cluster.getNodes(NodeRole.SINK).stream()
+        .map(sink -> sink.findInstance().orElseThrow().process().getMeterRegistry())
+        .mapToDouble(
+            registry -> registry.counter("ecstream.sink." + counterName + ".batches").count())
+        .sum();
+  }
+
+  private static Scenario createScenario() {
+    Job job =
+        new Job(
+            IntStream.range(0, FEATURE_COUNT)
+                .mapToObj(index -> new Feature("x" + index, 0, 1))
+                .toList(),
+            Collections.nCopies(FEATURE_COUNT, 0.1),
+            0,
+            Loss.LOGISTIC,
+            new OptimizerSettings(OptimizerSettings.Type.SGD, 0.01, 0, 0, 100),
+            20);
+    ClusterConfig config =
+        new ClusterConfig(
+            "simulation",
+            job,
+            4,
+            2,
+            List.of("default"),
+            Settings.DEFAULTS,
+            null,
+            Scenario.createNodes(2, 4, 6));
+    return new Scenario(Scenario.Kind.CHAOS, config, Scenario.UNREACHED_QUEUE_BYTES);
+  }
+}
