@@ -21,8 +21,8 @@ final class LoadOptions {
       paramLabel = "S",
       description =
           "Seconds before that, checked but not measured. The rate rises during the first half."
-              + " Default: 10.")
-  double warmUpSeconds = 10;
+              + " Default: 10, plus 1 per 100,000 events/s, because the JVMs compile meanwhile.")
+  @Nullable Double warmUpSeconds;
 
   @Option(
       names = "--label-share",
@@ -68,7 +68,7 @@ final class LoadOptions {
     }
     return new LoadSpec(
         eventsPerSecond,
-        toDuration(warmUpSeconds),
+        toDuration(Objects.requireNonNullElse(warmUpSeconds, 10 + eventsPerSecond / 100_000.0)),
         toDuration(durationSeconds),
         labelShare,
         seed,
