@@ -38,6 +38,8 @@ public final class FileDisk implements Disk, Closeable {
   private final FileChannel lockChannel;
   private final Set<OpenOption> openOptions;
   private final Map<String, FileChannel> channels = new ConcurrentHashMap<>();
+  private final TransferBuffers writeBuffers = TransferBuffers.FOR_WRITES;
+  private final TransferBuffers readBuffers = TransferBuffers.FOR_READS;
 
   /**
    * Creates {@code dataDirectory} if needed, and locks it until {@link #close} or process exit.
@@ -86,7 +88,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void write(String fileName, long position, List<ByteString> parts) throws IOException {
     FileChannel channel = getChannel(fileName);
-    ByteBuffer buffer = TransferBuffers.acquireBuffer();
+    ByteBuffer buffer = writeBuffers.acquireBuffer();
     try {
       long nextPosition = position;
       for (ByteString part : parts) {
@@ -102,7 +104,7 @@ public final class FileDisk implements Disk, Closeable {
       buffer.put(ZERO_BLOCK, 0, Disk.roundUpToBlock(buffer.position()) - buffer.position());
       writeBuffer(channel, nextPosition, buffer);
     } finally {
-      TransferBuffers.releaseBuffer(buffer);
+      writeBuffers.releaseBuffer(buffer);
     }
   }
 
@@ -110,7 +112,7 @@ public final class FileDisk implements Disk, Closeable {
   public ByteString read(String fileName, long position, int byteCount) throws IOException {
     FileChannel channel = getChannel(fileName);
     byte[] bytes = new byte[byteCount];
-    ByteBuffer buffer = TransferBuffers.acquireBuffer();
+    ByteBuffer buffer = readBuffers.acquireBuffer();
     try {
       for (int copiedBytes = 0; copiedBytes < byteCount; ) {
         int skippedBytes = (int) ((position + copiedBytes) % BLOCK_BYTES);
@@ -127,7 +129,7 @@ public final class FileDisk implements Disk, Closeable {
         copiedBytes += usedBytes;
       }
     } finally {
-      TransferBuffers.releaseBuffer(buffer);
+      readBuffers.releaseBuffer(buffer);
     }
     return UnsafeByteOperations.unsafeWrap(bytes);
   }

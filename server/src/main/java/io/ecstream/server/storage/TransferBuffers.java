@@ -14,12 +14,15 @@ import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
- * The process's buffers for direct I/O; there are as many as the peak number of concurrent
- * transfers. Each is one huge page where the kernel allows it, so that the device gets one
- * contiguous range instead of one per 4 KiB (journal/record-log.md). Thread-safe.
+ * A pool of buffers for direct I/O, which grows to the peak number of concurrent transfers. Its
+ * memory is huge pages where the kernel allows it, so that the device gets one contiguous range
+ * instead of one per 4 KiB (journal/record-log.md). Thread-safe.
  */
 final class TransferBuffers {
-  private static final int BUFFER_BYTES = 2 << 20;
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
+
+  /** Touched at start, because a virtual machine may need 10 ms for a page's first access. */
+  private static final int INITIAL_PAGE_COUNT = 8;
 
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
@@ -28,25 +31,43 @@ final class TransferBuffers {
           .downcallHandle(
               Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
               FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-  private static final Deque<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedDeque<>();
 
-  private TransferBuffers() {}
+  static final TransferBuffers FOR_WRITES = new TransferBuffers(HUGE_PAGE_BYTES);
 
-  static ByteBuffer acquireBuffer() {
-    ByteBuffer buffer = IDLE_BUFFERS.poll();
-    return buffer != null ? buffer.clear() : allocateBuffer();
+  /** Smaller, because a read is usually one record, and many run at once. */
+  static final TransferBuffers FOR_READS = new TransferBuffers(256 << 10);
+
+  private final int bufferBytes;
+  private final Deque<ByteBuffer> idleBuffers = new ConcurrentLinkedDeque<>();
+
+  private TransferBuffers(int bufferBytes) {
+    this.bufferBytes = bufferBytes;
+    for (int index = 0; index < INITIAL_PAGE_COUNT; index++) {
+      addPage();
+    }
   }
 
-  static void releaseBuffer(ByteBuffer buffer) {
-    IDLE_BUFFERS.push(buffer);
+  ByteBuffer acquireBuffer() {
+    ByteBuffer buffer;
+    while ((buffer = idleBuffers.poll()) == null) {
+      addPage();
+    }
+    return buffer.clear();
   }
 
-  private static ByteBuffer allocateBuffer() {
-    MemorySegment memory = Arena.global().allocate(BUFFER_BYTES, BUFFER_BYTES);
+  void releaseBuffer(ByteBuffer buffer) {
+    idleBuffers.push(buffer);
+  }
+
+  private void addPage() {
+    MemorySegment page = Arena.global().allocate(HUGE_PAGE_BYTES, HUGE_PAGE_BYTES);
     // Allocation has zeroed small pages. Once they are dropped, the next access maps a huge one.
-    adviseKernel(memory, MADV_HUGEPAGE);
-    adviseKernel(memory, MADV_DONTNEED);
-    return memory.asByteBuffer();
+    adviseKernel(page, MADV_HUGEPAGE);
+    adviseKernel(page, MADV_DONTNEED);
+    page.fill((byte) 0);
+    for (int offset = 0; offset < HUGE_PAGE_BYTES; offset += bufferBytes) {
+      releaseBuffer(page.asSlice(offset, bufferBytes).asByteBuffer());
+    }
   }
 
   /** Ignores a refusal, which leaves a usable buffer of small pages. */
