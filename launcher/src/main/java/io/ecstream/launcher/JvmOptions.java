@@ -24,6 +24,15 @@ final class JvmOptions {
           // The performance counters are a mapped file, and a write to it stalls on a busy disk.
           "-XX:-UsePerfData");
 
+  /** For a host with more processors than cores (journal/throughput.md). */
+  private static final List<String> SHARED_CORE_OPTIONS =
+      List.of(
+          // Even profiling for the optimizing compiler costs more than it gains.
+          "-XX:TieredStopAtLevel=1",
+          // Class metadata at a fixed address stays shared. Freeing private copies of it stalls
+          // the whole host when many processors exit at once.
+          "-XX:ArchiveRelocationMode=0");
+
   private static final long MIN_HEAP_MIB = 768;
   private static final long MAX_HEAP_MIB = 3072;
 
@@ -59,7 +68,8 @@ final class JvmOptions {
           case PROCESSOR -> createProcessorOptions(config, node);
         });
     if (node.role() == NodeRole.PROCESSOR) {
-      options.addAll(createProcessorCompilerOptions(config, node));
+      boolean sharesCores = countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR)) > Runtime.getRuntime().availableProcessors();
+      options.addAll(sharesCores ? SHARED_CORE_OPTIONS : createProcessorCompilerOptions());
     }
     options.addAll(getOverrides(node.role()));
     return options;
@@ -122,15 +132,9 @@ final class JvmOptions {
 
   /**
    * Limits the optimizing compiler to the numeric kernels. On the rest it would spend seconds of
-   * CPU time in every processor, during the first minute of load (journal/transport.md). Where
-   * processors share cores, even profiling for it costs more than it gains (journal/throughput.md).
+   * CPU time in every processor, during the first minute of load (journal/transport.md).
    */
-  private static List<String> createProcessorCompilerOptions(
-      ClusterConfig config, NodeConfig node) {
-    if (countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR))
-        > Runtime.getRuntime().availableProcessors()) {
-      return List.of("-XX:TieredStopAtLevel=1");
-    }
+  private static List<String> createProcessorCompilerOptions() {
     return Installation.findLibraryDirectory()
         .map(directory -> directory.resolve("processor-compiler-directives.json"))
         .map(file -> List.of("-XX:CompilerDirectivesFile=" + file))
