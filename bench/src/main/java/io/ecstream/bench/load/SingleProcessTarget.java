@@ -22,17 +22,20 @@ import java.util.concurrent.TimeUnit;
  */
 public final class SingleProcessTarget implements LoadTarget {
   private static final int MAX_QUEUED_REQUESTS = 1024;
+  private static final int MAX_QUEUED_BYTES = 256 << 20;
 
   private final Job job;
   private final Learner learner;
   private final ReferenceRun run;
   private final ByteBuffer rows;
-  private final BlockingQueue<EventColumns> requests =
-      new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS);
+  private final BlockingQueue<EventColumns> requests;
   private long nextBatch;
   private long nextOffset;
 
   public SingleProcessTarget(Job job) {
+    int requestBytes = job.getBatchEventLimit() * job.getFeatureCount() * Double.BYTES;
+    requests =
+        new ArrayBlockingQueue<>(Math.min(MAX_QUEUED_REQUESTS, MAX_QUEUED_BYTES / requestBytes));
     this.job = job;
     learner = new Learner(job);
     run = new ReferenceRun(job);

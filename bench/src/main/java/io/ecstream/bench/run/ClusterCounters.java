@@ -8,9 +8,9 @@ import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.EnumNames;
 import io.ecstream.server.config.NodeConfig;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,15 +23,17 @@ record ClusterCounters(Map<NodeConfig, MetricsSnapshot> snapshots) {
   private static final String UPDATES = "sink_updates_total{plan=\"%s\"}";
 
   static ClusterCounters scrapeNodes(ClusterConfig config) {
-    Map<NodeConfig, MetricsSnapshot> snapshots = new HashMap<>();
+    Map<NodeConfig, MetricsSnapshot> snapshots = new ConcurrentHashMap<>();
     MonitoringClient client = new MonitoringClient(config);
-    for (NodeConfig node : config.nodes()) {
-      try {
-        snapshots.put(node, MetricsSnapshot.scrapeNode(client, node));
-      } catch (IOException e) {
-        LOGGER.warn("The figures lack the metrics of {}: {}", node.id(), e.toString());
-      }
-    }
+    config.nodes().parallelStream()
+        .forEach(
+            node -> {
+              try {
+                snapshots.put(node, MetricsSnapshot.scrapeNode(client, node));
+              } catch (IOException e) {
+                LOGGER.warn("The figures lack the metrics of {}: {}", node.id(), e.toString());
+              }
+            });
     return new ClusterCounters(snapshots);
   }
 
