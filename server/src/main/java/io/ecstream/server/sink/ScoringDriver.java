@@ -24,7 +24,9 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>Standby to driving: no heartbeat of a driver for {@link #SILENCE_NANOS}, or committed
- *       micro-batches have waited {@link #TAKEOVER_NANOS} without progress of either sink.
+ *       micro-batches have waited {@link #TAKEOVER_NANOS} without progress of either sink. A
+ *       checkpoint past this sink shows that the other serves the subscribers even if the link
+ *       between the two is down, and prevents both for {@link #TAKEOVER_NANOS}.
  *   <li>Driving to standby: the other sink is ahead, or level and first. Both cannot hold at once.
  * </ul>
  */
@@ -52,6 +54,7 @@ final class ScoringDriver {
   private long peerHeartbeatNanos;
   private long ownProgressNanos;
   private long peerProgressNanos;
+  private long overtakenNanos;
 
   ScoringDriver(
       Environment environment,
@@ -69,6 +72,7 @@ final class ScoringDriver {
     isFirstSink = config.getNodeIds(NodeRole.SINK).getFirst().equals(environment.getNodeId());
     ownProgressNanos = environment.getNanoTime();
     peerProgressNanos = ownProgressNanos;
+    overtakenNanos = ownProgressNanos - TAKEOVER_NANOS;
     Gauge.builder("ecstream.sink.driving", () -> pipeline == null ? 0 : 1)
         .description("1 while this sink drives the processors")
         .register(environment.getMeterRegistry());
@@ -148,7 +152,9 @@ final class ScoringDriver {
     boolean isOverdue =
         nowNanos - ownProgressNanos > TAKEOVER_NANOS
             && nowNanos - peerProgressNanos > TAKEOVER_NANOS;
-    if (pipeline == null && (isOverdue || nowNanos - peerHeartbeatNanos > SILENCE_NANOS)) {
+    boolean isPeerSilent =
+        nowNanos - peerHeartbeatNanos > SILENCE_NANOS && nowNanos - overtakenNanos > TAKEOVER_NANOS;
+    if (pipeline == null && (isOverdue || isPeerSilent)) {
       LOGGER.info("Driving the processors from micro-batch {}", position.getNextBatch());
       pipeline = new ScoringPipeline(environment, config, peers, learner, position);
     }
@@ -181,7 +187,11 @@ final class ScoringDriver {
     boolean hasRecomputableGap =
         completeOffset >= clusterCheckpoint.getNextOffset()
             && completeOffset < position.getNextOffset();
-    if (clusterCheckpoint.getNextBatch() > position.getNextBatch() || hasRecomputableGap) {
+    boolean isOvertaken = clusterCheckpoint.getNextBatch() > position.getNextBatch();
+    if (isOvertaken && hasPolled) {
+      overtakenNanos = nowNanos;
+    }
+    if (isOvertaken || hasRecomputableGap) {
       adoptPosition(clusterCheckpoint, nowNanos);
     }
     if (peerPosition.getNextBatch() > position.getNextBatch()
