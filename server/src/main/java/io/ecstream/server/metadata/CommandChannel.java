@@ -34,6 +34,11 @@ final class CommandChannel {
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final int COMMAND_OVERHEAD_BYTES = 512;
 
+  /** All sources together make at most 250 proposals a second, until each waits the maximum. */
+  private static final int PROPOSAL_MILLIS_PER_SOURCE = 4;
+
+  private static final int MAX_PROPOSAL_MILLIS = 24;
+
   private record PendingCommand(Command command, Consumer<Outcome> completion) {
     int getChargedBytes() {
       return command.getSerializedSize() + COMMAND_OVERHEAD_BYTES;
@@ -48,7 +53,7 @@ final class CommandChannel {
   private final Interval retryInterval = new Interval(50);
 
   /** Fewer, larger commits cost the controllers less and give the sinks longer runs to dispatch. */
-  private final Interval proposalInterval = new Interval(8);
+  private final Interval proposalInterval;
 
   private List<PendingCommand> inFlightCommands = List.of();
   private ByteString inFlightProposal = ByteString.EMPTY;
@@ -59,6 +64,9 @@ final class CommandChannel {
   CommandChannel(Environment environment, ClusterConfig config) {
     this.environment = environment;
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
+    int sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
+    proposalInterval =
+        new Interval(Math.min(MAX_PROPOSAL_MILLIS, PROPOSAL_MILLIS_PER_SOURCE * sourceCount));
     token = environment.getRandom().nextLong() | 1;
     definition =
         ClusterDefinition.newBuilder()
