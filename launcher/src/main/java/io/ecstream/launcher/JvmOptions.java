@@ -68,7 +68,9 @@ final class JvmOptions {
           case PROCESSOR -> createProcessorOptions(config, node);
         });
     if (node.role() == NodeRole.PROCESSOR) {
-      boolean sharesCores = countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR)) > Runtime.getRuntime().availableProcessors();
+      boolean sharesCores =
+          countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR))
+              > Runtime.getRuntime().availableProcessors();
       options.addAll(sharesCores ? SHARED_CORE_OPTIONS : createProcessorCompilerOptions());
     }
     options.addAll(getOverrides(node.role()));

@@ -54,19 +54,22 @@ final class AttemptSender {
   int dispatchTasks(List<BatchTask> tasks, long nowNanos) {
     int start = 0;
     while (start < tasks.size()) {
-      Optional<List<String>> processorIds = pool.selectProcessors(nowNanos);
-      if (processorIds.isEmpty()) {
-        break;
-      }
+
       String holderId = selectHolder(tasks.get(start), nowNanos);
       long runBytes = tasks.get(start).position.getRecord().getPayloadBytes();
       int end = start + 1;
       for (; end < Math.min(tasks.size(), start + MAX_RUN_BATCHES); end++) {
-        runBytes += tasks.get(end).position.getRecord().getPayloadBytes();
-        if (runBytes > (long) MAX_RUN_BYTES_PER_PROCESSOR * dataPieceCount
+        long nextBytes = tasks.get(end).position.getRecord().getPayloadBytes();
+        if (runBytes + nextBytes > (long) MAX_RUN_BYTES_PER_PROCESSOR * dataPieceCount
             || !selectHolder(tasks.get(end), nowNanos).equals(holderId)) {
           break;
         }
+        runBytes += nextBytes;
+      }
+      Optional<List<String>> processorIds =
+          pool.selectProcessors(runBytes, tasks.get(start).attempt, nowNanos);
+      if (processorIds.isEmpty()) {
+        break;
       }
       startAttempt(holderId, processorIds.get(), List.copyOf(tasks.subList(start, end)), nowNanos);
       start = end;

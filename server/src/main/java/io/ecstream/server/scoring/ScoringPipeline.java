@@ -67,7 +67,7 @@ public final class ScoringPipeline {
     code = ErasureCode.of(dataPieceCount, config.parityPieceCount());
     metrics = ScoringMetrics.register(environment.getMeterRegistry());
     planSelector = new PlanSelector(config.settings().plan());
-    pool = new ProcessorPool(config, peers);
+    pool = new ProcessorPool(config, peers, environment.getNanoTime());
     sender = new AttemptSender(environment, peers, pool, dataPieceCount);
     hedgeControl = new HedgeControl(config, peers, sender, metrics, environment.getNanoTime());
     chain =
@@ -85,7 +85,7 @@ public final class ScoringPipeline {
 
   /** Sends later dispatches to the processors of {@code config}; those in flight continue. */
   public void replaceProcessors(ClusterConfig config) {
-    pool.replaceProcessors(config);
+    pool.replaceProcessors(config, environment.getNanoTime());
   }
 
   public void handleManifests(Manifests manifests) {
