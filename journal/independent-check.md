@@ -39,7 +39,7 @@ clients' machine and reached about 3.5 times the steady rate, so ten times the c
 | By reading: all controllers run out of heap below the backlog bound | 8 GiB admit a million single-event micro-batches. 98,176 of them took a controller's heap to 96 MB, of 512 MiB | At most 100,000 are retained. With a sink down and a subscriber stopped, the cluster then refused and resumed. `MetadataStateTest.refusesWhileTooManyMicroBatchesAreRetained` |
 | `produce` found no header in the input of a job with 16,384 features | The CSV parser's default limit on fields | `EventCsvReaderTest.readsMoreColumnsThanTheWidestJobHas` |
 | Local nodes failed to start with "Address already in use" | The launcher assumed ephemeral ports from 32768; these machines start at 16384 | It reads the range. `LoopbackPlacementTest` |
-| `ecstream chaos` reported that acknowledgements did not resume after a rolling restart | The suite's own subscription retained results for 150 s and reached the backlog bound. The refusal was correct | Above half the bound it compares and releases them between two restarts. `chaos --faults rolling_restart --seed 1 --set backlog.max_bytes=64MiB --no-pause-limits` failed before and passes now. No one else has reviewed this change of a test |
+| `ecstream chaos` reported that acknowledgements did not resume after a rolling restart | The suite's own subscription retained results for 150 s and reached the backlog bound. The refusal was correct | Above half the bound it compares and releases them between two restarts. `chaos --faults rolling_restart --seed 1 --set backlog.max_bytes=64MiB --no-pause-limits` failed before and passes now. A second model reviewed the change and found it as strict |
 
 ## Worst pauses
 

@@ -26,7 +26,7 @@ features, three runs each, before the message path had a warm-up.
 | The same, C1 only instead | 0.41 | 0.71 to 0.82 | 77 to 78 |
 
 - Not relocating the cache turns 10 MB from private into shared memory, but gives up address
-  randomization. Not kept.
+  randomization. It is used only where processors share cores (journal/throughput.md).
 - The cache is written by a real processor of the cluster, terminated after a second, so that no
   separate training program has to track the code. That takes about 5 s. The first threshold, 20
   processors, cost more wall time than it saved; it is now 100.

@@ -26,8 +26,8 @@ In the first second every segment but two is a new file; later ones recycle.
 | 10 records/s of 400 bytes | O_DIRECT, 4 writes | 2.2 / 24 ms | 1.9 / 2.4 / 2.4 ms |
 
 Offered 2,064 MB/s each, the two logs wrote 3,295 MB/s together (4 writes each). fio, with 8 jobs
-overwriting 512 KiB blocks with O_DIRECT and an fdatasync after each, wrote 2,813 MB/s. So the log
-is at the disk's limit, and the target needs about two thirds of it.
+overwriting 512 KiB blocks with O_DIRECT and an fdatasync after each, wrote 2,813 MB/s. That looked
+like the disk's limit; see the next section.
 
 Two misses:
 
@@ -36,6 +36,31 @@ Two misses:
   rate, and two sleeping threads must wake.
 - The first second has a maximum of 24 to 46 ms. It is 24 ms even for one small record into a
   prepared segment, so at least that much is the cold JVM and not file creation.
+
+## Huge pages under direct I/O
+
+The cluster stopped at 2.0 to 2.3 million events/s, and fio agreed that the disk took only 1.6 GB/s
+then. That was accepted as the disk's limit, which was wrong: the benchmark's own roofline, which
+writes through the page cache, measured 4.5 GB/s on the same disk. The page cache has large folios.
+A direct buffer of 4 KiB pages reaches the device as up to 512 separate ranges per write, and the
+virtual disk pays per range. fio's buffers had the same flaw, so it confirmed the error.
+
+A small C program, 8 threads overwriting with O_DIRECT and an `fdatasync` after each write, 3 s each:
+
+| Write size | 4 KiB pages, MB/s | One huge page, MB/s |
+| --- | --- | --- |
+| 2 MiB | 1,658, 1,794, 1,471 | 4,691, 3,778, 3,401 |
+| 2 MiB, no sync | 1,753 | 4,625 |
+| 512 KiB | 2,018 | 2,922, 3,626 |
+| 256 KiB | | 2,306 |
+| 512 and 256 KiB, O_DSYNC instead of the sync | | 3,204 and 2,464: no gain |
+
+So `TransferBuffers` asks for huge pages with `madvise`. With that change alone, 400 processors held
+3 million events/s on the disk. The page cache was not chosen instead, because of its tail above.
+
+The buffers are touched at start. One allocation under load coincided with an output gap of 37 ms,
+and this machine maps new memory at only 250 MB/s. For that reason too, a read takes 256 KiB and not
+a whole page: 64 concurrent reads had allocated 128 MB just when the node was overloaded.
 
 ## Decisions
 

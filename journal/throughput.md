@@ -11,7 +11,7 @@ An event is 344 bytes. Per million events a second:
 
 | Stage | Demand | Limit here | Million events/s |
 | --- | --- | --- | --- |
-| Disk, two synced copies | 688 MB/s | 1.2 to 3.1 GB/s (fio, direct overwrites, at different times) | 1.8 to 4.5 |
+| Disk, two synced copies | 688 MB/s | 1.2 to 3.1 GB/s from 4 KiB pages, 3.3 to 4.7 from huge pages, at different times | 4.8 to 6.8 |
 | Loopback: input, copy, pieces, replies | 1.3 GB/s (1.6 at label share 1) | 0.75 CPU s per GB, both ends | 1.0 to 1.2 cores each |
 | Encoding | 57 ns an event | parallel | 17 per core |
 | Processors, C1 code | 185 ns a data row, 426 a parity row | parallel | 3.4 per core |
@@ -58,10 +58,41 @@ so replay got a tenth of the disk while input kept the rest, and the backlog cou
 | `glibc.malloc.hugetlb=1`, for direct buffers | 7.76 against 7.63 |
 | Measuring on the machine while it built and tested | Useless: the same build gave 0.3 and 2.5 million/s |
 
+## From 2 to 3 million
+
+At 2 million events/s the cluster had a p99.9 of 46 ms on tmpfs and 144 to 313 ms on the disk. All
+rows are 400 processors on an otherwise idle machine.
+
+| Change | Before | After | Method |
+| --- | --- | --- | --- |
+| Huge pages under direct I/O (journal/record-log.md) | 3 million/s offered: about 2.0 to 2.3 delivered | all delivered, p50 19 ms | one run each here; docs/benchmarks.md alternates the releases |
+| The load generator makes its first native call before the load | p99.9 201, 188 and 197 ms; the maximum always at the fault | no rise at the fault; output gap 15 ms | 3 million/s, pause |
+| Processors that share cores map their class archive at a fixed address | output gap at the kill of 80 processors 51, 70 and 71 ms | 37, 18 and 24 ms | 1.5 million/s, three kills on each of two clusters |
+| Few active groups (journal/fleet.md) | 1.4 to 1.5 CPU s per million in the processors | about the same | 3 million/s; its gain is across machines |
+
+**A stall that was the benchmark's.** Latency rose to 200 ms at each pause of 80 processors, and the
+guesses were full socket buffers and new log segments. But disk writes halved first, so the delay was
+upstream of the sources, and it recurred on a warm cluster. The fault driver's first signal loaded
+`ConfinedSession`, a second subclass of the JDK's memory session, which deoptimized 68 compiled
+buffer and vector methods in the load generator.
+
+**A stall that was the kernel's.** Killing 80 processors kept up to 19 cores in the kernel for 100 ms,
+nearly all of it on the page allocator's lock, with interrupts off. Each freed 8,400 small pages,
+5,200 of them a private, relocated copy of its class archive. The fixed address had been rejected
+earlier, for the loss of address randomization, so it applies only where processors share cores.
+
+| Also tried | Result |
+| --- | --- |
+| `SCHED_BATCH` for processors, so that a woken one cannot preempt the sender | p99.9 46 and 40 ms against 96 and 49, at 4.5 million/s on tmpfs. Too near the noise to pay for a native call |
+| 3 million/s within 5 s of a cold start | Latency reached 2 to 5 s and recovered after 18 s or more. The JIT took 7 cores in sources and sinks, and 2 in processors. Not fixed; the benchmark's warm-up grows with the rate |
+
 ## What limits it now
 
-At 2 million events/s the same cluster had a p99.9 of 46 ms on tmpfs and 144 to 313 ms on the disk,
-whose fio throughput just then was 1.2 to 1.5 GB/s, against 1.38 needed. A saturated disk also delays
-the controllers' syncs, which share it here. Ideas not tried: sending model versions through the
-holder under lookahead, which would halve the processors' wake-ups for one more round trip, and
-staying with one group for several runs, for warm caches.
+On the disk, the disk: at 4 million events/s it took 2.4 to 2.6 GB/s of the 2.75 needed, in writes of
+about 500 KB beside busy cores. On tmpfs, the cores: 5 million events/s use 26 of 32, in CPU seconds
+per million 1.7 for sources, 1.5 for processors, 1.2 for the load generator, 0.45 for controllers and
+0.4 for sinks. In a source, 45% is system calls and 18% copies. In a processor, 40% is the products,
+in C1 code, and no other item is above 10%.
+
+Not tried: sending model versions through the holder under lookahead, which would halve the
+processors' wake-ups for one more round trip.
