@@ -1,0 +1,201 @@
+# 400 processors on 400 machines
+
+## Problem
+
+The goal across machines is 1.5 million events/s and 3,000 updates/s with a p99.9 of 200 ms, at label
+shares 0.02 and 1.0, under faults. Earlier runs on 28 VMs had shown two sources saturating near
+570,000 events/s, so the question was how many sources it takes, and what breaks next.
+
+**The goal was missed.** 40 processors and 6 sources delivered 1.5 million events/s at a p99.9 of 327
+and 375 ms. On 400 machines the best run within 200 ms was 800,000 events/s, and label share 1.0
+reached 250,000. No run had a wrong result.
+
+## Method
+
+Commit b6794a3, 8+2, 40 features, default settings, no TLS. AMD EPYC virtual machines on shared
+hosts, with 4 GiB per core and ext4 (1.2 to 3.9 GB/s of direct synced writes). Sources, sinks and the
+load generator had 8 cores, and controllers 2. Traffic passes through a tunnel process on each VM,
+which was never seen to use more than one core. Round trips took 1 to 2.6 ms.
+
+Every row is one run of `ecstream bench --config`, measured for 5 to 15 s unless stated. "Delivered"
+counts the results that arrived in the measured period. Most rows had a warm-up of only 2 to 6 s in
+the generator's fresh JVM, on a warm cluster. "Steal" is CPU time that the host withheld, in cores.
+TCP used CUBIC without slow start after idle, except where a row says BBR.
+
+## The network alone
+
+Plain TCP sockets, in MB/s, on the 8-core VMs:
+
+| Test | VMs | Range | Median |
+| --- | --- | --- | --- |
+| Send to 10 peers | 12 | 428 to 954 | 686 |
+| Receive from 10 peers | 12 | 280 to 484 | 402 |
+| Both at once: send | 12 | 210 to 568 | 359 |
+| Both at once: receive | 12 | 228 to 446 | 329 |
+| One connection, fast pairs | 5 receivers | 157 to 322 | |
+| One connection, slow pairs | 3 receivers | 56 to 107 | |
+| Four connections, fast and slow pairs | | 217 to 483, and 67 to 173 | |
+| Send to 400 peers; receive from 400 (a slow VM) | 1 each | 740; 185 | |
+
+A slow receiver was slow from all three senders tried; 9 of 21 8-core VMs were of that kind. Later
+runs left them out, so the figures below are from **selected** machines.
+
+## 40 processors, two per 2-core VM
+
+| Sources | Label share | Offered | Delivered | Updates/s | p50 ms | p99.9 ms | Note |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | 0.02 | 400,000 | 400,000 | 1,127 | 30 | 150 | |
+| 2 | 0.02 | 500,000 | 500,000 | 1,358 | 31 | 75 | |
+| 2 | 0.02 | 650,000 | 629,000 | 1,766 | 177 | 1,041 | |
+| 2 | 0.02 | 900,000 | 694,000 | 1,550 | 2,255 | 5,001 | |
+| 2 | 1.0 | 350,000 | 322,000 | 991 | 55 | 1,208 | 15% hedged |
+| 2 | 0.02 | 500,000 | 503,000 | 1,332 | 184 | 611 | other VMs, one of them slow |
+| 2 | 0.02 | 600,000 | 617,000 | 1,386 | 301 | 1,518 | the same; 19% hedged |
+| 2 | 0.02 | 800,000 | 772,000 | 1,708 | 574 | 1,591 | the same; 20% hedged |
+| 2 | 1.0 | 400,000 | 324,000 | 874 | 2,105 | 3,498 | the same; 43% hedged |
+| 4 | 0.02 | 800,000 | 800,000 | 2,047 | 33 | 86 | |
+| 4 | 0.02 | 1,000,000 | 1,000,000 | 3,574 | 37 | 222 | |
+| 4 | 0.02 | 1,200,000 | 1,191,000 | 3,568 | 67 | 459 | |
+| 4 | 0.02 | 1,500,000 | 1,382,000 | 3,239 | 433 | 1,445 | |
+| 6 | 0.02 | 1,000,000 | 1,008,000 | 3,000 | 54 | 134 | |
+| 6 | 0.02 | 1,250,000 | 1,250,000 | 3,086 | 50 | 241 | |
+| 6 | 0.02 | 1,500,000 | 1,501,000 | 5,281 | 68 | 375 | |
+| 6 | 0.02 | 1,500,000 | 1,501,000 | 4,065 | 69 | 327 | 12 producers |
+| 6 | 1.0 | 800,000 | 750,000 | 2,514 | 895 | 1,440 | 11% hedged |
+| 8 | 0.02 | 1,200,000 | 1,202,000 | 3,668 | 39 | 90 | |
+| 8 | 0.02 | 1,500,000 | 1,474,000 | 3,322 | 46 | 3,191 | steal 0.9 on one source |
+
+Before the selection, with 8 sources of which 3 were slow receivers. The rate here counts only the
+measured events that were delivered in time, which is lower under overload:
+
+| TCP | Label share | Offered | Rate | p50 ms | p99.9 ms |
+| --- | --- | --- | --- | --- | --- |
+| BBR | 0.02 | 600,000 | 598,000 | 32 | 164 |
+| BBR; CUBIC | 0.02 | 1,000,000 | 997,000; 997,000 | 40; 47 | 207; 211 |
+| BBR; CUBIC | 0.02 | 1,250,000 | 1,245,000; 1,246,000 | 62; 58 | 1,075; 262 |
+| BBR; CUBIC | 0.02 | 1,500,000 | 1,273,000; 1,287,000 | 112; 163 | 2,671; 2,486 |
+| BBR | 1.0 | 600,000 | 598,000 | 51 | 174 |
+| CUBIC | 1.0 | 800,000 | 797,000 | 63 | 411 |
+| BBR | 1.0 | 900,000 | 839,000 | 90 | 1,206 |
+
+The limit moved with the number of sources. No source or sink JVM used more than 1.5 cores.
+
+| Case | Bottleneck | Measured |
+| --- | --- | --- |
+| 2 sources | the sources' links | at 629,000/s one sent 272 and received 210 MB/s: 78% of its own two-way limit |
+| 4 sources | the sources' links | at 1,382,000/s: 59, 80, 80 and 93% of each VM's two-way limit |
+| 8 unselected sources | three slow pairs | each needs 65 MB/s from the generator and carries 58 to 67; exactly those three sources fell behind |
+| 6 or 8 selected sources | the tail, which is in the acknowledgements | the generator's tunnel at 0.74 to 0.88 cores, and steal on single sources |
+| Label share 1.0 | the driving sink's input | 325 MB/s, 71% of its receive limit; 1.5 million/s needs 590, more than any VM received |
+
+## 400 processors on 400 1-core VMs
+
+The sources and sinks came from the same dozen VMs. Their steal rose from at most 1.2 cores to as
+much as 4, and moved between VMs within minutes. The sets were tried in this order. From set C
+on, the generator's copy of `cluster.yaml` listed one group only, because reading the metrics of 400
+machines in turn took up to 17 s before and after each run.
+
+| Set | Sources | Label share | Offered | Delivered | Updates/s | p50 ms | p99.9 ms | Hedged |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | 8 | 0.02 | 1,000,000 | 732,000 | 1,107 | 5,476 | refusals | 39% |
+| A | 8 | 0.02 | 1,500,000 | 839,000 | 1,669 | 8,024 | refusals | 51% |
+| A | 8 | 0.02 | 500,000 | 470,000 | 2,770 | 116 | 3,480 | 27% |
+| B | 6 | 0.02 | 600,000 | 586,000 | 2,306 | 399 | 1,491 | 40% |
+| B | 6 | 0.02 | 1,000,000 | 1,044,000 | 2,990 | 2,832 | 6,619 | 36% |
+| C | 6 | 0.02 | 600,000 | 598,000 | 2,567 | 43 | 129 | 0.1% |
+| C | 6 | 0.02 | 1,000,000 | 826,000 | 2,464 | 76 | 3,748 | 25% |
+| C | 6 | 0.02 | 1,250,000 | 694,000 | 1,858 | 8,131 | 13,197 | 45% |
+| C | 6 | 0.02 | 1,500,000 | 776,000 | 1,701 | 8,536 | 16,114 | 49% |
+| C, faults, 139 s | 6 | 0.02 | 700,000 | 581,000 | 2,164 | 485 | 29,327 | 72% |
+| C, faults, 41 s | 6 | 1.0 | 450,000 | 250,000 | 1,325 | 18,498 | 33,849 | 37% |
+| C, long timeouts | 6 | 0.02 | 700,000 | 163,000 | 1,619 | 5,571 | 7,385 | 0 |
+| C, long timeouts | 6 | 0.02 | 1,000,000 | 258,000 | 1,421 | 14,639 | 17,564 | 0.1% |
+| D, faults, 101 s | 4 | 0.02 | 400,000 | 400,000 | 1,741 | 33 | 63 | 0 |
+| D | 4 | 0.02 | 800,000 | 803,000 | 2,039 | 43 | 150 | 0 |
+| D, only 40 in use | 4 | 0.02 | 800,000 | 800,000 | 2,105 | 34 | 65 | 0 |
+| D, just after growing to 400 again | 4 | 1.0 | 400,000 | 193,000 | 676 | 6,742 | 9,880 | 34% |
+| D | 4 | 0.02 | 1,100,000 | 839,000 | 1,877 | 2,001 | 3,496 | 0 |
+| D, faults, 32 s | 4 | 0.02 | 600,000 | 601,000 | 1,771 | 45 | 3,174 | 0.8% |
+| D | 2 | 0.02 | 350,000 | 349,000 | 1,012 | 34 | 171 | 0.2% |
+| D | 2 | 0.02 | 500,000 | 426,000 | 1,094 | 1,042 | 3,506 | 0 |
+| D | 2 | 1.0 | 250,000 | 250,000 | 917 | 36 | 73 | 0 |
+| D | 2 | 0.02 | 700,000 | 435,000 | 988 | 2,744 | 6,590 | 0 |
+
+- **A** had a source with 3 to 4 cores of steal, and the same sinks as B.
+- **B** left that source out. Acknowledgements were then at 303 ms, but the link between the sinks
+  went silent for 500 ms again and again. The standby took over 85 times in a minute, and both drove.
+- **C** had other sinks. It was good while the undisturbed one drove; the other had 0.4 to 3 cores of
+  steal. After the first takeover the sources sent about twice the bytes that the results needed.
+- **D** gave the sinks the two VMs that had shown the least steal, which left too few good VMs for
+  more than 4 sources. Its overloaded runs at label share 0.02 waited before the acknowledgement, with
+  no hedges: each source took 73 to 76 MB/s from the generator, a third of that pair's earlier rate.
+  The pairs were not measured again, so that cause is likely but not proven.
+
+The processors were never the limit: each used 0.01 cores at 800,000 events/s and at most 152 MB, and
+a backlog drained through them at 3.8 million results/s.
+
+### What belongs to the product
+
+A slow VM starts each collapse, but these make it worse. None is fixed in the measured commit.
+
+1. **Two drivers double the load when it is least affordable.** The standby judges the driver by one
+   link, which also carries the results. Once that link is late, both sinks dispatch and both ship.
+2. **Hedges exceed their 10% budget**, up to 43% of the micro-batches with 2 saturated sources, because
+   the oldest runs are exempt. Under lookahead each also resends its labelled rows to the sink.
+3. **A producer stays with a source that is slow but commits.** One such source of 8 gave a p99.9 of
+   3,191 ms beside a median of 46 ms.
+4. **A dead source's producers all move to the next source**, which must carry twice its share.
+5. **At label share 1.0 every row passes through one sink**, so more sources do not help.
+
+## Faults
+
+Longest output gap in ms, within 2 s of the fault or 8 s of a restart. Processor faults hit 2 of every
+group at once. Highest latencies are in brackets where they passed 200 ms.
+
+| Fault | 400 VMs, D, 400,000/s | 400 VMs, D, 600,000/s | 400 VMs, C, 700,000/s | 40 processors, 8 sources, 1,250,000/s |
+| --- | --- | --- | --- | --- |
+| Before any | 31 | | 2,872 (5,399) | 23 |
+| Processors killed | 16 | | 148 (3,783) | |
+| Processors restarted | 20 | | 77 (344) | |
+| Processors paused | 22 | | 62 (409) | 15 |
+| Processors resumed | 24 | | 401 (903) | 26 |
+| Source killed | | | 80, later 394 (2,306) | 33 (410) |
+| Source restarted | | 41 (3,238) | 523 (3,598) | 38 (318) |
+| Driving sink killed | | 101 | 2,187 in the next 12 s (29,426) | |
+
+The first run's longest gap, 39 ms, came 10 s or more after a restart. Under C the faults cannot be
+told from the noise, and the sink that survived was the slow one. In the second run the source died
+just before the load began, and its backlog had not drained when the sink was killed. By mistake, the
+last run also killed both sinks for 12 s: output stopped for 24 s, sources refused events, and all 124
+million results were right.
+
+An earlier run on 28 VMs had 40 processors, 150,000 events/s and label share 0.5. It checked 42.75
+million results, and none was wrong.
+
+| Fault | Longest output gap, ms |
+| --- | --- |
+| Source partitioned | 42 (latency 195) |
+| Sink partitioned | 159 |
+| Source partitioned one way | 39 |
+| Sink partitioned one way | 106 |
+| Controller partitioned | 331 |
+| 2 processors of every group partitioned | 23 |
+| 1% packet loss | 37 |
+| Source loses power | 71 |
+| Sink loses power | 104 |
+| Every node loses power | 18,800, including the restart |
+| Source destroyed and replaced | 198 |
+
+## Wrong guesses
+
+- **BBR's pacing.** One connection was paced just above its load. CUBIC changed one pair of runs of
+  three, and not the saturation rate; the slow pairs were the cause.
+- **Too few connections.** Four connections double a slow pair, yet 16 producers on 8 sources gave
+  1,259,000 events/s against 1,273,000, and 12 on 6 changed little. The transport was left as it is.
+- **Timeouts too short for this network.** A build with ten times the suspicion, takeover and copy
+  timeouts and hedge delay had no hedges, and was worse. Its driving sink received 55 MB/s, the full
+  rate, but sent 23 with its tunnel at 0.84 cores, and dropped 1.3 GB of messages. Hedges amplify an
+  overload; they did not start this one.
+- **Small messages to 400 peers saturate any sink's tunnel.** On a good VM at 800,000 events/s it used
+  0.59 cores with 400 processors and 0.52 with 40. The p99.9 was 150 against 65 ms, but the first of
+  those runs had the shorter warm-up and its delay was in the acknowledgements.
