@@ -86,7 +86,9 @@ final class HedgeControl {
       return;
     }
     long delayNanos = computeDelayNanos();
-    if (!tasks.isEmpty() && needsEveryAvailableProcessor(tasks.getFirst(), nowNanos)) {
+    boolean hasNoSlack =
+        !tasks.isEmpty() && needsEveryAvailableProcessor(tasks.getFirst(), nowNanos);
+    if (hasNoSlack) {
       // One that has restarted answers pings but has lost its piece, which only a timeout reveals.
       delayNanos = Math.min(delayNanos, maxDelayNanos / 2);
     }
@@ -99,7 +101,7 @@ final class HedgeControl {
       }
       boolean isOldest = task == tasks.getFirst();
       long backoffNanos =
-          budgetBatches < 1
+          budgetBatches < 1 && !hasNoSlack
               ? maxDelayNanos << MAX_BACKOFF_SHIFT
               : delayNanos << Math.min(task.attemptCount - 1, MAX_BACKOFF_SHIFT);
       boolean isOverdue =
