@@ -10,6 +10,10 @@ shares 0.02 and 1.0, under faults. Earlier runs on 28 VMs had shown two sources 
 and 375 ms. On 400 machines the best run within 200 ms was 800,000 events/s, and label share 1.0
 reached 250,000. No run had a wrong result.
 
+A [second campaign](#second-campaign), after fixes, delivered 1,000,000 events/s on 400 machines at a
+p99.9 of 206 and 297 ms, and 800,000 at 74 and 82 ms. It found the limit: in the large fleet, a VM
+receives only about 140 MB/s. The sections before it describe the first campaign.
+
 ## Method
 
 Commit b6794a3, 8+2, 40 features, default settings, no TLS. AMD EPYC virtual machines on shared
@@ -38,7 +42,8 @@ Plain TCP sockets, in MB/s, on the 8-core VMs:
 | Send to 400 peers; receive from 400 (a slow VM) | 1 each | 740; 185 | |
 
 A slow receiver was slow from all three senders tried; 9 of 21 8-core VMs were of that kind. Later
-runs left them out, so the figures below are from **selected** machines.
+runs left them out, so the figures below are from **selected** machines. The second campaign showed
+that the speed belongs to the pair, not to the receiver.
 
 ## 40 processors, two per 2-core VM
 
@@ -136,7 +141,8 @@ a backlog drained through them at 3.8 million results/s.
 
 ### What belongs to the product
 
-A slow VM starts each collapse, but these make it worse. None is fixed in the measured commit.
+A slow VM starts each collapse, but these make it worse. Commit 8e4f92f addresses the first
+two, with partial success when the sink's input is saturated; the other three remain.
 
 1. **Two drivers double the load when it is least affordable.** The standby judges the driver by one
    link, which also carries the results. Once that link is late, both sinks dispatch and both ship.
@@ -199,3 +205,102 @@ million results, and none was wrong.
 - **Small messages to 400 peers saturate any sink's tunnel.** On a good VM at 800,000 events/s it used
   0.59 cores with 400 processors and 0.52 with 40. The p99.9 was 150 against 65 ms, but the first of
   those runs had the shorter warm-up and its delay was in the acknowledgements.
+
+## Second campaign
+
+### What changed
+
+Commit 8e4f92f, against b6794a3:
+
+| Change | Effect by itself |
+| --- | --- |
+| Every hedge is charged to the budget, with a long backoff once it is spent | In simulation (`CongestionTest`, a saturated link into the sink), hedges fell from 91-157% of the dispatched micro-batches to 10-15%, and results rose by 38-57% |
+| The standby does not drive while checkpoints overtake it | No takeover at label share 0.02 without a fault; no help when the sink's input is saturated |
+| A proposal interval of 4 ms per source, from 8 to 24 ms | Not measured alone here |
+| Dispatches go to as few groups as the load needs | No gain shown; see below |
+| Disk buffers on huge pages | Not measured alone here |
+
+Other VMs of the same kinds, 6 sources, CUBIC. The generator warmed up for 10 to 13 s, and for 22 and
+30 s on a fresh cluster; 6 to 10 s were measured. **The goal was missed again**, and no result was wrong.
+
+### The network, corrected
+
+**Slow pairs are not slow receivers.** Of 18 VMs, each receiving from three others, most were fast
+from one sender (about 200 MB/s) and slow from another (about 60). The fast pairs formed two sets,
+with a round trip about 0.5 ms shorter inside a set. The generator, sources and sinks all came from one set.
+
+**With the 400 VMs added, a VM received only about 140 MB/s**, with plain sockets too:
+
+| Plain TCP, MB/s | Before | With the 400, no load |
+| --- | --- | --- |
+| Into the driving sink | 366 from 9 peers, while sending 443 | 145 from 6 peers |
+| One connection inside the set | 189 to 248 | 129 and 151; three connections, 108 |
+| From the generator to the 6 sources | | 768, or 128 each |
+
+Why is unknown. That one limit predicts each saturation below. A source receives 695 bytes per event, so
+six at 130 MB/s take 1.12 million events/s, and 1.5 million would need more than 8. At label share 1.0 the
+sink receives 395, so 145 MB/s allow 367,000, of which hedges and a second driver take a part. It also
+fits set D of the first campaign, whose sources stopped at 73 to 76 MB/s from the generator, half of their input.
+
+### Runs
+
+The first two have 40 processors on four 8-core VMs, with the same sources and sinks, before the 400 were added.
+
+| Processors | Label share | Offered | Delivered | Updates/s | p50 ms | p99.9 ms | Hedged | Note |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 40 | 0.02 | 1,500,000 | 1,504,000 | 5,219 | 95 | 484 | 0.4% | acknowledgements 442 ms; steal up to 1.0 |
+| 40 | 1.0 | 800,000 | 800,000 | 2,643 | 60 | 286 | 1.5% | the sink received 326 MB/s |
+| 400 | 0.02 | 800,000 | 800,000 | 2,666 | 47 | 82 | 0 | |
+| 400 | 0.02 | 800,000 | 800,000 | 2,674 | 47 | 74 | 0 | |
+| 400 | 0.02 | 1,000,000 | 1,000,000 | 2,952 | 67 | 297 | 0.9% | fresh cluster; acknowledgements 278 ms |
+| 400 | 0.02 | 1,000,000 | 1,000,000 | 2,993 | 62 | 206 | 0.1% | acknowledgements 187 ms |
+| 400 | 0.02 | 1,250,000 | 1,111,000 | 2,178 | 945 | 3,451 | 0.2% | sources received 122 to 143 MB/s |
+| 400 | 0.02 | 1,250,000 | 1,157,000 | 2,550 | 691 | 3,402 | 0 | 18 producers |
+| 400 | 0.02 | 1,500,000 | 1,115,000 | 1,723 | 3,189 | 7,049 | 0.5% | sources received 114 to 140 MB/s |
+| 400 | 1.0 | 400,000 | 255,000 | 1,271 | 6,201 | 7,803 | 21% | the other sink drove; 42 takeovers |
+| 400 | 1.0 | 600,000 | 315,000 | 944 | 9,880 | 13,345 | 14% | the sink received 142 MB/s; 11 takeovers |
+| 400 | 1.0 | 800,000 | 307,000 | 618 | 18,039 | 24,150 | 35% | 144 MB/s; 76 takeovers |
+
+At label share 0.02 an overload no longer collapses: 1.5 million offered deliver 1,115,000 with 0.5%
+hedged, where set C delivered 776,000 with 49%. The VMs differ, so not all of that is the code's. At label
+share 1.0 no offered rate was low enough to hold. The standby still took over again and again, often for
+less than 30 ms, and received 63 to 135 MB/s where the results need 11.
+
+### Faults
+
+One run of 95 s at 1,000,000 events/s and label share 0.02: 2 processors of every group killed, restarted
+8 s later, 2 others paused for 6 s, the driving sink killed and restarted, and a source killed and restarted.
+All 104 million results were right, and 1.8% of the micro-batches were hedged. **The longest output gap
+of the whole run was 174 ms**, the median latency 71 ms, and the highest 7,291 ms.
+
+The generator's timeline was not saved before its VM was released, so there is no gap or latency per
+fault. The other machines' byte counters give the output for each second:
+
+| Fault | Output, of the offered rate |
+| --- | --- |
+| Processors killed, restarted, paused, resumed | 96% or more in every second |
+| Driving sink killed | The standby drove after 84 ms; no second fell short |
+| Source killed | About 90% until it was back, 17 s later |
+
+The highest latency was in the acknowledgements (7,242 ms), and fits the source's failure: the next source
+got both shares, and could receive only a third more than its own. The other four had room for the rest.
+Processor faults at label share 1.0 were not run.
+
+### Few groups against round robin
+
+The guess was that messages to many idle peers cost a sink more than the same messages to a few busy
+ones, so `ProcessorPool` keeps the work on a small set of groups that moves through the fleet. For round
+robin, the sinks ran with `NANOS_PER_DISPATCH` and `MAX_BUSY_NANOS` at 200 s. 400 processors, 800,000
+events/s, both sinks restarted before each run; CPU is in cores:
+
+| Policy, in order | p50 ms | p99.9 ms | Sink: tunnel | JVM | steal | Mean source: tunnel | steal | Busiest processor's second, MB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Few groups | 47 | 82 | 0.42 | 0.73 | 0.13 | 0.53 | 0.28 | 8.8 |
+| Round robin | 54 | 94 | 0.46 | 0.87 | 0.60 | 0.54 | 0.43 | 1.4 |
+| Few groups | 47 | 74 | 0.43 | 0.77 | 0.15 | 0.51 | 0.22 | 8.6 |
+
+**No gain is shown.** The tunnel's cost differs by 0.04 cores or less, and the one round-robin run, 7 ms
+slower at the median, had four times the steal on its sink. Whether the policy moves the saturation rate was not tested.
+
+Five earlier runs of this comparison are void: a mistimed schedule restarted both sinks during each. Output
+stopped for 6.4 to 8.6 s, and all 71 million results were right.
