@@ -10,8 +10,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the processors of each dispatch. Work goes to as few groups as it needs, because a busy
- * connection costs less per message than an idle one, and that set moves through the fleet
+ * Chooses the processors of each dispatch. Work goes to as few groups as it needs, so that their
+ * connections do not fall idle between runs, and that set moves through the fleet
  * (journal/fleet.md). A group rotates its parity. A suspected member is replaced by a processor of
  * another group, so that the code regains its slack.
  */
