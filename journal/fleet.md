@@ -278,12 +278,13 @@ fault. The other machines' byte counters give the output for each second:
 
 | Fault | Output, of the offered rate |
 | --- | --- |
-| Processors killed, restarted, paused, resumed | 96% or more in every second |
+| Processors killed, restarted, paused, resumed | 91% or more in every second |
 | Driving sink killed | The standby drove after 84 ms; no second fell short |
-| Source killed | About 90% until it was back, 17 s later |
+| Source killed | About 88% until it was back, 17 s later |
 
 The highest latency was in the acknowledgements (7,242 ms), and fits the source's failure: the next source
-got both shares, and could receive only a third more than its own. The other four had room for the rest.
+got both shares, and could receive only a third more than its own. Even shared evenly, that rate is at the limit
+of five such sources.
 Processor faults at label share 1.0 were not run.
 
 ### Few groups against round robin
