@@ -1,9 +1,10 @@
 # The independent check
 
 The checker was a model that did not write the code. It listed the promises, read the protocol code for
-ways to break them, and checked clients' histories with a program of its own.
+ways to break them, and checked clients' histories with a program of its own. The first check ran at
+low rates on separate machines; the [second](#second-check-at-full-load) ran at full load on one.
 
-**Result.** Seven runs on separate machines acknowledged 205 million events. None was lost, repeated,
+**Result of the first check.** Seven runs on separate machines acknowledged 205 million events. None was lost, repeated,
 reordered or scored wrongly. Five defects of the product and one of the fault suite were found and
 fixed. Two time limits were missed and remain so: P5 (57 ms) and P8 (1,289 ms).
 
@@ -26,7 +27,7 @@ features, 10% labelled; one run sent 25,000. A power loss dropped unsynced write
 commits from 213cc32 to b01dc81, and the last one repeated most partitions, power losses and disk
 faults after the product's fixes.
 
-Not checked: 1.5 million events/s, 400 processors, a failed `fsync` other than on a full disk,
+Left to the second check: 1.5 million events/s and 400 processors. Not checked: a failed `fsync` other than on a full disk,
 `cluster replace-host`, the Python client and the Kafka connector. The floods were limited by the
 clients' machine and reached about 3.5 times the steady rate, so ten times the capacity was not offered.
 
@@ -80,9 +81,113 @@ Neither was repeated.
 ## Open weaknesses
 
 - The causes of the two missed limits were not isolated. In the P8 case the restarted controller, whose JVM
-  was still cold, noticed the leader's loss 540 ms after the other one.
+  was still cold, noticed the leader's loss 540 ms after the other one. The second check repeated that case twice
+  on one machine and saw at most 367 ms, which does not show that it is fixed.
 - Controllers pause at each snapshot in proportion to the retained micro-batches: 247 ms at about 85,000.
 - A quiet producer waits in the same queues as a flood. It is refused far less often, but its latency rises too.
 - If a source's own disk has space but all other holders are full, its refusal takes 2 s.
 - Nothing scans a running node's disk, so a flipped bit is found only by a read or a restart.
 - While a holder stays down, its retained records have one copy. Repair starts when it or its replacement does.
+
+## Second check, at full load
+
+The checker was again a model that did not write the code, with a new program that uses only the
+public Java client and `ecstream cluster start`. The commits were 4b6623b and 74e5816, which differ in
+a comment and the journal.
+
+**Result.** Four runs at 1.6 million events/s with 400 processors acknowledged 1,929 million events.
+None was lost, repeated, reordered or scored wrongly, and the cluster recovered from every fault by
+itself. P8 held, at 519 ms or less. **P5 was missed in 4 of 5 simultaneous kills of 80 processors (up
+to 84 ms) and in 3 of 12 restarts of them (up to 57 ms).**
+
+### Method
+
+All 407 nodes (8+2) and the clients ran on one 32-vCPU AMD EPYC virtual machine, with ext4 on one
+virtual disk and no TLS. Six open-loop producers sent columnar requests of 200 to 500 events, and a
+quiet one sent 1,000 events/s. After an outage a producer caught up on at most 1 s of its schedule.
+Rows came from a seeded pool of 500,500: 40 features, 10,000 Zipf-skewed streams, 1% missing values,
+and outliers that reach the gradient clip. Two subscriptions started on different sinks. A separate
+process sent the signals, after 40 s of warm-up.
+
+| Run | Label share | `backlog.max_bytes` | Results checked | Faults |
+| --- | --- | --- | --- | --- |
+| 1 | 0.02 | 3 GiB | 666,849,207 | Each role, empty and old disks, every node, floods, a stopped subscriber, a shared producer id |
+| 2 | 1.0 | 3 GiB | 481,590,410 | Each role, all processors, both copies erased in turn, every node with one disk erased |
+| 3 | 0.02 | default | 581,417,036 | Repeated processor faults, consecutive faults, a stopped subscriber |
+| 4 | 0.02 | default | 198,937,620 | Processors killed one at a time, as a control |
+
+Every run is reported. Beforehand, the checker detected three planted errors: a probability off by
+2e-9, a skipped update and a dropped micro-batch.
+
+### Promises
+
+| Promise | Check | Outcome |
+| --- | --- | --- |
+| P1 Saved; a node repairs an empty or old disk by itself | Every acknowledged event has a result. With input retained, each source lost its disk as soon as the other [reported its repair](../docs/operations.md#lost-or-damaged-disk); likewise the sinks with results retained | Held |
+| P2 Exactly once | Offsets and each producer's sequence are consecutive, also when a subscriber reopens. Streams, ids and labels are those sent | Held |
+| P2 Same bytes from either sink; a released offset is an error | A hash of every field of every micro-batch, compared between the subscriptions. 32 million retained results were read again from a single sink, also after its disk was erased | Held |
+| Opening a producer id fences the earlier instance | Two processes took one id from each other four times. Each exception's sequence equals the next instance's start and the change in the results | Held |
+| P3 Order | Each of 4.2 million requests is in a later micro-batch than every request acknowledged before it was sent | Held |
+| P4 Exact model version, P6 Accuracy, `model export`, `batch.max_events` | Sequential SGD in float64, written from the formulas, gives every version, every probability within 1e-9 and the exported model | Held; worst error 8.0e-13 |
+| P5 No pause | The longest output gap at either subscriber is at most 50 ms | **Missed**, see below |
+| P5 Output resumes beyond r | 3, 5, 7 and all processors of each group | Held |
+| P7 Backpressure | Sampled `backlog_bytes` stays within the bound. A flood is refused first. No source or sink exceeded 3.9 GiB resident | Held |
+| P8 Failover within 1 s; service with a source and a sink down | The longest gap in output, and in each producer's acknowledgements | Held. The 200 ms goal was missed, by up to 117 ms |
+| Another `cluster_id` is rejected | A producer with a wrong id | Held |
+
+Not checked: power loss (SIGKILL keeps unsynced writes), partitions, full or damaged disks, TLS, other
+codes, optimizers and losses, bit equality with `replay`, malformed input, model import, resizing,
+`cluster replace-host`, the CSV commands, the dashboard, the Python client and the Kafka connector.
+The first check covers some of them at low rates. Throughput and latency percentiles were not measured.
+
+### Worst pauses at full load
+
+A node stayed paused or down for 2 to 4 s, plus its start.
+
+| Fault | Acknowledgements, ms | Output, ms |
+| --- | --- | --- |
+| None, 60 s in total | 26 | 53 |
+| 2 processors of each group paused or resumed, or stopped for 30 of every 40 ms | 26 | 35 |
+| The same killed at once | 114 | **59, 68, 84, 56**, 50 |
+| Control: killed at once after 3 s of pause | 79 | **75**, 48, **64** |
+| Control: killed 25 ms apart, four times | 27 | 24 |
+| The same restarted, 12 times | 69 | **57, 52, 51**; otherwise at most 43 |
+| 3 of each group killed and restarted; 5 or 7 paused | 45 | 106 |
+| All processors paused for 2.5 s | 114 | 2,559 |
+| All processors killed, and restarted after 2 s | 593 | 4,254 |
+| Source paused | 199 | 139 |
+| Source killed | 317 | 195 |
+| Source returns, also with an empty or old disk | 98 | 85 |
+| Sink paused | 72 | 216 |
+| Sink killed | 103 | 219 |
+| Sink returns, also with an empty or old disk | 72 | 58 |
+| Follower paused or killed; a controller returns, also with an empty or old disk | 57 | 43 |
+| Leader paused | 519 | 434 |
+| Leader killed, also 2 s after another controller's restart | 367 | 313 |
+| Source and driving sink paused or killed together | 268 | 183 |
+| Every node killed and restarted, with or without one source's disk; includes the start of the processes | 12,072 | 19,734 |
+| All processors paused for 24 s, while each source lost its disk; 3 GiB bound | 17,404 | 23,810 |
+| A subscriber stopped for 60 s, default bound: no refusal | 41 | 32 |
+| The same with 3 GiB: the six fast producers were refused, the quiet one never | 420 | 41 |
+| A subscriber stopped while each sink lost its disk, default bound | 2,960 | 437 |
+| The same with 3 GiB | 9,107 | 6,016 |
+| Flood of 8 producers; 2.6 million events/s accepted | 934 | 136 |
+| Two processes with one producer id | 38 | 30 |
+
+### Findings at full load
+
+- **The P5 misses at a kill point to the shared host.** Killing processors that were already out of
+  use gives the same gap, acknowledgements stall too although they involve no processor, and killing
+  one process at a time gives none. [throughput.md](throughput.md) traced such stalls to the kernel
+  freeing the processes' memory. The cause of the misses at a restart, and of the 53 ms without a
+  fault, was not isolated.
+- **P8 needs room in the backlog.** While a subscriber is stopped and one sink is down, input is
+  retained at about 550 MB/s, so the default bound lasts about 15 s. The refusals are those of P7.
+- **A flood delays a quiet producer.** The flood was refused after 0.2 s and the quiet producer after
+  0.6 s: 209 times against 8,090, with a worst latency of 2.0 s.
+- **By reading the changes since b6794a3:** with the hedge budget spent, a run without slack waited
+  400 ms instead of 25 for a piece that a restarted processor had lost. That was not reproduced, and
+  4b6623b fixes it. No way to a wrong result was found in the processor selection, the standby's
+  takeover, the I/O buffers or the cluster id check.
+- **The simulation is as strict as before.** `Scenario` draws the same random numbers in the same
+  order, and `SimulatedNetwork` adds no delay and draws nothing unless a test sets a bandwidth limit.
