@@ -45,3 +45,22 @@ parity left waits at most half of the setting ([simulation.md](simulation.md)). 
 not to choose 200, and the congested network is the reason not to choose 20.
 
 With 50, a 10-minute run at 1.5 million events/s hedged 714 of 1.87 million micro-batches.
+
+## A budget that leaked
+
+On saturated VMs, hedges reached 20 to 43% of the micro-batches against a budget of 10%
+([fleet.md](fleet.md)). One unit of budget paid for a whole run, the balance stopped at zero, and the
+runs behind the oldest were free. `CongestionTest` reproduces it with a bandwidth limit per sender.
+Results delivered in 3 simulated seconds, and hedges per dispatched micro-batch in the last half:
+
+| Saturated link, two seeds each | Before | Every hedge charged; 400 ms backoff in debt (chosen) |
+| --- | --- | --- |
+| Manifests, 2.5 MB/s | 158,938 (91%), 50,896 (185%) | 218,949 (10%), 87,350 (28%) |
+| Manifests, 1.5 MB/s | 77,833 (157%), 30,387 (278%) | 122,371 (15%), 43,983 (41%) |
+| Pieces, 6 MB/s | 185,356 (8%), 155,872 (26%) | 185,356 (8%), 154,500 (17%) |
+| Pieces, 4 MB/s | 102,923 (31%), 82,172 (34%) | 106,756 (9%), 71,895 (51%, the standby drove too) |
+
+The test keeps the first seed of three rows; the second seed shows that the budget can still be
+exceeded. A first version backed off only while replies kept arriving. It failed on a slow link, where
+one message takes longer than the hedge delay and so looks like silence. With queues of over a second,
+neither version holds the budget. A run without slack keeps its short delay even in debt, for P5.

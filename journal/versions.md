@@ -37,7 +37,7 @@ chain in memory. One run each; `coded` fell behind in all of them, and the other
 The load did not fill the micro-batches of the last two rows: they averaged about 1,700 and 65 events.
 
 - `coded` takes 0.9 to 1.8 ms per update even on loopback. Across VMs, with a round trip of about
-  4 ms under load, it gave about 232 updates/s.
+  4 ms under load, it gave about 232 updates/s, a lower bound like every rate printed under overload.
 - The guess was that wide rows or large micro-batches would favour `coded`, by spreading the
   gradient's arithmetic. Neither did: the round trip costs more than that arithmetic.
 - `coded` wins only in bytes. Sources send 826 per event against 1,142, and 19,400 against 27,300
