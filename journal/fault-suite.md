@@ -1,7 +1,7 @@
 # The benchmark's checker and the fault suite
 
-Every figure here is from one 32-core machine with ext4 that other work kept at a load average of
-45 to 190. The pauses are therefore upper bounds, not the product's figures.
+Except in the last section, every figure is from one 32-core machine with ext4 that other work kept
+at a load average of 45 to 190. The pauses are therefore upper bounds, not the product's figures.
 
 ## Checking every result without storing the input
 
@@ -83,3 +83,51 @@ One test run failed with a source that had exited without a message. The kernel'
 4 GB heaps killed for lack of memory in those seconds, while several clusters shared the machine. A
 suite process that ran then also ended without a message, and the log did not list it; that remains
 unexplained, and the same seed passed with 1 GB heaps.
+
+## Thirty minutes with the pause limits
+
+Commit 8e4f92f, `ecstream chaos --duration 1800 --rate 20000`, with the default 27 nodes and pause limits.
+Each run had an 8-core AMD EPYC VM with ext4 to itself, and was made once.
+
+| Options | Faults | Results checked | Mean CPU | Violations |
+| --- | --- | --- | --- | --- |
+| `--seed 1` | 110 | 85.5 million | 75% | **1**: `OUTPUT_HAS_NO_PAUSE` |
+| `--seed 2 --tls --label-share 1.0` | 97 | 69.4 million | 77% | 0 |
+
+**Seed 1 failed**: in one of its five `kill_processors` faults, output paused for 53 ms, against a limit
+of 50. Acknowledgements, which need no processor, paused for 64 ms in the same fault. That suggests a
+shortage of CPU, but the cause was not established. No result was lost, duplicated or wrong.
+
+The rate was meant to leave the VM under 60% CPU, and none did. In six trials of 40 to 50 s with
+`--faults none`, CPU use began at over 90% while the JVMs compiled, and fell to 66 to 74% at 1,000, 5,000
+and 20,000 events/s alike (about 60% with 10 processors). So the default rate was chosen, before the runs. Two of the three trials with TLS
+and label share 1.0 exceeded the 50 ms limit without a fault, 3 and 2 times, first with 64 and 56 ms.
+
+Longest pauses in ms, over 4 or 5 faults of each kind. Those of many seconds are from faults that
+stop every processor, for which no limit applies.
+
+| Fault | Seed 1: acknowledgements | output | Seed 2: acknowledgements | output |
+| --- | --- | --- | --- | --- |
+| `none` | 34 | 27 | 46 | 31 |
+| `kill_processors` | 64 | 53 | 50 | 49 |
+| `pause_processors` | 80 | 44 | 38 | 36 |
+| `excess_processors` | 55 | 50 | 55 | 48 |
+| `kill_all_processors` | 212 | 16,239 | 163 | 19,295 |
+| `kill_source` | 160 | 149 | 111 | 76 |
+| `pause_source` | 181 | 191 | 123 | 61 |
+| `kill_sink` | 109 | 199 | 75 | 116 |
+| `pause_sink` | 97 | 153 | 80 | 138 |
+| `kill_leader` | 370 | 319 | 366 | 359 |
+| `pause_leader` | 481 | 373 | 499 | 437 |
+| `any_node` | 371 | 351 | 119 | 105 |
+| `source_and_sink` | 165 | 222 | 167 | 119 |
+| `rolling_restart` | 336 | 357 | 545 | 361 |
+| `kill_cluster` | 14,648 | 17,483 | 14,387 | 22,205 |
+| `empty_disk` | 278 | 260 | 275 | 249 |
+| `old_disk` | 121 | 109 | 87 | 206 |
+| `successive_disk_loss` | 565 | 25,072 | 355 | 317 |
+| `flipped_bits` | 229 | 20,858 | 444 | 22,265 |
+| `stalled_subscriber` | 429 | 280 | 514 | 400 |
+| `flood` | 151 | 116 | 547 | 485 |
+| `duplicate_producer_id` | 81 | 73 | 73 | 49 |
+| `malformed_frames` | 189 | 72 | 39 | 26 |
