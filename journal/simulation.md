@@ -44,7 +44,8 @@ CPU or bandwidth limits. Simulated gaps show protocol delays only.
 Seeds 0 to 9,999 at commit cfce9eb: no failure, 62 million events checked bit for bit, in 200 s on 8
 threads of a busy machine. The longest gap was 36.7 ms under processor faults (970 runs), and 634 ms
 under failover (1,022 runs), where the model's elections take up to 600 ms. The 200 default seeds take
-41 s on 2 cores.
+41 s on 2 cores. The same seeds at dd00a0c, the code of 0.2.0: no failure, 61 million events, and
+gaps of 31.5 and 675 ms.
 
 ## Bugs found
 
