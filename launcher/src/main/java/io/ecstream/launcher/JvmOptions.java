@@ -8,6 +8,7 @@ import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.processor.ProcessorRole;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -67,12 +68,6 @@ final class JvmOptions {
           case SOURCE, SINK -> createDataNodeOptions(config, node);
           case PROCESSOR -> createProcessorOptions(config, node);
         });
-    if (node.role() == NodeRole.PROCESSOR) {
-      boolean sharesCores =
-          countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR))
-              > Runtime.getRuntime().availableProcessors();
-      options.addAll(sharesCores ? SHARED_CORE_OPTIONS : createProcessorCompilerOptions());
-    }
     options.addAll(getOverrides(node.role()));
     return options;
   }
@@ -98,8 +93,11 @@ final class JvmOptions {
 
   private static List<String> createProcessorOptions(ClusterConfig config, NodeConfig node) {
     long processorCount = countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR));
-    long coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / processorCount);
-    return List.of(
+    int hostCoreCount = Runtime.getRuntime().availableProcessors();
+    long coreCount = Math.max(1, hostCoreCount / processorCount);
+    List<String> options = new ArrayList<>();
+    Collections.addAll(
+        options,
         "-XX:+UseSerialGC",
         // Survivor spaces of 4 MB hold the pieces in flight, so that they are not promoted.
         "-Xms32m",
@@ -117,6 +115,9 @@ final class JvmOptions {
         // Returns the memory that the compilers have freed, about 10 MB.
         "-XX:TrimNativeHeapInterval=10000",
         "-XX:ReservedCodeCacheSize=48m");
+    options.addAll(
+        processorCount > hostCoreCount ? SHARED_CORE_OPTIONS : createProcessorCompilerOptions());
+    return options;
   }
 
   /**
