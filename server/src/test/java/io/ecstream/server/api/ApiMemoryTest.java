@@ -33,6 +33,7 @@ import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -92,25 +93,32 @@ class ApiMemoryTest {
   @Test
   void refusesSubscribersBeyondTheBudgetUntilOneLeaves() throws IOException {
     AtomicInteger acceptedCount = new AtomicInteger();
+    AtomicInteger cancelledCount = new AtomicInteger();
     ManagedChannel channel =
         startServer(
             new ResultsGrpc.ResultsImplBase() {
               @Override
               public void subscribe(
                   SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
+                ((ServerCallStreamObserver<?>) observer)
+                    .setOnCancelHandler(cancelledCount::incrementAndGet);
                 acceptedCount.incrementAndGet();
               }
             });
 
+    // gRPC does not order different calls, so each step waits until the server has seen the last.
     ClientCall<?, ?> first = startSubscriber(channel);
+    waitUntil("the first call is accepted", () -> acceptedCount.get() == 1);
     startSubscriber(channel);
+    waitUntil("the second call is accepted", () -> acceptedCount.get() == 2);
     startSubscriber(channel);
-
-    waitUntil("a call is refused", () -> !closeCodes.isEmpty());
+    waitUntil("the third call is refused", () -> !closeCodes.isEmpty());
     assertThat(closeCodes).containsExactly(Status.Code.RESOURCE_EXHAUSTED);
+
     first.cancel("the subscriber leaves", null);
+    waitUntil("the server has seen the cancellation", () -> cancelledCount.get() == 1);
     startSubscriber(channel);
-    waitUntil("the next call is accepted", () -> acceptedCount.get() == 3);
+    waitUntil("the fourth call is accepted", () -> acceptedCount.get() == 3);
   }
 
   private boolean runRoleTasks() {
