@@ -9,6 +9,10 @@ import io.grpc.ServerCallHandler;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,14 +32,18 @@ abstract class FakeNode implements AutoCloseable {
 
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private @Nullable Server server;
+  private @Nullable EventLoopGroup group;
   private int port;
 
   abstract List<BindableService> createServices();
 
   void start() throws IOException {
+    group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     var builder =
-        NettyServerBuilder.forAddress(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+            .channelType(NioServerSocketChannel.class)
+            .bossEventLoopGroup(group)
+            .workerEventLoopGroup(group);
     createServices().forEach(builder::addService);
     server = builder.intercept(this::checkClusterId).build().start();
     port = server.getPort();
@@ -43,6 +51,8 @@ abstract class FakeNode implements AutoCloseable {
 
   void kill() throws InterruptedException {
     Objects.requireNonNull(server).shutdownNow().awaitTermination();
+    // A closed NIO channel keeps its port until its selector next selects or is closed.
+    Objects.requireNonNull(group).shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
   }
 
   String getAddress() {
@@ -68,6 +78,7 @@ abstract class FakeNode implements AutoCloseable {
   public void close() {
     Objects.requireNonNull(server).shutdownNow();
     timer.shutdownNow();
+    var unused = Objects.requireNonNull(group).shutdownGracefully();
   }
 
   private <Q, R> ServerCall.Listener<Q> checkClusterId(
