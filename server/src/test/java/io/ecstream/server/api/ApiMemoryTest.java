@@ -57,6 +57,12 @@ class ApiMemoryTest {
   /** A call starts with two tasks, and 32 requests are read ahead. */
   private static final int STALLED_TASK_COUNT = 34;
 
+  /**
+   * Reading resumes with 8 requests. If all 8 arrived before the role took more, the call would
+   * stall again and reserve a second flow-control window, which exceeds {@link #BUDGET_BYTES}.
+   */
+  private static final int REQUEST_COUNT = 32 + 7;
+
   private final Queue<Runnable> roleTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Status.Code> closeCodes = new ConcurrentLinkedQueue<>();
   private final List<Runnable> cleanups = new ArrayList<>();
@@ -131,7 +137,7 @@ class ApiMemoryTest {
   private ClientCall<ProduceRequest, ?> startProducer(
       ManagedChannel channel, ProduceRequest request) {
     ClientCall<ProduceRequest, ?> call = startCall(channel, IngestGrpc.getProduceMethod());
-    for (int requestIndex = 0; requestIndex < 40; requestIndex++) {
+    for (int requestIndex = 0; requestIndex < REQUEST_COUNT; requestIndex++) {
       call.sendMessage(request);
     }
     return call;
