@@ -3,10 +3,16 @@ package io.ecstream.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ecstream.protocol.v1.ListSubscriptionsRequest;
+import io.ecstream.protocol.v1.ResultsGrpc;
+import io.grpc.CallOptions;
+import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -103,12 +109,16 @@ class ClusterIdTest {
 
   @Test
   void anAcceptedCallResetsEarlierMismatches() throws Exception {
-    try (AdminClient admin = new AdminClient(config)) {
-      for (FakeSink mismatchedSink : sinks) {
+    // One call at a time: the hedged attempts of an AdminClient may complete in any order.
+    try (NodeChannels channels = new NodeChannels("sink", config.sinkAddresses(), config)) {
+      for (int mismatchedIndex = 0; mismatchedIndex < sinks.size(); mismatchedIndex++) {
         sinks.forEach(sink -> sink.clusterId = "original");
-        mismatchedSink.clusterId = "replacement";
+        sinks.get(mismatchedIndex).clusterId = "replacement";
 
-        assertThat(admin.listSubscriptions().getSubscriptionsList()).hasSize(1);
+        Status mismatch = callSink(channels, mismatchedIndex);
+        assertThat(mismatch.getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(mismatch.getDescription()).isEqualTo(MISMATCH);
+        assertThat(callSink(channels, 1 - mismatchedIndex)).isEqualTo(Status.OK);
       }
     }
   }
@@ -117,6 +127,21 @@ class ClusterIdTest {
   void rejectsAnIdThatGrpcWouldDropFromTheHeaders() {
     assertThatThrownBy(() -> config.withClusterId("original\n"))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private static Status callSink(NodeChannels channels, int sinkIndex) throws InterruptedException {
+    try {
+      ClientCalls.futureUnaryCall(
+              channels.createCall(
+                  sinkIndex,
+                  ResultsGrpc.getListSubscriptionsMethod(),
+                  CallOptions.DEFAULT.withWaitForReady()),
+              ListSubscriptionsRequest.getDefaultInstance())
+          .get();
+      return Status.OK;
+    } catch (ExecutionException e) {
+      return Status.fromThrowable(e);
+    }
   }
 
   private static void replaceNodes(List<FakeNode> replacedNodes) throws Exception {
