@@ -43,6 +43,8 @@ final class FakeSource extends FakeNode {
     if (isSilent || !isHealthy || request.getFirstSequence() >= ignoredSequence) {
       return;
     }
+    // Read before the commit, which a test may observe and then reset losesResponses.
+    boolean isResponseLost = losesResponses;
     ProduceResponse response =
         request.getFirstSequence() < refusedSequence
             ? order.applyRequest(request)
@@ -51,7 +53,7 @@ final class FakeSource extends FakeNode {
                 .setFirstSequence(request.getFirstSequence())
                 .setMessage("backlog is full")
                 .build();
-    if (!losesResponses) {
+    if (!isResponseLost) {
       sendResponse(responses, response);
     }
   }
