@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.JavaProcess;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -11,15 +12,17 @@ import java.nio.file.Path;
 
 /** A single-node Kafka cluster in its own process, on free loopback ports. */
 record KafkaBroker(JavaProcess process, String address) implements AutoCloseable {
+  /**
+   * Below the ephemeral range and the ports of local clusters, so that no other socket takes a port
+   * before the broker binds it. The pid separates concurrent test runs.
+   */
+  private static final int FIRST_PORT = 10_000 + (int) (ProcessHandle.current().pid() % 3_000) * 2;
+
   /** Returns before the broker listens; Kafka's clients retry until it does. */
   static KafkaBroker start(Path directory) throws IOException, InterruptedException {
-    String address;
-    String controllerAddress;
-    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        ServerSocket second = new ServerSocket(0, 1, first.getInetAddress())) {
-      address = "127.0.0.1:" + first.getLocalPort();
-      controllerAddress = "127.0.0.1:" + second.getLocalPort();
-    }
+    int port = findFreePort(FIRST_PORT);
+    String address = "127.0.0.1:" + port;
+    String controllerAddress = "127.0.0.1:" + findFreePort(port + 1);
     Path properties =
         Files.writeString(
             directory.resolve("server.properties"),
@@ -48,5 +51,15 @@ record KafkaBroker(JavaProcess process, String address) implements AutoCloseable
   @Override
   public void close() {
     process.close();
+  }
+
+  private static int findFreePort(int firstPort) throws IOException {
+    for (int port = firstPort; ; port++) {
+      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (BindException inUse) {
+        // Try the next port.
+      }
+    }
   }
 }
