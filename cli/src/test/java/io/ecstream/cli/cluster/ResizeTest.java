@@ -56,7 +56,8 @@ class ResizeTest {
 
       runner.runSuccessfully("cluster resize cluster --processors 9");
       waitForWork("processor-8");
-      assertThat(fetchPage("/status")).contains("processor-8");
+      // The work may come from sink-0: each sink reloads the file on its own timer.
+      await().atMost(TIMEOUT).until(() -> fetchPage("/status").contains("processor-8"));
       assertThat(fetchPage("/")).contains("<title>ecstream</title>");
 
       long removedPid = findPid("processor-8");
