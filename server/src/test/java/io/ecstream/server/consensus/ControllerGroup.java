@@ -121,9 +121,11 @@ final class ControllerGroup implements AutoCloseable {
   /** Commits new entries, and checks that the leader has kept all earlier ones. */
   void commitEntries(int entryCount) {
     for (int index = 0; index < entryCount; index++) {
-      String entry = "entry-" + nextEntryNumber++;
       Interval retryInterval = new Interval(2000);
-      waitUntil(entry + " is committed", () -> tryCommit(entry, retryInterval));
+      List<String> attempts = new ArrayList<>();
+      waitUntil(
+          "entry-" + nextEntryNumber + " or a retry is committed",
+          () -> tryCommit(attempts, retryInterval));
     }
   }
 
@@ -188,17 +190,19 @@ final class ControllerGroup implements AutoCloseable {
     stopAll();
   }
 
-  private boolean tryCommit(String entry, Interval retryInterval) {
+  /** Succeeds only with the last of {@code attempts}: no earlier one can be applied after it. */
+  private boolean tryCommit(List<String> attempts, Interval retryInterval) {
     TestController leader = getController(waitForLeader());
     List<String> entries = leader.getEntries();
-    if (entries.contains(entry)) {
+    if (!attempts.isEmpty() && entries.contains(attempts.getLast())) {
       assertThat(entries.subList(0, Math.min(entries.size(), committedEntries.size())))
           .isEqualTo(committedEntries);
       committedEntries = entries;
       return true;
     }
     if (retryInterval.tryRestart(System.nanoTime())) {
-      leader.submitEntry(entry);
+      attempts.add("entry-" + nextEntryNumber++);
+      leader.submitEntry(attempts.getLast());
     }
     return false;
   }
