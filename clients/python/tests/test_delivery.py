@@ -112,6 +112,9 @@ def test_a_full_backlog_times_out_and_the_send_is_resumed(
     with Producer(cluster.read_config(), "flood") as producer, ThreadPoolExecutor() as executor:
         remainder = frame.iloc[producer.committed_sequence :]
         sending = executor.submit(producer.send, remainder, timeout_seconds=TIMEOUT_SECONDS)
+        # A subscriber that starts earlier may keep the backlog below its bound.
+        while producer.refusal_count == 0 and not sending.done():
+            time.sleep(0.001)
         assert_delivered_once(subscriber, frame)
         assert sending.result() == len(frame)
         assert producer.refusal_count > 0
