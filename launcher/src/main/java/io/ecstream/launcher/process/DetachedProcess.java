@@ -47,6 +47,8 @@ public record DetachedProcess(long pid, long startTicks) {
     } catch (NumberFormatException e) {
       throw new IOException("bash did not start " + command.getFirst() + "; see " + logFile, e);
     }
+    // The shell's exit terminates a job that is stopped, so no signal may precede it.
+    shell.onExit().join();
     DetachedProcess process =
         new DetachedProcess(pid, ProcessStat.read(pid).map(ProcessStat::startTicks).orElse(0L));
     try {
