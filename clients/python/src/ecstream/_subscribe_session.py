@@ -88,7 +88,7 @@ class SubscribeSession:
             self._switch_sink("reports that it cannot make progress")
 
     def _handle_end(self, call: grpc.Call) -> None:
-        # One sink may lag or have lost its disk, so a rejection is final only when it is repeated.
+        # A lagging sink may end an open call wrongly, but rejects a new one only on current state.
         self._rejection_count += not self._nodes.record_failure(self._index, call)
         if self._rejection_count < len(self._nodes):
             self._switch_sink(describe_status(call))

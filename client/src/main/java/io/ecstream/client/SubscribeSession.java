@@ -191,7 +191,9 @@ final class SubscribeSession {
     }
   }
 
-  /** One sink may lag or have lost its disk, so a rejection is final only when it is repeated. */
+  /**
+   * A lagging sink may end an open call wrongly, but it rejects a new one only on current state.
+   */
   private void handleClose(Status status) {
     call = null;
     String description = NodeChannels.describeStatus(status);

@@ -21,6 +21,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
@@ -31,6 +32,7 @@ final class FakeSink extends FakeNode {
   final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
   final List<Long> importTokens = new CopyOnWriteArrayList<>();
   final AtomicLong sentEventCount = new AtomicLong();
+  final AtomicBoolean rejectsNextCall = new AtomicBoolean();
   volatile long endOffset;
   volatile long position;
   volatile long retainedOffset;
@@ -88,7 +90,7 @@ final class FakeSink extends FakeNode {
           new AtomicLong(request.hasFirstOffset() ? request.getFirstOffset() : position);
       if (!request.getSubscription().equals("default")) {
         responses.onError(Status.NOT_FOUND.asException());
-      } else if (offset.get() < retainedOffset) {
+      } else if (rejectsNextCall.getAndSet(false) || offset.get() < retainedOffset) {
         responses.onError(
             Status.OUT_OF_RANGE
                 .withDescription("first retained offset is " + retainedOffset)

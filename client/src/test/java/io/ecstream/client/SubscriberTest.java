@@ -96,10 +96,13 @@ class SubscriberTest {
   }
 
   @Test
-  void reportsAnOffsetOnlyWhenNoSinkRetainsIt() throws Exception {
-    first.retainedOffset = 50;
+  void reportsAReleasedOffsetOnlyWhenTheRejectionIsRepeated() throws Exception {
+    first.rejectsNextCall.set(true);
+    // The silent sink accepts no call, so the first one is asked until it has rejected one.
+    second.isSilent = true;
     Subscriber.open(config, "default", 10).close();
-    second.retainedOffset = 50;
+    assertThat(first.rejectsNextCall).isFalse();
+    sinks.forEach(sink -> sink.retainedOffset = 50);
 
     assertThatThrownBy(() -> Subscriber.open(config, "default", 10))
         .isInstanceOf(OffsetReleasedException.class)
