@@ -13,11 +13,13 @@ import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,7 +34,7 @@ class ConfigGeneratorTest {
   @TempDir Path directory;
 
   @Test
-  void givesConcurrentlyCreatedClustersDisjointPortsBelowTheEphemeralRange() throws Exception {
+  void givesConcurrentlyCreatedClustersDisjointPortsOutsideTheEphemeralRange() throws Exception {
     List<Callable<LocalCluster>> creations = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
       Path path = directory.resolve("cluster-" + index);
@@ -45,7 +47,15 @@ class ConfigGeneratorTest {
       }
     }
 
-    assertThat(ports).doesNotHaveDuplicates().allMatch(port -> port >= 16_384 && port < 32_768);
+    try (Scanner range =
+        new Scanner(Path.of("/proc/sys/net/ipv4/ip_local_port_range"), StandardCharsets.UTF_8)) {
+      int firstEphemeralPort = range.nextInt();
+      int lastEphemeralPort = range.nextInt();
+      assertThat(ports)
+          .doesNotHaveDuplicates()
+          .allMatch(port -> port >= 16_384)
+          .noneMatch(port -> port >= firstEphemeralPort && port <= lastEphemeralPort);
+    }
   }
 
   @Test

@@ -54,7 +54,6 @@ final class AttemptSender {
   int dispatchTasks(List<BatchTask> tasks, long nowNanos) {
     int start = 0;
     while (start < tasks.size()) {
-
       String holderId = selectHolder(tasks.get(start), nowNanos);
       long runBytes = tasks.get(start).position.getRecord().getPayloadBytes();
       int end = start + 1;

@@ -38,7 +38,6 @@ final class HedgeControl {
   private double budgetBatches = MAX_BUDGET_BATCHES;
   private double roundTripNanos = 1e6;
   private long lastProgressNanos;
-
   private long lastCheckNanos;
 
   HedgeControl(
