@@ -77,6 +77,12 @@ final class JvmOptions {
     return text.isEmpty() ? List.of() : List.of(text.split("\\s+"));
   }
 
+  /** Returns whether the host of {@code node} has more processors than cores. */
+  static boolean doProcessorsShareCores(ClusterConfig config, NodeConfig node) {
+    return countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR))
+        > Runtime.getRuntime().availableProcessors();
+  }
+
   private static List<String> createDataNodeOptions(ClusterConfig config, NodeConfig node) {
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
@@ -93,8 +99,7 @@ final class JvmOptions {
 
   private static List<String> createProcessorOptions(ClusterConfig config, NodeConfig node) {
     long processorCount = countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR));
-    int hostCoreCount = Runtime.getRuntime().availableProcessors();
-    long coreCount = Math.max(1, hostCoreCount / processorCount);
+    long coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / processorCount);
     List<String> options = new ArrayList<>();
     Collections.addAll(
         options,
@@ -116,7 +121,9 @@ final class JvmOptions {
         "-XX:TrimNativeHeapInterval=10000",
         "-XX:ReservedCodeCacheSize=48m");
     options.addAll(
-        processorCount > hostCoreCount ? SHARED_CORE_OPTIONS : createProcessorCompilerOptions());
+        doProcessorsShareCores(config, node)
+            ? SHARED_CORE_OPTIONS
+            : createProcessorCompilerOptions());
     return options;
   }
 
