@@ -66,6 +66,10 @@ final class RaftWarmUp {
         }
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
+      // A follower that closes before its leader logs an error for every later append.
+      if (first.isLeader()) {
+        first.close();
+      }
     }
   }
 
