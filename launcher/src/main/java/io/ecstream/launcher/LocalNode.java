@@ -19,6 +19,7 @@ import java.util.Optional;
 /** One node with its pid file and log. It keeps no state, so any process can manage the node. */
 record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient monitoring) {
   private static final String START_MARKER = "--- started at ";
+  private static final String FATAL_ERROR_MARKER = "\necstream: ";
   private static final int LOG_EXCERPT_BYTES = 3000;
 
   String getId() {
@@ -67,7 +68,10 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
     return new NodeStatus(config, process.get().pid(), state);
   }
 
-  /** Returns an exception with {@code problem} and the end of the output since the last start. */
+  /**
+   * Returns an exception with {@code problem} and the node's fatal error, or without one, the end
+   * of its output since the last start.
+   */
   IOException createFailure(String problem) throws IOException {
     Path logFile = directory.getLogFile(getId());
     String message = "node " + getId() + " " + problem;
@@ -80,8 +84,10 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
       log.seek(length - tail.length);
       log.readFully(tail);
       String text = new String(tail, StandardCharsets.UTF_8);
-      // Drops the marker's line, or else the first line, which may be incomplete.
-      int excerptIndex = text.indexOf('\n', text.lastIndexOf(START_MARKER)) + 1;
+      int markerIndex =
+          Math.max(text.lastIndexOf(START_MARKER), text.lastIndexOf(FATAL_ERROR_MARKER));
+      // Without a marker, this drops the first line, which may be incomplete.
+      int excerptIndex = text.indexOf('\n', markerIndex) + 1;
       return new IOException(
           message + "; the end of " + logFile + ":\n" + text.substring(excerptIndex).strip());
     }
