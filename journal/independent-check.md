@@ -2,7 +2,8 @@
 
 The checker was a model that did not write the code. It listed the promises, read the protocol code for
 ways to break them, and checked clients' histories with a program of its own. The first check ran at
-low rates on separate machines; the [second](#second-check-at-full-load) ran at full load on one.
+low rates on separate machines; the [second](#second-check-at-full-load) and the
+[third](#third-check-with-processors-at-a-lower-priority) ran at full load on one.
 
 **Result of the first check.** Seven runs on separate machines acknowledged 205 million events. None was lost, repeated,
 reordered or scored wrongly. Five defects of the product and one of the fault suite were found and
@@ -191,3 +192,61 @@ A node stayed paused or down for 2 to 4 s, plus its start.
   takeover, the I/O buffers or the cluster id check.
 - **The simulation is as strict as before.** `Scenario` draws the same random numbers in the same
   order, and `SimulatedNetwork` adds no delay and draws nothing unless a test sets a bandwidth limit.
+
+## Third check, with processors at a lower priority
+
+Another model that did not write the code checked commit dc5a72e, where processors that share cores run
+under `nice -n 5`. The program, machine and load were those of the [second check](#method), with a label
+share of 0.02. Its list of promises still matches the README and the guarantees. Each run was made once.
+
+**Result.** None of 1,167 million acknowledged events was lost, repeated, reordered or scored wrongly.
+**P5 was still missed, in 3 of 11 simultaneous kills of 80 processors (up to 81 ms)**, but in none of 11 restarts.
+
+| Run | `backlog.max_bytes` | Results checked | Faults |
+| --- | --- | --- | --- |
+| 1 | 3 GiB | 676,476,236 | Those of the second check's run 1 |
+| 2 | default | 490,647,528 | 2 processors of each group paused, resumed, killed at once and restarted, ten times |
+
+| Promise | Outcome |
+| --- | --- |
+| P1 Saved, P2 Exactly once, fencing, `cluster_id` | Held. 8 million retained results were read again from a single sink |
+| P3 Order | Held for 2.6 million requests |
+| P4 Exact model version, P6 Accuracy | Held; worst error 5.1e-13 |
+| P5 No pause | **Missed** at kills. Output resumed by itself beyond r |
+| P7 Backpressure | Held. The flood was refused after 0.2 s, the quiet producer after 0.6 s. No source or sink exceeded 3.7 GiB resident |
+| P8 Failover | Held, at 317 ms or less. The 200 ms goal was missed, by up to 91 ms |
+
+| Fault | Acknowledgements, ms | Output, ms |
+| --- | --- | --- |
+| None, 15 s in each run | 76 | 32; 65 |
+| 2 processors of each group paused or resumed, 11 times | 28 | 49.8 |
+| The same killed at once (run 1; run 2) | 100 | 30; **76**, 27, 29, **81**, 20, 30, 37, 43, **52**, 46 |
+| The same restarted (run 1; run 2) | 41 | 25; 34, 32, 25, 29, 24, 30, 24, 32, 21, 42 |
+| 3 of each group killed and restarted; 5 paused | 69 | 80 |
+| All processors paused for 2.5 s | 81 | 2,566 |
+| Source paused, killed or returning, also with an empty or old disk | 291 | 266 |
+| Sink, likewise | 126 | 221 |
+| Controller, likewise | 317 | 312 |
+| Source and driving sink together | 146 | 124 |
+| Every node killed and restarted; includes the start of the processes | 11,455 | 19,985 |
+| A subscriber stopped for 60 s; the fast producers were refused after 39 s, the quiet one after 49 s | 514 | 45 |
+| Flood of 8 producers | 643 | 55 |
+
+Each P5 miss began within 100 ms of the kill and coincided with a gap of 62 to 100 ms in acknowledgements,
+which involve no processor. That again points to the shared host. Misses were rarer than in the second
+check, but the two commits did not run alternately, so this does not measure the priority's gain. The
+cause of the 65 ms without a fault was not isolated.
+
+Not checked: what the second check left out, and the further faults and the label share of 1.0 of its runs 2 to 4.
+
+### Replaced tests
+
+Reading the product's changes since 645eaa7 found no defect. Four replaced tests ran with an injected delay or
+a planted defect; the other test changes since ccb309d were only read, and are as strict.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `ControllerGroup` (0665ae2) | Yes. With a commit delayed by 2.5 s it fails, and the new one passes | Yes. It detects a skipped snapshot and entries that are applied twice |
+| `test_delivery.py` (6d86be1) | Yes. With the send delayed by 3 s it fails, and the new one passes | Yes. It fails if refusals are not counted |
+| `SubscriberTest` (653c3b0) | Yes, by reading: it required an answer within 100 ms | **No.** Both detect a client that reports the first rejection, but only the old one detects a client that repeats the call on the same sink |
+| `ApiMemoryTest` (6991bc0) | **Only in part.** With a slow role thread it fails, and the new one passes. But the cause is in the product: `ProduceRequestObserver` reserves another 8 MiB window at each stall of one call, whose buffer is one window. The error is retryable and loses nothing | It detects a leaked window, a missing reservation and a call that never resumes. Its 39 requests avoid the second stall, so it no longer covers that |
