@@ -77,12 +77,6 @@ final class JvmOptions {
     return text.isEmpty() ? List.of() : List.of(text.split("\\s+"));
   }
 
-  /** Returns whether the host of {@code node} has more processors than cores. */
-  static boolean doProcessorsShareCores(ClusterConfig config, NodeConfig node) {
-    return countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR))
-        > Runtime.getRuntime().availableProcessors();
-  }
-
   private static List<String> createDataNodeOptions(ClusterConfig config, NodeConfig node) {
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
@@ -99,7 +93,8 @@ final class JvmOptions {
 
   private static List<String> createProcessorOptions(ClusterConfig config, NodeConfig node) {
     long processorCount = countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR));
-    long coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / processorCount);
+    int hostCoreCount = Runtime.getRuntime().availableProcessors();
+    long coreCount = Math.max(1, hostCoreCount / processorCount);
     List<String> options = new ArrayList<>();
     Collections.addAll(
         options,
@@ -121,9 +116,7 @@ final class JvmOptions {
         "-XX:TrimNativeHeapInterval=10000",
         "-XX:ReservedCodeCacheSize=48m");
     options.addAll(
-        doProcessorsShareCores(config, node)
-            ? SHARED_CORE_OPTIONS
-            : createProcessorCompilerOptions());
+        processorCount > hostCoreCount ? SHARED_CORE_OPTIONS : createProcessorCompilerOptions());
     return options;
   }
 

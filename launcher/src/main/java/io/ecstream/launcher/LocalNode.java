@@ -1,7 +1,6 @@
 package io.ecstream.launcher;
 
 import io.ecstream.launcher.process.DetachedProcess;
-import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.ConfigException;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.node.LogRotator;
@@ -30,7 +29,7 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
     return DetachedProcess.find(directory.getPidFile(getId()));
   }
 
-  void startProcess(ClusterConfig clusterConfig, List<String> cacheOptions) throws IOException {
+  void startProcess(List<String> command) throws IOException {
     if (config.httpAddress() == null) {
       throw new ConfigException(
           "node " + getId() + " needs an http_address, through which its start is observed");
@@ -48,12 +47,9 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
         START_MARKER + Instant.now() + "\n",
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
-    List<String> options = new ArrayList<>(cacheOptions);
-    options.add("-D" + LogRotator.LOG_FILE_PROPERTY + "=" + logFile.toAbsolutePath());
-    List<String> command =
-        NodeCommandLine.createWithOptions(
-            directory.getConfigFile(), clusterConfig, config, options);
-    DetachedProcess.start(command, logFile, directory.getPidFile(getId()));
+    List<String> rotatingCommand = new ArrayList<>(command);
+    rotatingCommand.add(1, "-D" + LogRotator.LOG_FILE_PROPERTY + "=" + logFile.toAbsolutePath());
+    DetachedProcess.start(rotatingCommand, logFile, directory.getPidFile(getId()));
   }
 
   NodeStatus queryStatus() {

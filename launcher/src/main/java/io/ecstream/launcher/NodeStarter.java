@@ -56,7 +56,7 @@ final class NodeStarter {
         processors.add(node);
       } else {
         // Not throttled, because these roles wait for each other.
-        startIfStopped(node);
+        startIfStopped(node, createCommand(node));
       }
     }
     if (!mayBeUnderLoad && processors.size() >= MIN_PROCESSOR_COUNT_FOR_CACHE) {
@@ -66,7 +66,7 @@ final class NodeStarter {
     int concurrency = mayBeUnderLoad ? Math.max(1, coreCount / CORES_PER_RESTART) : coreCount;
     for (int index = 0; index < processors.size(); index++) {
       waitForStartingCount(concurrency - 1);
-      startIfStopped(processors.get(index));
+      startIfStopped(processors.get(index), createCommand(processors.get(index)));
       reportProgress("starting processor " + (index + 1) + " of " + processors.size());
     }
     waitForStartingCount(0);
@@ -78,7 +78,13 @@ final class NodeStarter {
     if (cache.isEmpty() || processor.findProcess().isPresent()) {
       return;
     }
-    startIfStopped(processor, cache.get().getTrainingOptions());
+    startIfStopped(
+        processor,
+        NodeCommandLine.createWithOptions(
+            directory.getConfigFile(),
+            config,
+            processor.config(),
+            cache.get().getTrainingOptions()));
     waitForStartingCount(0);
     reportProgress("creating the processors' ahead-of-time cache, once per build");
     cache.get().finishTraining(processor.findProcess().orElseThrow());
@@ -91,14 +97,14 @@ final class NodeStarter {
     }
   }
 
-  private void startIfStopped(LocalNode node) throws IOException {
-    startIfStopped(node, NodeCommandLine.getCacheOptions(config, node.config()));
+  private List<String> createCommand(LocalNode node) {
+    return NodeCommandLine.create(directory.getConfigFile(), config, node.getId());
   }
 
-  private void startIfStopped(LocalNode node, List<String> cacheOptions) throws IOException {
+  private void startIfStopped(LocalNode node, List<String> command) throws IOException {
     try (var _ = ExclusiveFileLock.acquire(directory.getLockFile())) {
       if (node.findProcess().isEmpty()) {
-        node.startProcess(config, cacheOptions);
+        node.startProcess(command);
       }
     }
     startingNodes.add(new StartingNode(node, System.nanoTime()));

@@ -28,7 +28,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--print-command",
-      description = "Print the node's command, one argument per line, instead of running it.")
+      description = "Print the java command, one argument per line, instead of running it.")
   private boolean printsCommand;
 
   @Override

@@ -20,8 +20,8 @@ public final class SystemCalls {
       Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno"));
   private static final MethodHandle KILL =
       linkFunction("kill", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
-  private static final MethodHandle EXECVP =
-      linkFunction("execvp", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+  private static final MethodHandle EXECV =
+      linkFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
 
   private SystemCalls() {}
 
@@ -46,7 +46,7 @@ public final class SystemCalls {
       for (int index = 0; index < command.size(); index++) {
         arguments.setAtIndex(ADDRESS, index, arena.allocateFrom(command.get(index)));
       }
-      int errno = callFunction(EXECVP, arena.allocateFrom(command.getFirst()), arguments);
+      int errno = callFunction(EXECV, arena.allocateFrom(command.getFirst()), arguments);
       throw new IOException("cannot execute " + command.getFirst() + " (errno " + errno + ")");
     }
   }
