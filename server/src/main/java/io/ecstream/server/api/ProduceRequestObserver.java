@@ -34,6 +34,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   private final SourceRole source;
   private final RequestPreparer preparer;
   private final Semaphore byteBudget;
+  private final WindowReservation window;
   private final ServerCallStreamObserver<ProduceResponse> observer;
   private final GrpcResponseStream<ProduceResponse> responses;
   private final ProduceCall call;
@@ -43,9 +44,6 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
 
   /** Requests that gRPC may still deliver. At 0 it buffers the following ones. */
   private final AtomicInteger requestedCount = new AtomicInteger(READ_AHEAD_REQUESTS);
-
-  /** The budget held for gRPC's buffer until reading resumes. Role thread only. */
-  private int heldWindowBytes;
 
   /** gRPC thread only. */
   private boolean isDiscarding;
@@ -60,6 +58,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
     this.source = source;
     this.preparer = preparer;
     this.byteBudget = byteBudget;
+    window = new WindowReservation(byteBudget);
     this.observer = observer;
     responses =
         new GrpcResponseStream<>(
@@ -76,12 +75,14 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
       return;
     }
     int requestBytes = request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
-    int windowBytes = requestedCount.decrementAndGet() == 0 ? estimateWindowBytes(request) : 0;
-    if (!byteBudget.tryAcquire(requestBytes + windowBytes)) {
-      // Only the role thread may end the call, and it is behind; until then, nothing is buffered.
-      isDiscarding = true;
-      observer.request(Integer.MAX_VALUE);
-      environment.execute(() -> responses.close(OVERLOADED));
+    if (!byteBudget.tryAcquire(requestBytes)) {
+      endOverloadedCall();
+      return;
+    }
+    boolean beginsStall = requestedCount.decrementAndGet() == 0;
+    if (beginsStall && !window.tryBeginStall(estimateWindowBytes(request))) {
+      byteBudget.release(requestBytes);
+      endOverloadedCall();
       return;
     }
     Runnable handler = prepareHandler(request);
@@ -89,7 +90,9 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
         () -> {
           handler.run();
           byteBudget.release(requestBytes);
-          heldWindowBytes += windowBytes;
+          if (beginsStall) {
+            window.endStall();
+          }
           takenCount++;
           requestMore();
         });
@@ -103,6 +106,13 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   @Override
   public void onCompleted() {
     environment.execute(call::finishInput);
+  }
+
+  /** Only the role thread may end the call, and it is behind; until then, nothing is buffered. */
+  private void endOverloadedCall() {
+    isDiscarding = true;
+    observer.request(Integer.MAX_VALUE);
+    environment.execute(() -> responses.close(OVERLOADED));
   }
 
   private static int estimateWindowBytes(ProduceRequest request) {
@@ -128,9 +138,8 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   }
 
   private void requestMore() {
-    if (heldWindowBytes > 0 && (responses.isReady() || responses.isClosed())) {
-      byteBudget.release(heldWindowBytes);
-      heldWindowBytes = 0;
+    if (responses.isReady() || responses.isClosed()) {
+      window.releaseUnlessStalled();
     }
     if (takenCount >= READ_AHEAD_REQUESTS / 4 && responses.isReady()) {
       requestedCount.addAndGet(takenCount);

@@ -54,14 +54,11 @@ import org.junit.jupiter.api.Test;
 class ApiMemoryTest {
   private static final int BUDGET_BYTES = 11 << 20;
 
+  private static final ProduceRequest REQUEST =
+      ProduceRequest.newBuilder().setCursor(ByteString.copyFrom(new byte[64 << 10])).build();
+
   /** A call starts with two tasks, and 32 requests are read ahead. */
   private static final int STALLED_TASK_COUNT = 34;
-
-  /**
-   * Reading resumes with 8 requests. If all 8 arrived before the role took more, the call would
-   * stall again and reserve a second flow-control window, which exceeds {@link #BUDGET_BYTES}.
-   */
-  private static final int REQUEST_COUNT = 32 + 7;
 
   private final Queue<Runnable> roleTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Status.Code> closeCodes = new ConcurrentLinkedQueue<>();
@@ -76,14 +73,12 @@ class ApiMemoryTest {
   void endsTheCallsThatExceedTheBudgetAndThenRegainsAllOfIt() throws IOException {
     Semaphore budget = new Semaphore(BUDGET_BYTES);
     ManagedChannel channel = startServer(createIngestService(budget));
-    ProduceRequest request =
-        ProduceRequest.newBuilder().setCursor(ByteString.copyFrom(new byte[64 << 10])).build();
 
-    ClientCall<ProduceRequest, ?> first = startProducer(channel, request);
+    ClientCall<ProduceRequest, ?> first = startProducer(channel);
     waitUntil("the first call has stalled", () -> roleTasks.size() == STALLED_TASK_COUNT);
-    int fittingCount = budget.availablePermits() / (request.getSerializedSize() + 512);
+    int fittingCount = budget.availablePermits() / (REQUEST.getSerializedSize() + 512);
     for (int callIndex = 0; callIndex < 3; callIndex++) {
-      startProducer(channel, request);
+      startProducer(channel);
     }
     // Each of these calls also has two tasks that start it and one that ends it.
     waitUntil("all are read", () -> roleTasks.size() >= STALLED_TASK_COUNT + fittingCount + 3 * 3);
@@ -93,6 +88,26 @@ class ApiMemoryTest {
     first.halfClose();
     waitUntil("every call has ended", () -> runRoleTasks() && closeCodes.size() == 4);
     assertThat(closeCodes).last().isEqualTo(Status.Code.OK);
+    assertThat(budget.availablePermits()).isEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  void chargesOneWindowToACallThatStallsTwice() throws IOException {
+    Semaphore budget = new Semaphore(BUDGET_BYTES);
+    ClientCall<?, ?> call = startProducer(startServer(createIngestService(budget)));
+    waitUntil("the call has stalled", () -> roleTasks.size() == STALLED_TASK_COUNT);
+    int stalledBudgetBytes = budget.availablePermits();
+
+    // After the two start tasks, taking 8 requests lets the last 8 arrive.
+    for (int taskIndex = 0; taskIndex < 2 + 8; taskIndex++) {
+      roleTasks.remove().run();
+    }
+    waitUntil("the call has stalled again", () -> roleTasks.size() == STALLED_TASK_COUNT - 2);
+    assertThat(budget.availablePermits()).isEqualTo(stalledBudgetBytes);
+
+    call.halfClose();
+    waitUntil("the call has ended", () -> runRoleTasks() && !closeCodes.isEmpty());
+    assertThat(closeCodes).containsExactly(Status.Code.OK);
     assertThat(budget.availablePermits()).isEqualTo(BUDGET_BYTES);
   }
 
@@ -134,11 +149,10 @@ class ApiMemoryTest {
     return true;
   }
 
-  private ClientCall<ProduceRequest, ?> startProducer(
-      ManagedChannel channel, ProduceRequest request) {
+  private ClientCall<ProduceRequest, ?> startProducer(ManagedChannel channel) {
     ClientCall<ProduceRequest, ?> call = startCall(channel, IngestGrpc.getProduceMethod());
-    for (int requestIndex = 0; requestIndex < REQUEST_COUNT; requestIndex++) {
-      call.sendMessage(request);
+    for (int requestIndex = 0; requestIndex < 40; requestIndex++) {
+      call.sendMessage(REQUEST);
     }
     return call;
   }
