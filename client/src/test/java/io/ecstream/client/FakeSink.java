@@ -33,6 +33,7 @@ final class FakeSink extends FakeNode {
   final List<Long> importTokens = new CopyOnWriteArrayList<>();
   final AtomicLong sentEventCount = new AtomicLong();
   final AtomicBoolean rejectsNextCall = new AtomicBoolean();
+  final AtomicLong subscribeCallCount = new AtomicLong();
   volatile long endOffset;
   volatile long position;
   volatile long retainedOffset;
@@ -86,6 +87,7 @@ final class FakeSink extends FakeNode {
   private final class ResultsService extends ResultsGrpc.ResultsImplBase {
     @Override
     public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> responses) {
+      subscribeCallCount.incrementAndGet();
       AtomicLong offset =
           new AtomicLong(request.hasFirstOffset() ? request.getFirstOffset() : position);
       if (!request.getSubscription().equals("default")) {

@@ -102,6 +102,7 @@ class SubscriberTest {
     second.isSilent = true;
     Subscriber.open(config, "default", 10).close();
     assertThat(first.rejectsNextCall).isFalse();
+    await().until(() -> second.subscribeCallCount.get() > 0);
     sinks.forEach(sink -> sink.retainedOffset = 50);
 
     assertThatThrownBy(() -> Subscriber.open(config, "default", 10))
