@@ -49,9 +49,9 @@ runs of 18 s at 1.5 million events/s, then one at 3 million.
 | p99.9, ms | 74, 86, 211 | 100, 200, refusals |
 | Hedged micro-batches | 0, 0, 9 | 65, 102, 147 |
 
-The first trial's gain did not recur, and at 3 million events/s each run was worse than the one before
-it. The hedges suggest that live processors then wait for a core. The independent check with `nice` still missed P5
-in 3 of 11 kills.
+The first trial's gain did not recur. At 3 million events/s, `nice` was worse in all three pairs, and its
+hedges suggest that live processors then wait for a core. The independent check with `nice` still
+missed P5 in 3 of 11 kills.
 
 ## Left open
 
