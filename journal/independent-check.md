@@ -2,8 +2,9 @@
 
 The checker was a model that did not write the code. It listed the promises, read the protocol code for
 ways to break them, and checked clients' histories with a program of its own. The first check ran at
-low rates on separate machines; the [second](#second-check-at-full-load) and the
-[third](#third-check-with-processors-at-a-lower-priority) ran at full load on one.
+low rates on separate machines; the [second](#second-check-at-full-load), the
+[third](#third-check-with-processors-at-a-lower-priority) and the
+[fourth](#fourth-check-after-the-last-fixes) ran at full load on one.
 
 **Result of the first check.** Seven runs on separate machines acknowledged 205 million events. None was lost, repeated,
 reordered or scored wrongly. Five defects of the product and one of the fault suite were found and
@@ -250,3 +251,52 @@ a planted defect; the other test changes since ccb309d were only read, and are a
 | `test_delivery.py` (6d86be1) | Yes. With the send delayed by 3 s it fails, and the new one passes | Yes. It fails if refusals are not counted |
 | `SubscriberTest` (653c3b0) | Yes, by reading: it required an answer within 100 ms | **No.** Both detect a client that reports the first rejection, but only the old one detects a client that repeats the call on the same sink |
 | `ApiMemoryTest` (6991bc0) | **Only in part.** With a slow role thread it fails, and the new one passes. But the cause is in the product: `ProduceRequestObserver` reserves another 8 MiB window at each stall of one call, whose buffer is one window. The error is retryable and loses nothing | It detects a leaked window, a missing reservation and a call that never resumes. Its 39 requests avoid the second stall, so it no longer covers that |
+
+## Fourth check, after the last fixes
+
+Another model that did not write the code checked commit 223ecbd, where processors have the default priority
+again. It repeated the two runs of the [third check](#third-check-with-processors-at-a-lower-priority),
+once each and unchanged, with 651,748,306 and 490,992,361 results checked.
+
+**Result.** None of 1,143 million acknowledged events was lost, repeated, reordered or scored wrongly.
+**P5 was missed in 7 of 11 simultaneous kills of 80 processors (up to 101 ms) and in 1 of 11 restarts (70 ms).**
+
+| Promise | Outcome |
+| --- | --- |
+| P1 Saved, P2 Exactly once, fencing, `cluster_id` | Held. 8 million retained results were read again from a single sink |
+| P3 Order | Held for 2.5 million requests |
+| P4 Exact model version, P6 Accuracy | Held; worst error 5.7e-13 |
+| P5 No pause | **Missed** in run 2. Output resumed by itself beyond r |
+| P7 Backpressure | Held. The quiet producer was not refused before the flood. No source or sink exceeded 3.7 GiB resident |
+| P8 Failover | Held, at 337 ms or less. The 200 ms goal was missed, by up to 137 ms |
+
+| Fault | Acknowledgements, ms | Output, ms |
+| --- | --- | --- |
+| None, 15 s in each run | 28 | 34; 41 |
+| 2 processors of each group paused or resumed, 11 times | 37 | 46 |
+| The same killed at once (run 1; run 2) | 111 | 31; **50.2**, **73**, **76**, **91**, **97**, 20, 31, 30, **101**, **83** |
+| The same restarted (run 1; run 2) | 59 | 35; 23, 42, 49.8, 49, 46, 27, 35, **70**, 30, 26 |
+| Source paused, killed or returning, also with an empty or old disk | 337 | 235 |
+| Sink, likewise | 71 | 248 |
+| Controller, likewise | 328 | 277 |
+| Source and driving sink together | 181 | 177 |
+| Every node killed and restarted; includes the start of the processes | 11,873 | 19,287 |
+
+Each miss at a kill began within 100 ms of it, and acknowledgements then paused for 54 to 111 ms too. The miss
+at a restart came 16 s into it with no such pause, and its cause was not isolated. Misses were more frequent
+than with the lower priority (3 and 0 of 11), but the two commits did not run alternately.
+
+### The third check's two findings
+
+- **One window per call: fixed.** Reading the change found no interleaving of the gRPC thread and the role
+  thread that leaks or omits a reservation, or that fails `ApiMemoryTest` wrongly. That test fails with the
+  previous `ProduceRequestObserver`, and passes with the new one, also with 20 ms added to each role task.
+- **`SubscriberTest`: fixed only in part.** When the whole class runs, it detects a client that repeats a
+  rejected call on the same sink. But its new assertion, that the second sink received a call, depends on the
+  client's silence timeout of 100 ms in two ways:
+  - **It can pass with that defect**, because a timeout on the first sink also causes a call to the second.
+    It passed when the method ran alone in a new JVM, and with the first sink's event loop blocked for 1 s.
+  - **It can fail with a correct client**, which cancels its call to the second sink if the connection is
+    not established in time. It failed with the second sink's event loop blocked for 1 s.
+
+Not checked: what the third check left out. The reverted launcher code was run but not read.
