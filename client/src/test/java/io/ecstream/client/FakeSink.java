@@ -20,8 +20,8 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
@@ -32,8 +32,7 @@ final class FakeSink extends FakeNode {
   final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
   final List<Long> importTokens = new CopyOnWriteArrayList<>();
   final AtomicLong sentEventCount = new AtomicLong();
-  final AtomicBoolean rejectsNextCall = new AtomicBoolean();
-  final AtomicLong subscribeCallCount = new AtomicLong();
+  volatile CompletableFuture<Boolean> subscribeGate = CompletableFuture.completedFuture(true);
   volatile long endOffset;
   volatile long position;
   volatile long retainedOffset;
@@ -87,12 +86,12 @@ final class FakeSink extends FakeNode {
   private final class ResultsService extends ResultsGrpc.ResultsImplBase {
     @Override
     public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> responses) {
-      subscribeCallCount.incrementAndGet();
+      subscribeGate.join();
       AtomicLong offset =
           new AtomicLong(request.hasFirstOffset() ? request.getFirstOffset() : position);
       if (!request.getSubscription().equals("default")) {
         responses.onError(Status.NOT_FOUND.asException());
-      } else if (rejectsNextCall.getAndSet(false) || offset.get() < retainedOffset) {
+      } else if (offset.get() < retainedOffset) {
         responses.onError(
             Status.OUT_OF_RANGE
                 .withDescription("first retained offset is " + retainedOffset)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.ecstream.protocol.v1.SubscribeRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -96,13 +97,26 @@ class SubscriberTest {
   }
 
   @Test
-  void reportsAReleasedOffsetOnlyWhenTheRejectionIsRepeated() throws Exception {
-    first.rejectsNextCall.set(true);
-    // The silent sink accepts no call, so the first one is asked until it has rejected one.
-    second.isSilent = true;
-    Subscriber.open(config, "default", 10).close();
-    assertThat(first.rejectsNextCall).isFalse();
-    await().until(() -> second.subscribeCallCount.get() > 0);
+  void asksTheOtherSinkAfterARejection() throws Exception {
+    first.retainedOffset = 50;
+    first.subscribeGate = new CompletableFuture<>();
+    try (NodeChannels channels = new NodeChannels("sink", config.sinkAddresses(), config)) {
+      SubscribeSession session =
+          new SubscribeSession(
+              channels,
+              SubscribeRequest.newBuilder().setSubscription("default").setFirstOffset(10).build());
+
+      // The session gets no further tick, so no silence timeout can make it switch sinks.
+      channels.executeAndWait(session::handleTick);
+      // After its reopen delay, it opens the next call without a tick.
+      channels.schedule(() -> first.subscribeGate.complete(true), 100);
+
+      assertThat(session.getFirstOffset().get()).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void reportsAnOffsetThatNoSinkRetains() {
     sinks.forEach(sink -> sink.retainedOffset = 50);
 
     assertThatThrownBy(() -> Subscriber.open(config, "default", 10))
