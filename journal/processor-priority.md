@@ -50,8 +50,11 @@ runs of 18 s at 1.5 million events/s, then one at 3 million.
 | Hedged micro-batches | 0, 0, 9 | 65, 102, 147 |
 
 The first trial's gain did not recur. At 3 million events/s, `nice` was worse in all three pairs, and its
-hedges suggest that live processors then wait for a core. The independent check with `nice` still
-missed P5 in 3 of 11 kills.
+hedges suggest that live processors then wait for a core.
+
+The independent checks point the other way: with `nice` they missed P5 in 3 of 11 kills (up to 81 ms),
+and without it in 7 of 11 (up to 101 ms). Those runs did not alternate. So `nice` may help on a machine
+where the gaps are long, but it does not keep P5 there either, and it costs the highest rate.
 
 ## Left open
 
