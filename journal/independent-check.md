@@ -300,3 +300,6 @@ than with the lower priority (3 and 0 of 11), but the two commits did not run al
     not established in time. It failed with the second sink's event loop blocked for 1 s.
 
 Not checked: what the third check left out. The reverted launcher code was run but not read.
+
+`SubscriberTest` then got `asksTheOtherSinkAfterARejection`, which uses no silence timeout. A fifth model
+confirmed that it detects both planted clients, and passes with either sink blocked for 1 s.

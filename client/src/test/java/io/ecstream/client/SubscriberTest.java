@@ -109,7 +109,16 @@ class SubscriberTest {
       // The session gets no further tick, so no silence timeout can make it switch sinks.
       channels.executeAndWait(session::handleTick);
       // After its reopen delay, it opens the next call without a tick.
-      channels.schedule(() -> first.subscribeGate.complete(true), 100);
+      channels.executeAndWait(
+          () -> {
+            long openedMillis = channels.getClockMillis();
+            channels.setTickListener(
+                () -> {
+                  if (channels.getClockMillis() - openedMillis >= 100) {
+                    first.subscribeGate.complete(true);
+                  }
+                });
+          });
 
       assertThat(session.getFirstOffset().get()).isEqualTo(10);
     }
