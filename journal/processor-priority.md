@@ -15,7 +15,7 @@ the 50 ms of P5. Acknowledgements stalled too, although they need no processor.
   thirds of that was the page allocator's lock. A processor frees about 5,300 small pages, 2,500 of
   them the writable part of its class archive.
 - **The other nodes wait for a core.** During a gap of 86 ms, `/proc/PID/task/TID/schedstat` showed
-  threads of every source, sink and controller waiting 12 to 36 ms at a time in a run queue. An event
+  threads of the sources, sinks and controllers waiting 12 to 36 ms at a time in a run queue. An event
   passes through several of them. In five other kills, a real-time probe on every core was never
   delayed by 20 ms, so disabled interrupts alone do not explain the gaps.
 
@@ -58,6 +58,6 @@ where the gaps are long, but it does not keep P5 there either, and it costs the 
 
 ## Left open
 
-- Two gaps after a restart, of 45 and 29 ms, coincided with a source's disk thread waiting 29 and
+- Two gaps after a restart, of 45 and 29 ms, coincided with a node's disk thread waiting 29 and
   26 ms in a run queue while other cores were idle. Why it waited was not established.
 - Not tried: fewer small pages per processor. Huge pages for `malloc` could replace about a quarter of them.
