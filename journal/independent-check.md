@@ -4,7 +4,7 @@ The checker was a model that did not write the code. It listed the promises, rea
 ways to break them, and checked clients' histories with a program of its own. The first check ran at
 low rates on separate machines; the [second](#second-check-at-full-load), the
 [third](#third-check-with-processors-at-a-lower-priority) and the
-[fourth](#fourth-check-after-the-last-fixes) ran at full load on one.
+[fourth](#fourth-check-at-the-default-priority) ran at full load on one.
 
 **Result of the first check.** Seven runs on separate machines acknowledged 205 million events. None was lost, repeated,
 reordered or scored wrongly. Five defects of the product and one of the fault suite were found and
@@ -252,7 +252,7 @@ a planted defect; the other test changes since ccb309d were only read, and are a
 | `SubscriberTest` (653c3b0) | Yes, by reading: it required an answer within 100 ms | **No.** Both detect a client that reports the first rejection, but only the old one detects a client that repeats the call on the same sink |
 | `ApiMemoryTest` (6991bc0) | **Only in part.** With a slow role thread it fails, and the new one passes. But the cause is in the product: `ProduceRequestObserver` reserves another 8 MiB window at each stall of one call, whose buffer is one window. The error is retryable and loses nothing | It detects a leaked window, a missing reservation and a call that never resumes. Its 39 requests avoid the second stall, so it no longer covers that |
 
-## Fourth check, after the last fixes
+## Fourth check, at the default priority
 
 Another model that did not write the code checked commit 223ecbd, where processors have the default priority
 again. It repeated the two runs of the [third check](#third-check-with-processors-at-a-lower-priority),

@@ -62,3 +62,19 @@ rounds at a load average of 56 to 93 starved both versions and showed nothing.
   limited only by file descriptors.
 - A controller's remaining CPU time is spread over Ratis's threads; the hand-offs between them were
   not reduced.
+
+## A conflicting entry 0
+
+`ChaosCommandTest` failed in one of three runs on 2 slow cores; that run's log was not kept. Of ten
+runs of the same faults on 1 or 2 cores, some beside busy loops, five passed, four were ended after
+560 s, and one stopped committing at `pause_leader`. The first guess was starvation, but a leader had
+stayed in charge for 310 s, with a responsive follower whose next index alternated between 0 and 1.
+
+That follower had led in term 3, and was deposed before it had replicated its entry 0. Ratis 3.3.1's
+`effectiveCommitIndex` uses index 0, not -1, for a request without a previous entry. So a heartbeat
+made the follower commit its conflicting entry, which it could then never replace. The cluster ran on
+two controllers until one of them was paused. Entry 0 holds only the Raft configuration, so no data
+was affected.
+
+`RewindingLogAppender` now limits the commit index of such a request to its last entry.
+`ConflictingFirstEntryTest` failed in 1 of 6 repetitions before that.
