@@ -1,5 +1,6 @@
 package io.ecstream.server.status;
 
+import io.ecstream.server.runtime.NodeLiveness;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

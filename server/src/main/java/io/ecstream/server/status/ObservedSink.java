@@ -2,9 +2,11 @@ package io.ecstream.server.status;
 
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.EnumNames;
+import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.scoring.ScoringMetrics;
 import io.ecstream.server.sink.SinkRole;
@@ -141,11 +143,20 @@ public final class ObservedSink implements Role {
         sink.getPosition().getNextOffset(),
         state.getBacklogBytes(),
         config.settings().maxBacklogBytes(),
-        liveness.listNodes(nowNanos),
+        liveness.getNodes().stream().map(node -> describeNode(node, nowNanos)).toList(),
         state.getSubscriptions().listSubscriptions().stream()
             .map(entry -> new SubscriptionLag(entry.getName(), entry.getPosition(), entry.getLag()))
             .toList(),
         history.listSamples());
+  }
+
+  private ClusterStatus.Node describeNode(NodeConfig node, long nowNanos) {
+    return new ClusterStatus.Node(
+        node.id(),
+        EnumNames.format(node.role()),
+        node.group(),
+        node.httpAddress(),
+        EnumNames.format(liveness.getState(node.id(), nowNanos)));
   }
 
   private long getUptimeMs(long nowNanos) {

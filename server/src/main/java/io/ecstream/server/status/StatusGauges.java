@@ -3,6 +3,7 @@ package io.ecstream.server.status;
 import io.ecstream.core.model.Loss;
 import io.ecstream.server.config.EnumNames;
 import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.status.ClusterStatus.Sample;
 import io.ecstream.server.status.ClusterStatus.SubscriptionLag;
 import io.micrometer.core.instrument.Gauge;

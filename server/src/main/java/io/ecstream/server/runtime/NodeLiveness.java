@@ -1,20 +1,17 @@
-package io.ecstream.server.status;
+package io.ecstream.server.runtime;
 
-import io.ecstream.server.config.EnumNames;
 import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.runtime.Interval;
-import io.ecstream.server.runtime.Network;
-import io.ecstream.server.runtime.PeerMonitor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Tracks which nodes answer, also in an idle cluster, by pinging those that are silent. Unlike
- * {@link PeerMonitor} it steers no work, so its timeout is long enough not to flap under load.
+ * {@link PeerMonitor} it steers no dispatches, so its timeout is long enough not to flap under
+ * load.
  */
-final class NodeLiveness {
-  enum State {
+public final class NodeLiveness {
+  public enum State {
     UP,
     /** Connected but silent: paused, overloaded or cut off. */
     UNRESPONSIVE,
@@ -38,11 +35,11 @@ final class NodeLiveness {
   private List<NodeConfig> nodes = List.of();
   private int sliceIndex;
 
-  NodeLiveness(Network network) {
+  public NodeLiveness(Network network) {
     this.network = network;
   }
 
-  void replaceNodes(List<NodeConfig> newNodes, long nowNanos) {
+  public void replaceNodes(List<NodeConfig> newNodes, long nowNanos) {
     Map<String, Peer> previousPeers = Map.copyOf(peers);
     nodes = newNodes;
     peers.clear();
@@ -53,14 +50,14 @@ final class NodeLiveness {
     }
   }
 
-  void recordMessage(String senderId, long nowNanos) {
+  public void recordMessage(String senderId, long nowNanos) {
     Peer peer = peers.get(senderId);
     if (peer != null) {
       peer.lastMessageNanos = nowNanos;
     }
   }
 
-  void poll(long nowNanos) {
+  public void poll(long nowNanos) {
     if (!scanInterval.tryRestart(nowNanos)) {
       return;
     }
@@ -73,24 +70,22 @@ final class NodeLiveness {
     }
   }
 
-  List<ClusterStatus.Node> listNodes(long nowNanos) {
-    return nodes.stream()
-        .map(
-            node ->
-                new ClusterStatus.Node(
-                    node.id(),
-                    EnumNames.format(node.role()),
-                    node.group(),
-                    node.httpAddress(),
-                    EnumNames.format(getState(node.id(), nowNanos))))
-        .toList();
+  public List<NodeConfig> getNodes() {
+    return nodes;
   }
 
-  private State getState(String nodeId, long nowNanos) {
+  public State getState(String nodeId, long nowNanos) {
     if (!network.isConnected(nodeId)) {
       return State.DOWN;
     }
-    return isSilent(nodeId, TIMEOUT_NANOS, nowNanos) ? State.UNRESPONSIVE : State.UP;
+    return hasTimedOut(nodeId, nowNanos) ? State.UNRESPONSIVE : State.UP;
+  }
+
+  /**
+   * Returns whether {@code nodeId}, connected or not, has sent nothing for {@link #TIMEOUT_NANOS}.
+   */
+  public boolean hasTimedOut(String nodeId, long nowNanos) {
+    return isSilent(nodeId, TIMEOUT_NANOS, nowNanos);
   }
 
   private boolean isSilent(String nodeId, long durationNanos, long nowNanos) {
