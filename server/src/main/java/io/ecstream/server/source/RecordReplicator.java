@@ -40,6 +40,7 @@ final class RecordReplicator {
     boolean isSyncedLocally;
     boolean hasFailedLocally;
     @Nullable Target target;
+    boolean isSendRefused;
     long waitStartNanos;
     @Nullable String remoteHolderId;
 
@@ -173,7 +174,10 @@ final class RecordReplicator {
     return true;
   }
 
-  /** A target that confirms other records is only behind, and a second copy would add to that. */
+  /**
+   * Sends the record again if the send was refused or timed out. A target that confirms other
+   * records gets the longer timeout, because a duplicate would add to its load.
+   */
   private void hedgeCopy(PendingRecord pending, long nowNanos) {
     if (pending.remoteHolderId != null) {
       return;
@@ -181,7 +185,8 @@ final class RecordReplicator {
     Target target = pending.target;
     if (target != null && environment.getNetwork().isConnected(target.nodeId)) {
       long waitNanos = pending.isSyncedLocally ? nowNanos - pending.waitStartNanos : 0;
-      if (Math.min(waitNanos, nowNanos - target.lastSyncNanos) >= SILENCE_NANOS) {
+      if (pending.isSendRefused
+          || Math.min(waitNanos, nowNanos - target.lastSyncNanos) >= SILENCE_NANOS) {
         targets.penalizeTarget(target.nodeId, nowNanos);
       } else if (waitNanos < LOSS_NANOS) {
         return;
@@ -195,8 +200,9 @@ final class RecordReplicator {
     Target target = targets.selectTarget(pending.target, nowNanos);
     pending.assignTarget(target);
     pending.waitStartNanos = nowNanos;
-    environment
-        .getNetwork()
-        .send(target.nodeId, NodeMessage.newBuilder().setStoreRecord(pending.record).build());
+    pending.isSendRefused =
+        !environment
+            .getNetwork()
+            .send(target.nodeId, NodeMessage.newBuilder().setStoreRecord(pending.record).build());
   }
 }

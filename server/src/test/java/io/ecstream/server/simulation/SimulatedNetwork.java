@@ -43,6 +43,9 @@ public final class SimulatedNetwork {
   /** When each sender's link has carried the bandwidth-limited messages so far. */
   private final Map<String, Long> idleNanosBySender = new HashMap<>();
 
+  /** The next send of each of these kinds fails. */
+  private final List<NodeMessage.KindCase> refusedKinds = new ArrayList<>();
+
   private Conditions conditions = Conditions.HEALTHY;
 
   public SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
@@ -56,7 +59,7 @@ public final class SimulatedNetwork {
     return new Network() {
       @Override
       public boolean send(String receiverId, NodeMessage message) {
-        if (!isConnected(receiverId)) {
+        if (!isConnected(receiverId) || refusedKinds.remove(message.getKindCase())) {
           return false;
         }
         transmitMessage(senderId, receiverId, message);
@@ -84,6 +87,11 @@ public final class SimulatedNetwork {
 
   void setConditions(Conditions conditions) {
     this.conditions = conditions;
+  }
+
+  /** Makes {@code send} return false for the next message of {@code kind}, as a full queue does. */
+  void refuseNextSend(NodeMessage.KindCase kind) {
+    refusedKinds.add(kind);
   }
 
   /** Limits how fast each node sends the messages of one kind. */

@@ -1,0 +1,39 @@
+package io.ecstream.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.server.wire.NodeMessage.KindCase;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A full send queue refuses one message while its connection carries the others. */
+final class RefusedSendTest {
+  private static final int MAX_DELAY_MILLIS = 100;
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "STORE_RECORD",
+        "PROPOSE",
+        "METADATA_ENTRIES",
+        "DISPATCH",
+        "MANIFESTS",
+        "PIECES",
+        "MODEL_VERSIONS",
+        "PIECE_REPLIES",
+        "RESULT_SHIPMENT"
+      })
+  void delaysAcknowledgementsAndResultsByLessThan100Millis(KindCase kind) {
+    ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 4_000_000);
+
+    run.cluster.network.refuseNextSend(kind);
+
+    for (int step = 0; step < 6; step++) {
+      long committedOffset = run.getOrder().getNextOffset();
+      run.runForMillis(MAX_DELAY_MILLIS);
+      assertThat(run.subscriber.getDurableOffset()).isGreaterThanOrEqualTo(committedOffset);
+    }
+    assertThat(run.getMaxLatency()).isPositive().isLessThan(Duration.ofMillis(MAX_DELAY_MILLIS));
+  }
+}
