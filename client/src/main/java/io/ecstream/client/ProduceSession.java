@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.grpc.Status;
@@ -76,6 +77,13 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
 
   ProducerStatus getStatus() {
     return status;
+  }
+
+  /** Records that {@code cursor} was committed at {@code sequence}, without events. */
+  void recordCursor(long sequence, ByteString cursor) {
+    if (status.committedSequence() == sequence) {
+      status = status.withCommit(sequence, cursor);
+    }
   }
 
   void handleTick() {

@@ -9,9 +9,6 @@ import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.JobDescription;
-import io.ecstream.protocol.v1.OpenProducerRequest;
-import io.ecstream.protocol.v1.OpenProducerResponse;
-import io.ecstream.protocol.v1.ProduceRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,15 +41,21 @@ public final class Producer implements AutoCloseable {
   private final Duration timeout;
   private final JobDescription job;
   private final EventValidator validator;
+  private final ProducerOwner owner;
   private final ProduceSession session;
   private final SendWindow window;
 
   private Producer(
-      NodeChannels channels, Duration timeout, JobDescription job, ProduceSession session) {
+      NodeChannels channels,
+      Duration timeout,
+      JobDescription job,
+      ProducerOwner owner,
+      ProduceSession session) {
     this.channels = channels;
     this.timeout = timeout;
     this.job = job;
     this.validator = new EventValidator(job);
+    this.owner = owner;
     this.session = session;
     this.window = session.getWindow();
     channels.setTickListener(session::handleTick);
@@ -80,14 +83,15 @@ public final class Producer implements AutoCloseable {
       UnaryCaller caller = new UnaryCaller(channels, config.timeout(), preferredIndex);
       JobDescription job =
           caller.callMethod(IngestGrpc.getGetJobMethod(), GetJobRequest.getDefaultInstance());
+      ProducerOwner owner = new ProducerOwner(caller, producerId);
       ProduceSession session =
           new ProduceSession(
               channels,
-              openEpoch(caller, producerId),
+              owner.openEpoch(),
               job.getMaxRequestEvents(),
               options.maxWindowBytes(),
               preferredIndex);
-      return new Producer(channels, config.timeout(), job, session);
+      return new Producer(channels, config.timeout(), job, owner, session);
     } catch (RuntimeException | InterruptedException e) {
       channels.close();
       throw e;
@@ -167,6 +171,23 @@ public final class Producer implements AutoCloseable {
     return window.addIfFree(prepareColumns(events, eventCount -> null));
   }
 
+  /**
+   * Calls {@link #flush()} and then commits {@code cursor} without events, for an input whose
+   * position has advanced past data that holds none.
+   */
+  public void commitCursor(ByteString cursor) throws InterruptedException {
+    channels.checkMayBlock();
+    Cursors.validateCursor(cursor);
+    long sequence = window.addWhenFree(() -> window.replaceCursor(cursor));
+    flush();
+    if (!owner.updateCursor(sequence, cursor)) {
+      // The final sequence includes the requests that other threads have in flight.
+      flush();
+      throw new ProducerFencedException(owner.getProducerId(), getCommittedSequence());
+    }
+    channels.executeAndWait(() -> session.recordCursor(sequence, cursor));
+  }
+
   /** Waits, without a timeout, until every event accepted so far is committed. */
   public void flush() throws InterruptedException {
     channels.checkMayBlock();
@@ -209,25 +230,6 @@ public final class Producer implements AutoCloseable {
                 "the producer was closed" + (problem.isEmpty() ? "" : " (" + problem + ")")));
     channels.close();
     window.throwIfIncomplete();
-  }
-
-  private static ProduceRequest openEpoch(UnaryCaller caller, String producerId)
-      throws InterruptedException {
-    OpenProducerRequest.Builder request =
-        OpenProducerRequest.newBuilder()
-            .setProducerId(producerId)
-            .setOwnerToken(UnaryCaller.createToken());
-    OpenProducerResponse response;
-    do {
-      response = caller.callMethod(IngestGrpc.getOpenProducerMethod(), request.build());
-      request.setExpectedEpoch(response.getEpoch());
-    } while (!response.getIsOpened());
-    return ProduceRequest.newBuilder()
-        .setProducerId(producerId)
-        .setEpoch(response.getEpoch())
-        .setFirstSequence(response.getCommittedSequence())
-        .setCursor(response.getCursor())
-        .build();
   }
 
   private Supplier<CompletableFuture<Long>> prepareEvent(Event event) {

@@ -104,6 +104,13 @@ final class SendWindow {
     return future;
   }
 
+  /** Sets the cursor that follows the events added so far, and returns their end sequence. */
+  synchronized long replaceCursor(ByteString newCursor) {
+    sealBatch();
+    cursor = newCursor;
+    return sealedSequence;
+  }
+
   /** Turns the single events added so far into a request. */
   synchronized void sealBatch() {
     if (!openFutures.isEmpty()) {

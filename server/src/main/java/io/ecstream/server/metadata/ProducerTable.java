@@ -98,7 +98,13 @@ public final class ProducerTable {
 
   OpenProducerResponse openProducer(OpenProducerRequest request) {
     ProducerState producer = getProducer(request.getProducerId());
-    if (producer.getOwnerToken() != request.getOwnerToken()
+    if (request.hasCursorUpdate()) {
+      if (producer.getOwnerToken() == request.getOwnerToken()
+          && producer.getCommittedSequence() == request.getCursorUpdate().getCommittedSequence()) {
+        producer = producer.toBuilder().setCursor(request.getCursorUpdate().getCursor()).build();
+        producers.put(request.getProducerId(), producer);
+      }
+    } else if (producer.getOwnerToken() != request.getOwnerToken()
         && producer.getEpoch() == request.getExpectedEpoch()) {
       List<Long> fencedSequences = producer.getFencedSequencesList();
       producer =

@@ -37,6 +37,7 @@ public final class RequestPreparer {
     if (request.getOwnerToken() == 0) {
       throw new IllegalArgumentException("owner_token is 0; it must be random and nonzero");
     }
+    Cursors.validateCursor(request.getCursorUpdate().getCursor());
   }
 
   public JobDescription getJobDescription() {

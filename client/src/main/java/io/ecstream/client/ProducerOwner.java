@@ -1,0 +1,55 @@
+package io.ecstream.client;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.v1.CursorUpdate;
+import io.ecstream.protocol.v1.IngestGrpc;
+import io.ecstream.protocol.v1.OpenProducerRequest;
+import io.ecstream.protocol.v1.OpenProducerResponse;
+import io.ecstream.protocol.v1.ProduceRequest;
+
+/** The calls that identify one instance of a producer id by its owner token. */
+final class ProducerOwner {
+  private final UnaryCaller caller;
+  private final OpenProducerRequest template;
+
+  ProducerOwner(UnaryCaller caller, String producerId) {
+    this.caller = caller;
+    this.template =
+        OpenProducerRequest.newBuilder()
+            .setProducerId(producerId)
+            .setOwnerToken(UnaryCaller.createToken())
+            .build();
+  }
+
+  String getProducerId() {
+    return template.getProducerId();
+  }
+
+  /**
+   * Fences earlier instances. Returns the id, the new epoch, and the committed sequence and cursor.
+   */
+  ProduceRequest openEpoch() throws InterruptedException {
+    OpenProducerRequest.Builder request = template.toBuilder();
+    OpenProducerResponse response;
+    do {
+      response = caller.callMethod(IngestGrpc.getOpenProducerMethod(), request.build());
+      request.setExpectedEpoch(response.getEpoch());
+    } while (!response.getIsOpened());
+    return ProduceRequest.newBuilder()
+        .setProducerId(getProducerId())
+        .setEpoch(response.getEpoch())
+        .setFirstSequence(response.getCommittedSequence())
+        .setCursor(response.getCursor())
+        .build();
+  }
+
+  /** Replaces the cursor at {@code committedSequence}. Returns false if this instance is fenced. */
+  boolean updateCursor(long committedSequence, ByteString cursor) throws InterruptedException {
+    OpenProducerRequest request =
+        template.toBuilder()
+            .setCursorUpdate(
+                CursorUpdate.newBuilder().setCommittedSequence(committedSequence).setCursor(cursor))
+            .build();
+    return caller.callMethod(IngestGrpc.getOpenProducerMethod(), request).getIsOpened();
+  }
+}
