@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -23,6 +24,7 @@ public record CsvHeader(
   static CsvHeader readHeader(TextInput input, List<String> requiredNames) throws IOException {
     CsvHeader closest = null;
     int fewestMissing = requiredNames.size();
+    List<String> skippedLines = new ArrayList<>();
     String text;
     for (int line = 1;
         line <= MAX_HEADER_LINE && (text = input.reader().readLine()) != null;
@@ -31,6 +33,7 @@ public record CsvHeader(
         CsvHeader header = parseHeader(input.name(), line, DELIMITERS.charAt(index), text);
         int missingCount = header.findMissingNames(requiredNames).size();
         if (missingCount == 0) {
+          header.checkSkippedLines(skippedLines);
           return header;
         }
         if (missingCount < fewestMissing) {
@@ -38,6 +41,7 @@ public record CsvHeader(
           fewestMissing = missingCount;
         }
       }
+      skippedLines.add(text);
     }
     if (closest != null) {
       throw closest.createMissingException(requiredNames);
@@ -45,6 +49,25 @@ public record CsvHeader(
     throw new CsvException(
         "%s: found no header; expected a CSV row with the columns %s within the first %d lines; add or rename columns, as docs/files.md describes"
             .formatted(input.name(), String.join(", ", requiredNames), MAX_HEADER_LINE));
+  }
+
+  private void checkSkippedLines(List<String> skippedLines) {
+    EventLineMatcher matcher = new EventLineMatcher(this);
+    List<Integer> eventLines =
+        IntStream.rangeClosed(1, skippedLines.size())
+            .filter(number -> matcher.matchesLine(skippedLines.get(number - 1)))
+            .boxed()
+            .toList();
+    if (!eventLines.isEmpty()) {
+      String finding =
+          eventLines.size() == 1
+              ? "line %d looks like an event".formatted(eventLines.getFirst())
+              : "lines %d to %d look like events"
+                  .formatted(eventLines.getFirst(), eventLines.getLast());
+      throw new CsvException(
+          "%s: %s, but lines above the header on line %d would be skipped; move the header to the top"
+              .formatted(inputName, finding, line));
+    }
   }
 
   private static CsvHeader parseHeader(String inputName, int line, char delimiter, String text) {

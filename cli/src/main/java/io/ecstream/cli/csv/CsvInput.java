@@ -4,7 +4,9 @@ import io.ecstream.cli.csv.RecordSplitter.TextBlock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +15,15 @@ public final class CsvInput implements Closeable {
   private final TextInput text;
   private final CsvHeader header;
 
-  /** Determined by the options or the first block; confined to the reading thread. */
-  private @Nullable NumberParser numberParser;
+  // Both fields are confined to the reading thread.
+  private final Queue<TextBlock> sampledBlocks = new ArrayDeque<>();
+  private NumberParser @Nullable [] numberParsers;
 
   private CsvInput(TextInput text, CsvHeader header, @Nullable DecimalMark decimalMark) {
     this.text = text;
     this.header = header;
-    this.numberParser = decimalMark == null ? null : new NumberParser(decimalMark, true);
+    this.numberParsers =
+        decimalMark == null ? null : new NumberParser(decimalMark, true).repeatForColumns(header);
   }
 
   public static boolean isStandardInput(Path file) {
@@ -63,31 +67,31 @@ public final class CsvInput implements Closeable {
   }
 
   private @Nullable RowBlock readBlock(RecordSplitter splitter, int[] numberColumns) {
-    TextBlock block = splitter.readBlock();
-    if (block == null) {
-      return null;
+    if (numberParsers == null) {
+      numberParsers = detectNumberFormats(splitter, numberColumns);
     }
-    if (numberParser == null) {
-      numberParser = new NumberParser(detectDecimalMark(block, numberColumns), false);
-    }
-    return new RowBlock(header, numberParser, block);
+    TextBlock block = sampledBlocks.isEmpty() ? splitter.readBlock() : sampledBlocks.remove();
+    return block == null ? null : new RowBlock(header, numberParsers, block);
   }
 
-  /** Returns the mark of the first number that can be read in only one way. */
-  private @Nullable DecimalMark detectDecimalMark(TextBlock block, int[] numberColumns) {
-    @Nullable DecimalMark[] mark = {null};
+  /**
+   * Samples the first rows; of a pipe only one block, since the next could take arbitrarily long.
+   */
+  private NumberParser[] detectNumberFormats(RecordSplitter splitter, int[] numberColumns) {
+    DecimalMarkDetector detector = new DecimalMarkDetector(header, numberColumns);
+    NumberParser[] sampleParsers = NumberParser.UNKNOWN_MARK.repeatForColumns(header);
     try {
-      new RowBlock(header, new NumberParser(null, false), block)
-          .forEachRow(
-              row -> {
-                for (int index = 0; index < numberColumns.length && mark[0] == null; index++) {
-                  mark[0] = DecimalMark.inferMark(row.getText(numberColumns[index]).strip());
-                }
-              });
+      for (TextBlock block = splitter.readBlock(); block != null; block = splitter.readBlock()) {
+        sampledBlocks.add(block);
+        new RowBlock(header, sampleParsers, block).forEachRow(detector::addRow);
+        if (detector.isSampleComplete() || !isRegularFile()) {
+          break;
+        }
+      }
     } catch (CsvException _) {
-      // The parser reports the malformed row, after the rows before it.
+      // The parser or the splitter reports the malformed row again, after the rows before it.
     }
-    return mark[0] == null && header.delimiter() == ',' ? DecimalMark.POINT : mark[0];
+    return detector.createParsers();
   }
 
   @Override

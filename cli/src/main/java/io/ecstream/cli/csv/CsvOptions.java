@@ -18,4 +18,25 @@ public final class CsvOptions {
       paramLabel = "NAME",
       description = "The encoding of an input CSV without a byte-order mark. Default: UTF-8.")
   Charset encoding = StandardCharsets.UTF_8;
+
+  @Option(
+      names = "--minus-one-label",
+      paramLabel = "negative|missing",
+      description =
+          "Whether a label of -1 is class 0 or no label. Default: class 0 in a file whose labels are -1 and 1.")
+  @Nullable MinusOneLabel minusOneLabel;
+
+  /** Returns the label in {@code column} of {@code row}; NaN if it is missing. */
+  public double readLabel(CsvRow row, int column) {
+    try {
+      double label = row.parseNumber(column);
+      return label == -1 && minusOneLabel == MinusOneLabel.MISSING ? Double.NaN : label;
+    } catch (InvalidNumberException e) {
+      throw e.isAmbiguous()
+          ? row.createException(column, e)
+          : row.createException(
+              column,
+              "is not a number; write two classes as 1 and 0, true and false, or yes and no");
+    }
+  }
 }

@@ -12,7 +12,7 @@ public final class CsvRow {
   private static final int MAX_QUOTED_CHARS = 80;
 
   private final CsvHeader header;
-  private final NumberParser numberParser;
+  private final NumberParser[] numberParsers;
 
   /** Field i is {@code text[boundaries[i], boundaries[i + 1])}. */
   private char[] text = new char[1024];
@@ -22,9 +22,9 @@ public final class CsvRow {
   private int fieldCount;
   private boolean hasSurplusValue;
 
-  CsvRow(CsvHeader header, NumberParser numberParser) {
+  CsvRow(CsvHeader header, NumberParser[] numberParsers) {
     this.header = header;
-    this.numberParser = numberParser;
+    this.numberParsers = numberParsers;
     this.boundaries = new int[header.names().size() + 1];
   }
 
@@ -59,7 +59,17 @@ public final class CsvRow {
   public double parseNumber(int column) throws InvalidNumberException {
     int start = skipLeadingSpace(text, boundaries[column], boundaries[column + 1]);
     int end = skipTrailingSpace(text, start, boundaries[column + 1]);
-    return start == end ? Double.NaN : numberParser.parseNumber(text, start, end - start);
+    return numberParsers[column].parseNumber(text, start, end - start);
+  }
+
+  /** Returns whether the field contains a digit, which a boolean or a missing value does not. */
+  public boolean hasDigit(int column) {
+    for (int index = boundaries[column]; index < boundaries[column + 1]; index++) {
+      if (text[index] >= '0' && text[index] <= '9') {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the field as an int64. A fraction of one or two zeros, as in 12.0, is accepted. */
@@ -90,6 +100,16 @@ public final class CsvRow {
         header.inputName(),
         line,
         "column '%s': '%s' %s".formatted(header.names().get(column), quotedValue, reason));
+  }
+
+  /** Returns whether the row equals the header, as it does where two files are concatenated. */
+  boolean repeatsHeader() {
+    for (int column = 0; column < header.names().size(); column++) {
+      if (!getText(column).replace("\ufeff", "").strip().equals(header.names().get(column))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean isBlank() {

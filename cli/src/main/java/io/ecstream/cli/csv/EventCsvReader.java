@@ -18,15 +18,21 @@ public final class EventCsvReader implements Closeable {
   public static final String SAMPLE_WEIGHT = "sample_weight";
   public static final List<String> REQUIRED_COLUMNS = List.of(STREAM, EVENT_ID, LABEL);
 
+  private final Path file;
+  private final CsvOptions options;
   private final CsvInput input;
+  private final EventParser parser;
   private final BlockPipeline<ParsedBlock> blocks;
   private @Nullable CsvException failure;
-  private long zeroLabelLine;
-  private long negativeLabelLine;
+  private long unterminatedLine;
+  private boolean isMinusOneLabelKnown;
 
-  private EventCsvReader(CsvInput input, JobDescription job) {
+  private EventCsvReader(Path file, CsvOptions options, CsvInput input, JobDescription job) {
+    this.file = file;
+    this.options = options;
     this.input = input;
-    EventParser parser = new EventParser(input.getHeader(), job);
+    this.isMinusOneLabelKnown = options.minusOneLabel != null;
+    this.parser = new EventParser(input.getHeader(), options, job);
     this.blocks =
         input.parseBlocks(job.getMaxRequestEvents(), parser.getNumberColumns(), parser::parseBlock);
   }
@@ -36,7 +42,7 @@ public final class EventCsvReader implements Closeable {
       throws IOException {
     CsvInput input = CsvInput.open(file, options, REQUIRED_COLUMNS);
     try {
-      return new EventCsvReader(input, job);
+      return new EventCsvReader(file, options, input, job);
     } catch (RuntimeException e) {
       input.close();
       throw e;
@@ -63,28 +69,33 @@ public final class EventCsvReader implements Closeable {
       if (block == null) {
         return null;
       }
-      checkLabelConvention(block);
+      if (block.minusOneLine() > 0 && !isMinusOneLabelKnown) {
+        checkSignedLabels(block.minusOneLine());
+      }
       failure = block.failure();
       if (Columns.countEvents(block.events()) > 0) {
+        unterminatedLine = block.unterminatedLine();
         return block.events();
       }
     }
     throw failure;
   }
 
-  /** Beside labels of 0, a label of -1 could mean either class 0 or no label. */
-  private void checkLabelConvention(ParsedBlock block) {
-    zeroLabelLine = zeroLabelLine > 0 ? zeroLabelLine : block.zeroLabelLine();
-    negativeLabelLine = negativeLabelLine > 0 ? negativeLabelLine : block.negativeLabelLine();
-    if (zeroLabelLine > 0 && negativeLabelLine > 0) {
-      failure =
-          new CsvException(
-              getInputName(),
-              Math.max(zeroLabelLine, negativeLabelLine),
-              "column 'label' is ambiguous: it has -1 on line %d and 0 on line %d; use either 0/1 or -1/+1, and leave a missing label empty"
-                  .formatted(negativeLabelLine, zeroLabelLine));
-      throw failure;
+  /**
+   * Returns the line of the last event that {@link #readEvents} returned, if the input ends in that
+   * row without a line break; otherwise 0.
+   */
+  public long getUnterminatedLine() {
+    return unterminatedLine;
+  }
+
+  private void checkSignedLabels(long minusOneLine) throws InterruptedException {
+    if (!isRegularFile()) {
+      throw SignedLabelCheck.createException(
+          getInputName(), minusOneLine, "it has -1, and the later labels of a pipe are unknown");
     }
+    SignedLabelCheck.checkFile(file, options, minusOneLine, parser.getNumberColumns());
+    isMinusOneLabelKnown = true;
   }
 
   @Override

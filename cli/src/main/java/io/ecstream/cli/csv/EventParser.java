@@ -16,15 +16,16 @@ final class EventParser {
    * The events of a block, up to its first invalid row.
    *
    * @param failure the fault of that row, if there is one
-   * @param zeroLabelLine the first line with the binary label 0, or 0
-   * @param negativeLabelLine the first line with the binary label -1, or 0
+   * @param minusOneLine the first line with the binary label -1, or 0
+   * @param unterminatedLine the line of the last event if no line break follows it, or 0
    */
   record ParsedBlock(
       EventColumns events,
       @Nullable CsvException failure,
-      long zeroLabelLine,
-      long negativeLabelLine) {}
+      long minusOneLine,
+      long unterminatedLine) {}
 
+  private final CsvOptions options;
   private final String inputName;
   private final EventValidator validator;
   private final boolean hasBinaryLabels;
@@ -34,7 +35,8 @@ final class EventParser {
   private final int sampleWeightColumn;
   private final int[] featureColumns;
 
-  EventParser(CsvHeader header, JobDescription job) {
+  EventParser(CsvHeader header, CsvOptions options, JobDescription job) {
+    this.options = options;
     inputName = header.inputName();
     validator = new EventValidator(job);
     hasBinaryLabels = job.getLoss() == JobDescription.Loss.LOSS_LOGISTIC;
@@ -65,15 +67,15 @@ final class EventParser {
     return new ParsedBlock(
         collector.events.takeColumns(),
         failure,
-        collector.zeroLabelLine,
-        collector.negativeLabelLine);
+        collector.minusOneLine,
+        collector.lastLine == block.getUnterminatedLine() ? collector.lastLine : 0);
   }
 
   private final class EventCollector {
     private final EventColumnsBuilder events = new EventColumnsBuilder();
     private final double[] features = new double[featureColumns.length];
-    private long zeroLabelLine;
-    private long negativeLabelLine;
+    private long minusOneLine;
+    private long lastLine;
 
     void addRow(CsvRow row) {
       String stream = row.getDecodedText(streamColumn);
@@ -89,6 +91,7 @@ final class EventParser {
         throw new CsvException(inputName, row.getLine(), e.getReason());
       }
       events.addEvent(new Event(stream, eventId, label, sampleWeight, features));
+      lastLine = row.getLine();
     }
 
     private double parseSampleWeight(CsvRow row) {
@@ -97,14 +100,12 @@ final class EventParser {
     }
 
     private double parseLabel(CsvRow row) {
-      double label = row.getNumber(labelColumn);
+      double label = options.readLabel(row, labelColumn);
       if (!hasBinaryLabels || (label != 0 && label != -1)) {
         return label;
       }
-      if (label == 0 && zeroLabelLine == 0) {
-        zeroLabelLine = row.getLine();
-      } else if (label == -1 && negativeLabelLine == 0) {
-        negativeLabelLine = row.getLine();
+      if (label == -1 && minusOneLine == 0) {
+        minusOneLine = row.getLine();
       }
       return 0;
     }

@@ -1,6 +1,7 @@
 package io.ecstream.cli.csv;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import java.util.Collections;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -8,11 +9,20 @@ import org.jspecify.annotations.Nullable;
  * Parses numeric fields. A missing value gives NaN, and a boolean gives 1 or 0. Immutable.
  *
  * @param mark the file's decimal mark, or null if it is unknown
- * @param isMarkExplicit whether the user named the mark; only then is 1,234 read as 1234
+ * @param allowsGroupedIntegers whether 1,234 is read as 1234 under the mark '.', and vice versa
  */
-record NumberParser(@Nullable DecimalMark mark, boolean isMarkExplicit) {
-  /** Parses the non-empty range of {@code text}, which has no surrounding whitespace. */
+record NumberParser(@Nullable DecimalMark mark, boolean allowsGroupedIntegers) {
+  static final NumberParser UNKNOWN_MARK = new NumberParser(null, false);
+
+  NumberParser[] repeatForColumns(CsvHeader header) {
+    return Collections.nCopies(header.names().size(), this).toArray(NumberParser[]::new);
+  }
+
+  /** Parses the range of {@code text}, which has no surrounding whitespace. */
   double parseNumber(char[] text, int start, int length) throws InvalidNumberException {
+    if (length == 0) {
+      return Double.NaN;
+    }
     // The test of the last character excludes Java's suffixes, as in "3d".
     char last = text[start + length - 1];
     if (last >= '0' && last <= '9' && text[start] <= '9') {
@@ -45,9 +55,9 @@ record NumberParser(@Nullable DecimalMark mark, boolean isMarkExplicit) {
 
   private double parseWord(String text) throws InvalidNumberException {
     return switch (text.toLowerCase(Locale.ROOT)) {
-      case "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n" -> Double.NaN;
-      case "true", "yes" -> 1;
-      case "false", "no" -> 0;
+      case "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "?", "\\n" -> Double.NaN;
+      case "true", "yes", "y" -> 1;
+      case "false", "no", "n" -> 0;
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
       default -> parseFormattedNumber(text.replace('\u2212', '-'));
@@ -55,7 +65,7 @@ record NumberParser(@Nullable DecimalMark mark, boolean isMarkExplicit) {
   }
 
   private double parseFormattedNumber(String text) throws InvalidNumberException {
-    if (!isMarkExplicit && DecimalMark.isAmbiguous(text) && !hasMark(text)) {
+    if (!allowsGroupedIntegers && DecimalMark.isAmbiguous(text) && !hasMark(text)) {
       throw new InvalidNumberException(
           "is ambiguous, since its separator can be a decimal or a thousands mark;"
               + " pass --decimal-mark point or --decimal-mark comma",

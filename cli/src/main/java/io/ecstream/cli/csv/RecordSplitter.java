@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  * quotes only to distinguish the end of a record from a line break within a field.
  */
 final class RecordSplitter {
-  /** Whole records, which start at {@code firstLine} and hold at most {@code rowCount} rows. */
+  /**
+   * Whole records, which start at {@code firstLine} and hold at most {@code rowCount} rows.
+   *
+   * @param unterminatedLine the line of the last row if the input ends in it without a line break,
+   *     or 0
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record TextBlock(char[] text, long firstLine, int rowCount) {}
+  record TextBlock(char[] text, long firstLine, int rowCount, long unterminatedLine) {}
 
   private static final int READ_CHARS = 1 << 16;
   private static final int MAX_RECORD_CHARS = 8 << 20;
@@ -19,6 +24,7 @@ final class RecordSplitter {
 
   private final TextInput input;
   private final CsvHeader header;
+  private final EventLineMatcher eventLineMatcher;
   private final int maxRowCount;
 
   // blockStart <= recordStart <= position <= limit
@@ -31,9 +37,11 @@ final class RecordSplitter {
   private long blockLine;
   private long recordLine;
   private long line;
+  private long unterminatedLine;
   private int rowCount;
   private boolean isInQuotes;
   private boolean isQuotedField;
+  private boolean hasQuotedLineBreak;
   private int carriageReturnEnd = -1;
   private boolean isExhausted;
   private @Nullable CsvException failure;
@@ -41,6 +49,7 @@ final class RecordSplitter {
   RecordSplitter(TextInput input, CsvHeader header, int maxRowCount) {
     this.input = input;
     this.header = header;
+    this.eventLineMatcher = new EventLineMatcher(header);
     this.maxRowCount = maxRowCount;
     this.line = header.line() + 1;
     this.blockLine = line;
@@ -69,14 +78,20 @@ final class RecordSplitter {
       return null;
     }
     TextBlock block =
-        new TextBlock(Arrays.copyOfRange(buffer, blockStart, recordStart), blockLine, rowCount);
+        new TextBlock(
+            Arrays.copyOfRange(buffer, blockStart, recordStart),
+            blockLine,
+            rowCount,
+            unterminatedLine);
     startBlock();
     return block;
   }
 
-  /** Scans the buffered text, and returns whether the block is full. */
+  /** Scans the buffered text, and returns whether the block is complete. */
   private boolean scanRecords() {
-    while (rowCount < maxRowCount && recordStart - blockStart < MAX_BLOCK_CHARS) {
+    while (failure == null
+        && rowCount < maxRowCount
+        && recordStart - blockStart < MAX_BLOCK_CHARS) {
       position = skipOrdinaryCharacters(buffer, position, limit);
       if (position == limit) {
         return false;
@@ -124,12 +139,20 @@ final class RecordSplitter {
     if (character == '\r' || carriageReturnEnd != position - 1) {
       line++;
     }
-    if (!isInQuotes) {
+    if (isInQuotes) {
+      hasQuotedLineBreak = true;
+    } else {
       endRecord();
     }
   }
 
   private void endRecord() {
+    if (hasQuotedLineBreak && countEventLines() > 1) {
+      stopReading(
+          "a quoted field contains whole rows; remove the stray quote, or enclose the field in quotes and double each quote in it");
+      return;
+    }
+    hasQuotedLineBreak = false;
     for (int index = recordStart; index < position; index++) {
       if (buffer[index] > ' ' && buffer[index] != header.delimiter()) {
         rowCount++;
@@ -141,6 +164,13 @@ final class RecordSplitter {
     if (rowCount == 0) {
       startBlock();
     }
+  }
+
+  private long countEventLines() {
+    return new String(buffer, recordStart, position - recordStart)
+        .lines()
+        .filter(eventLineMatcher::matchesLine)
+        .count();
   }
 
   private void startBlock() {
@@ -164,7 +194,10 @@ final class RecordSplitter {
     } else if (isInQuotes) {
       stopReading("a quote is not closed before the end of the input");
     } else {
+      int terminatedRowCount = rowCount;
+      long lastRecordLine = recordLine;
       endRecord();
+      unterminatedLine = rowCount > terminatedRowCount ? lastRecordLine : 0;
       isExhausted = true;
     }
   }

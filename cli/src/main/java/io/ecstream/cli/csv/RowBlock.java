@@ -8,12 +8,12 @@ import java.util.function.Consumer;
 /** Consecutive rows of a CSV that are not yet parsed. */
 public final class RowBlock {
   private final CsvHeader header;
-  private final NumberParser numberParser;
+  private final NumberParser[] numberParsers;
   private final TextBlock block;
 
-  RowBlock(CsvHeader header, NumberParser numberParser, TextBlock block) {
+  RowBlock(CsvHeader header, NumberParser[] numberParsers, TextBlock block) {
     this.header = header;
-    this.numberParser = numberParser;
+    this.numberParsers = numberParsers;
     this.block = block;
   }
 
@@ -22,20 +22,26 @@ public final class RowBlock {
     return block.rowCount();
   }
 
+  long getUnterminatedLine() {
+    return block.unterminatedLine();
+  }
+
   /**
-   * Passes each row that is not blank to {@code action}.
+   * Passes each row that is neither blank nor a repeated header to {@code action}.
    *
    * @throws CsvException at the first malformed row
    */
   public void forEachRow(Consumer<CsvRow> action) {
-    CsvRow row = new CsvRow(header, numberParser);
+    CsvRow row = new CsvRow(header, numberParsers);
     try {
       for (CsvRow _ :
           CsvHeader.configureParser(header.delimiter(), header.isPadded())
               .build(row.new Loader(block.firstLine()), new CharArrayReader(block.text()))) {
         if (!row.isBlank()) {
           row.checkFieldCount();
-          action.accept(row);
+          if (!row.repeatsHeader()) {
+            action.accept(row);
+          }
         }
       }
     } catch (CsvParseException e) {

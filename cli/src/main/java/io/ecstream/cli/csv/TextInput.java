@@ -13,7 +13,8 @@ import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -30,18 +31,23 @@ record TextInput(String name, BufferedReader reader, boolean isRegularFile) impl
   private static final String MALFORMED_INPUT_MARKER = "\udfff";
 
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final int SIGNATURE_BYTES = 4;
 
   static TextInput open(Path file, Charset encoding) throws IOException {
     boolean isStandardInput = CsvInput.isStandardInput(file);
+    String name = isStandardInput ? "standard input" : file.toString();
     InputStream bytes = isStandardInput ? System.in : new FileInputStream(file.toFile());
     try {
       return new TextInput(
-          isStandardInput ? "standard input" : file.toString(),
-          decodeBytes(decompressBytes(bytes), encoding),
+          name,
+          decodeBytes(decompressBytes(name, bytes), encoding),
           !isStandardInput && Files.isRegularFile(file));
     } catch (IOException e) {
       bytes.close();
-      throw new IOException("%s cannot be read: %s".formatted(file, e), e);
+      throw new IOException("%s is truncated or damaged (%s)".formatted(name, e), e);
+    } catch (CsvException e) {
+      bytes.close();
+      throw e;
     }
   }
 
@@ -51,13 +57,22 @@ record TextInput(String name, BufferedReader reader, boolean isRegularFile) impl
         && !StandardCharsets.UTF_8.newEncoder().canEncode(text);
   }
 
-  private static InputStream decompressBytes(InputStream bytes) throws IOException {
+  private static InputStream decompressBytes(String name, InputStream bytes) throws IOException {
     BufferedInputStream buffered = new BufferedInputStream(bytes, BUFFER_BYTES);
-    buffered.mark(2);
-    int magic = buffered.read() | buffered.read() << 8;
+    buffered.mark(SIGNATURE_BYTES);
+    byte[] signature = buffered.readNBytes(SIGNATURE_BYTES);
     buffered.reset();
-    return magic == GZIPInputStream.GZIP_MAGIC
-        ? new GZIPInputStream(buffered, BUFFER_BYTES)
+    if (ZipArchiveInputStream.matches(signature, signature.length)) {
+      throw new CsvException(
+          name + " is a zip archive or a spreadsheet; extract the CSV, or save the sheet as CSV");
+    }
+    // The JDK's GZIPInputStream reports an invalid header of a later member as the end of the
+    // input.
+    return GzipCompressorInputStream.matches(signature, signature.length)
+        ? GzipCompressorInputStream.builder()
+            .setInputStream(buffered)
+            .setDecompressConcatenated(true)
+            .get()
         : buffered;
   }
 

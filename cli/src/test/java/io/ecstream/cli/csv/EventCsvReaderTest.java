@@ -72,6 +72,7 @@ class EventCsvReaderTest {
             "y,note,label,x,event_id,stream\n1234.5,-,1,.5,1,Köln\n,\"a\nb\",0,-1.125,2,b\n0,,,1,3,b"),
         argumentSet(
             "words", HEADER + "Köln,1,TRUE,5e-1,1234.5\nb,2,false,-1.125,NA\nb,3,n/a,True,False"),
+        argumentSet("letters", HEADER + "Köln,1,Y,.5,1234.5\nb,2,N,-1.125,?\nb,3,?,y,n"),
         argumentSet(
             "signed labels", HEADER + "Köln,1.0,+1,.5,1234.5\nb,+2,-1,-1.125,NaN\nb,3,,1.,0"));
   }
@@ -119,7 +120,6 @@ class EventCsvReaderTest {
           b,4,0,3d,2 | column 'x': '3d' is not a number
           b,4,0,1,1.7e308 | feature 'y' is 1.7E308
           b,4,0,-inf,2 | feature 'x' is -Infinity
-          b,4,0,"1,234",2 | column 'x': '1,234' is ambiguous
           b,4,0,"1,5",2 | column 'x': '1,5' is not a number under the file's decimal mark
           b,1.23E+17,0,1,2 | column 'event_id': '1.23E+17' is not a 64-bit integer
           b,9223372036854775808,0,1,2 | is not a 64-bit integer
