@@ -5,8 +5,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Answers 200 if the role is healthy, and 503 if it is not or its thread does not respond. */
 public final class HealthEndpoint implements Endpoint {
@@ -21,8 +23,11 @@ public final class HealthEndpoint implements Endpoint {
 
   private final Role role;
   private final Executor roleExecutor;
+  private final Supplier<Optional<String>> failureCheck;
 
-  public HealthEndpoint(Role role, Executor roleExecutor) {
+  /** {@code failureCheck} describes a failure that the role cannot see, which also gives 503. */
+  public HealthEndpoint(Role role, Executor roleExecutor, Supplier<Optional<String>> failureCheck) {
+    this.failureCheck = failureCheck;
     this.role = role;
     this.roleExecutor = roleExecutor;
   }
@@ -34,7 +39,15 @@ public final class HealthEndpoint implements Endpoint {
         eventLoop.schedule(
             () -> response.trySuccess(UNRESPONSIVE), TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     response.addListener(completed -> timer.cancel(false));
-    roleExecutor.execute(() -> response.trySuccess(role.isHealthy() ? HEALTHY : UNHEALTHY));
+    roleExecutor.execute(() -> response.trySuccess(checkHealth()));
     return response;
+  }
+
+  private Response checkHealth() {
+    return failureCheck
+        .get()
+        .map(
+            cause -> Response.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, "unhealthy: " + cause))
+        .orElseGet(() -> role.isHealthy() ? HEALTHY : UNHEALTHY);
   }
 }

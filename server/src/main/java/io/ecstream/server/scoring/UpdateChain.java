@@ -97,7 +97,10 @@ final class UpdateChain {
         rows.getSampleWeights().asReadOnlyByteBuffer());
   }
 
-  /** Returns null until every data piece has replied. One without rows has no gradient. */
+  /**
+   * Returns null unless every data piece has replied and the parts cover exactly the labelled rows;
+   * {@link HedgeControl} then fetches those rows. A piece without rows has no gradient.
+   */
   private @Nullable Gradient sumPartialGradients(BatchTask task) {
     for (int index = 0; index < dataPieceCount; index++) {
       if (task.replies[index] == null) {
@@ -110,6 +113,9 @@ final class UpdateChain {
         Gradient part = Gradient.fromBytes(reply.getGradient().asReadOnlyByteBuffer());
         sum = sum == null ? part : sum.add(part);
       }
+    }
+    if (sum == null || sum.getLabelledCount() != task.position.getLabelledCount()) {
+      return null;
     }
     metrics.codedUpdates().increment();
     return sum;

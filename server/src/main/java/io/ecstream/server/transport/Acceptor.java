@@ -5,10 +5,14 @@ import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.wire.Handshake;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
   private final Map<String, LinkType> linkTypes = new HashMap<>();
   private final PipelineBuilder pipelineBuilder;
   private final Map<ConnectionKey, Connection> connections = new ConcurrentHashMap<>();
+  private final HandshakeFailures handshakeFailures = new HandshakeFailures();
 
   Acceptor(ClusterConfig config, NodeRole localRole, PipelineBuilder pipelineBuilder) {
     this.localRole = localRole;
@@ -42,9 +47,32 @@ final class Acceptor extends ChannelInitializer<Channel> {
     return connection == null ? null : connection.sendQueue();
   }
 
+  Optional<String> findRejection() {
+    return handshakeFailures.findRejection(
+        connections.keySet().stream().map(ConnectionKey::peerId).collect(Collectors.toSet()));
+  }
+
   @Override
   protected void initChannel(Channel channel) {
-    pipelineBuilder.startAcceptedHandshake(channel, handshake -> acceptPeer(channel, handshake));
+    // Deferred, because SslHandler closes the channel before it reports the error.
+    ChannelFutureListener failureListener =
+        closed -> channel.eventLoop().execute(() -> recordHandshakeFailure(channel));
+    channel.closeFuture().addListener(failureListener);
+    pipelineBuilder.startAcceptedHandshake(
+        channel,
+        handshake -> {
+          acceptPeer(channel, handshake);
+          channel.closeFuture().removeListener(failureListener);
+        });
+  }
+
+  /** All peers that fail before they name themselves, as in TLS, count as one. */
+  private void recordHandshakeFailure(Channel channel) {
+    String error = channel.attr(ConnectionErrorHandler.ERROR).get();
+    if (error != null) {
+      String peerId = channel.attr(ConnectionErrorHandler.PEER_ID).get();
+      handshakeFailures.recordFailure(Objects.requireNonNullElse(peerId, ""), error);
+    }
   }
 
   private void acceptPeer(Channel channel, Handshake handshake) throws HandshakeException {

@@ -3,6 +3,7 @@ package io.ecstream.server.transport;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.AttributeKey;
 import java.util.Map;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class ConnectionErrorHandler extends ChannelInboundHandlerAdapter {
   /** Set once the peer is known. */
   static final AttributeKey<String> PEER_ID = AttributeKey.valueOf("ecstream.peerId");
+
+  /** The description of the first error, set before the connection is closed. */
+  static final AttributeKey<String> ERROR = AttributeKey.valueOf("ecstream.error");
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionErrorHandler.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -32,6 +36,12 @@ final class ConnectionErrorHandler extends ChannelInboundHandlerAdapter {
   public void exceptionCaught(ChannelHandlerContext context, Throwable exception) {
     Throwable cause = exception.getCause();
     Throwable error = exception instanceof DecoderException && cause != null ? cause : exception;
+    String description =
+        error instanceof HandshakeException ? error.getMessage() : error.toString();
+    context.channel().attr(ERROR).setIfAbsent(description);
+    if (error instanceof CorruptedFrameException) {
+      metrics.corruptFrames.increment();
+    }
     metrics.connectionErrors.increment();
     if (tryStartLogInterval(error.getClass())) {
       String peerId = context.channel().attr(PEER_ID).get();
@@ -39,7 +49,7 @@ final class ConnectionErrorHandler extends ChannelInboundHandlerAdapter {
           "Closing the connection with {} at {}: {}",
           peerId == null ? "a peer" : peerId,
           context.channel().remoteAddress(),
-          error instanceof HandshakeException ? error.getMessage() : error.toString());
+          description);
     }
     // From the head of the pipeline: TLS would keep the socket open to flush a close_notify.
     context.pipeline().firstContext().close();

@@ -102,7 +102,12 @@ final class Dialer {
     channel.closeFuture().addListener(closed -> scheduleDialing());
     channel.attr(ConnectionErrorHandler.PEER_ID).set(peerId);
     pipelineBuilder.startDialedHandshake(
-        channel, address, type, connectionIndex, handshake -> acceptPeer(channel, handshake));
+        channel,
+        peerId,
+        address,
+        type,
+        connectionIndex,
+        handshake -> acceptPeer(channel, handshake));
   }
 
   private void acceptPeer(Channel channel, Handshake handshake) throws HandshakeException {

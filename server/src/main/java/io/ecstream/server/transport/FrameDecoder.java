@@ -3,34 +3,50 @@ package io.ecstream.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.TooLongFrameException;
-import org.jspecify.annotations.Nullable;
+import java.util.zip.CRC32C;
 
 /**
- * Splits the byte stream into frames and passes each on as a {@code byte[]}.
+ * Splits the byte stream into frames, verifies each, and passes its body on as a {@code byte[]}.
+ * Integers have 4 bytes and are big-endian.
  *
  * <pre>
- * | length: 4 bytes, big-endian | length bytes: a Handshake first, then NodeMessages |
+ * first frame:  | length | Handshake |
+ * message:      | length | ~length | NodeMessage | CRC-32C of the NodeMessage |
+ * heartbeat:    | 0      | ~0      |
  * </pre>
  *
- * A frame of length 0 is a heartbeat and is not passed on. Netty's LengthFieldBasedFrameDecoder
- * would accumulate a large frame in a growing buffer; this one copies each byte once.
+ * The first frame has the same layout in every release, so that a version mismatch can be reported;
+ * its checksum is a field. The length is verified before the body is read, because a damaged one
+ * could make the connection wait forever. Netty's LengthFieldBasedFrameDecoder would accumulate a
+ * large frame in a growing buffer; this one copies each byte once.
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter {
-  static final int HEADER_BYTES = Integer.BYTES;
+  /** The bytes of a message frame beyond its body. */
+  static final int OVERHEAD_BYTES = 3 * Integer.BYTES;
 
-  private int maxFrameBytes;
-  private int header;
-  private int headerByteCount;
-  private byte @Nullable [] frame;
-  private int frameByteCount;
+  private static final byte[] NO_BODY = {};
 
-  FrameDecoder(int maxFrameBytes) {
-    this.maxFrameBytes = maxFrameBytes;
+  private enum Field {
+    LENGTH,
+    INVERTED_LENGTH,
+    BODY,
+    CHECKSUM
   }
 
-  void setMaxFrameBytes(int maxFrameBytes) {
-    this.maxFrameBytes = maxFrameBytes;
+  private int maxBodyBytes = HandshakeHandler.MAX_HANDSHAKE_BYTES;
+  private boolean expectsHandshake = true;
+  private Field field = Field.LENGTH;
+  private int fieldByteCount;
+  private int fieldValue;
+  private int length;
+  private byte[] body = NO_BODY;
+
+  /** Reads all later frames as messages of at most {@code maxBodyBytes}, or as heartbeats. */
+  void expectMessages(int maxBodyBytes) {
+    this.maxBodyBytes = maxBodyBytes;
+    expectsHandshake = false;
   }
 
   @Override
@@ -38,10 +54,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     ByteBuf input = (ByteBuf) message;
     try {
       while (input.isReadable() && context.channel().isOpen()) {
-        if (frame == null) {
-          readHeaderByte(input);
-        } else {
-          readBody(context, input, frame);
+        if (field == Field.BODY ? readBody(input) : readInteger(input)) {
+          fieldByteCount = 0;
+          field = completeField(context);
         }
       }
     } finally {
@@ -49,28 +64,70 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void readHeaderByte(ByteBuf input) {
-    header = header << Byte.SIZE | input.readUnsignedByte();
-    if (++headerByteCount < HEADER_BYTES) {
-      return;
-    }
-    headerByteCount = 0;
-    if (Integer.compareUnsigned(header, maxFrameBytes) > 0) {
-      throw new TooLongFrameException(
-          "a frame of %s bytes exceeds the limit of %d; check that both sides are ecstream nodes with the same tls_directory setting"
-              .formatted(Integer.toUnsignedString(header), maxFrameBytes));
-    }
-    frame = header == 0 ? null : new byte[header];
-    frameByteCount = 0;
+  /** Returns whether {@code fieldValue} is complete. */
+  private boolean readInteger(ByteBuf input) {
+    fieldValue = fieldValue << Byte.SIZE | input.readUnsignedByte();
+    return ++fieldByteCount == Integer.BYTES;
   }
 
-  private void readBody(ChannelHandlerContext context, ByteBuf input, byte[] body) {
-    int byteCount = Math.min(input.readableBytes(), body.length - frameByteCount);
-    input.readBytes(body, frameByteCount, byteCount);
-    frameByteCount += byteCount;
-    if (frameByteCount == body.length) {
-      frame = null;
-      context.fireChannelRead(body);
+  /** Returns whether {@code body} is complete. */
+  private boolean readBody(ByteBuf input) {
+    int byteCount = Math.min(input.readableBytes(), length - fieldByteCount);
+    input.readBytes(body, fieldByteCount, byteCount);
+    fieldByteCount += byteCount;
+    return fieldByteCount == length;
+  }
+
+  /** Handles the field that has been read, and returns the next. */
+  private Field completeField(ChannelHandlerContext context) {
+    return switch (field) {
+      case LENGTH -> {
+        length = fieldValue;
+        yield expectsHandshake ? startBody() : Field.INVERTED_LENGTH;
+      }
+      case INVERTED_LENGTH -> {
+        verifyField("inverted length", ~length);
+        yield startBody();
+      }
+      case BODY -> expectsHandshake ? deliverBody(context) : Field.CHECKSUM;
+      case CHECKSUM -> {
+        verifyField("CRC-32C", computeBodyChecksum());
+        yield deliverBody(context);
+      }
+    };
+  }
+
+  private int computeBodyChecksum() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(body);
+    return (int) checksum.getValue();
+  }
+
+  private void verifyField(String name, int expectedValue) {
+    if (fieldValue != expectedValue) {
+      throw createCorruptionError(name, fieldValue, expectedValue);
     }
+  }
+
+  static CorruptedFrameException createCorruptionError(String name, int actual, int expected) {
+    return new CorruptedFrameException(
+        "a frame has the %s %08x, expected %08x; check the network and the memory of both hosts"
+            .formatted(name, actual, expected));
+  }
+
+  private Field startBody() {
+    if (Integer.compareUnsigned(length, maxBodyBytes) > 0) {
+      throw new TooLongFrameException(
+          "a frame of %s bytes exceeds the limit of %d; check that both sides are ecstream nodes with the same tls_directory setting"
+              .formatted(Integer.toUnsignedString(length), maxBodyBytes));
+    }
+    body = new byte[length];
+    return length == 0 ? Field.LENGTH : Field.BODY;
+  }
+
+  private Field deliverBody(ChannelHandlerContext context) {
+    context.fireChannelRead(body);
+    body = NO_BODY;
+    return Field.LENGTH;
   }
 }

@@ -2,13 +2,16 @@ package io.ecstream.server.transport;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import io.ecstream.server.wire.Handshake;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * Serializes messages as the frames that {@link FrameDecoder} reads, into pooled direct buffers of
@@ -21,6 +24,7 @@ final class FrameEncoder extends OutputStream {
   private static final int STAGING_BYTES = 256;
 
   private final Channel channel;
+  private final CRC32C checksum = new CRC32C();
   private long remainingBytes;
   private ByteBuf buffer;
 
@@ -31,7 +35,18 @@ final class FrameEncoder extends OutputStream {
   }
 
   static int getFrameBytes(MessageLite message) {
-    return FrameDecoder.HEADER_BYTES + message.getSerializedSize();
+    return FrameDecoder.OVERHEAD_BYTES + message.getSerializedSize();
+  }
+
+  static ChannelFuture writeHandshake(Channel channel, Handshake handshake) {
+    byte[] body = handshake.toByteArray();
+    return channel.writeAndFlush(
+        channel.alloc().directBuffer().writeInt(body.length).writeBytes(body));
+  }
+
+  static ChannelFuture writeHeartbeat(Channel channel) {
+    return channel.writeAndFlush(
+        channel.alloc().directBuffer(2 * Integer.BYTES).writeInt(0).writeInt(~0));
   }
 
   /** Writes and flushes {@code messages}. The future completes when the socket has taken all. */
@@ -44,14 +59,25 @@ final class FrameEncoder extends OutputStream {
     CodedOutputStream output = CodedOutputStream.newInstance(encoder, STAGING_BYTES);
     try {
       for (MessageLite message : messages) {
-        output.writeFixed32NoTag(Integer.reverseBytes(message.getSerializedSize()));
-        message.writeTo(output);
+        encoder.writeFrame(message, output);
       }
-      output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return channel.writeAndFlush(encoder.buffer);
+  }
+
+  private void writeFrame(MessageLite message, CodedOutputStream output) throws IOException {
+    writeInteger(message.getSerializedSize());
+    writeInteger(~message.getSerializedSize());
+    checksum.reset();
+    message.writeTo(output);
+    output.flush();
+    writeInteger((int) checksum.getValue());
+  }
+
+  private void writeInteger(int value) {
+    write(ByteBuffer.allocate(Integer.BYTES).putInt(value).array(), 0, Integer.BYTES);
   }
 
   @Override
@@ -62,6 +88,7 @@ final class FrameEncoder extends OutputStream {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports to the pipeline.
   public void write(byte[] bytes, int offset, int length) {
+    checksum.update(bytes, offset, length);
     int endIndex = offset + length;
     for (int index = offset; index < endIndex; ) {
       if (!buffer.isWritable()) {

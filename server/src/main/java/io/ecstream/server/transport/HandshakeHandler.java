@@ -1,5 +1,6 @@
 package io.ecstream.server.transport;
 
+import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.security.Identity;
 import io.ecstream.server.wire.Handshake;
 import io.netty.channel.Channel;
@@ -8,18 +9,19 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.util.List;
+import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends this node's handshake, verifies that of the peer, and then removes itself. Both sides send
- * before they verify, so both can log a mismatch.
+ * before they verify and make the same checks, so both can report a mismatch.
  */
 final class HandshakeHandler extends ChannelInboundHandlerAdapter {
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
   static final int MAX_HANDSHAKE_BYTES = 1024;
 
   /** Takes over a connection whose peer belongs to this cluster and is authenticated. */
@@ -50,7 +52,12 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
                         new SocketTimeoutException("no handshake within " + timeoutMillis + " ms")),
                 timeoutMillis,
                 TimeUnit.MILLISECONDS);
-    FrameEncoder.writeFrames(context.channel(), List.of(localHandshake));
+    FrameEncoder.writeHandshake(context.channel(), addChecksum(localHandshake));
+  }
+
+  static Handshake addChecksum(Handshake handshake) {
+    Handshake.Builder builder = handshake.toBuilder().clearChecksum();
+    return builder.setChecksum(Checksums.computeCrc32c(builder.build().toByteString())).build();
   }
 
   @Override
@@ -63,13 +70,32 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object frame) throws IOException {
     Handshake peer = Handshake.parseFrom((byte[]) frame);
+    context.channel().attr(ConnectionErrorHandler.PEER_ID).setIfAbsent(peer.getSenderId());
     checkField(peer, "protocol version", peer.getProtocolVersion(), PROTOCOL_VERSION);
+    verifyChecksum(peer);
     checkField(peer, "cluster_id", peer.getClusterId(), localHandshake.getClusterId());
     checkField(
         peer, "job fingerprint", peer.getJobFingerprint(), localHandshake.getJobFingerprint());
-    checkCertificate(context.channel(), peer.getSenderId());
+    checkCertificates(context.channel(), peer.getSenderId());
+    checkReceiver(peer);
     completion.acceptPeer(peer);
     context.pipeline().remove(this);
+  }
+
+  private static void verifyChecksum(Handshake peer) {
+    int expectedChecksum = addChecksum(peer).getChecksum();
+    if (peer.getChecksum() != expectedChecksum) {
+      throw FrameDecoder.createCorruptionError("CRC-32C", peer.getChecksum(), expectedChecksum);
+    }
+  }
+
+  private void checkReceiver(Handshake peer) throws HandshakeException {
+    String receiverId = peer.getReceiverId();
+    if (!receiverId.isEmpty() && !receiverId.equals(localHandshake.getSenderId())) {
+      throw new HandshakeException(
+          "node '%s' expects node '%s' at the address of this node, '%s'; check the addresses in cluster.yaml"
+              .formatted(peer.getSenderId(), receiverId, localHandshake.getSenderId()));
+    }
   }
 
   private static void checkField(Handshake peer, String name, Object actual, Object expected)
@@ -81,16 +107,25 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private static void checkCertificate(Channel channel, String peerId) throws HandshakeException {
+  private void checkCertificates(Channel channel, String peerId) throws HandshakeException {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls == null) {
       return;
     }
-    Optional<Identity> identity = Identity.fromSession(tls.engine().getSession());
-    if (!identity.equals(Optional.of(Identity.forNode(peerId)))) {
+    SSLSession session = tls.engine().getSession();
+    checkCertificate("the peer", peerId, Identity.fromSession(session));
+    checkCertificate(
+        "this node",
+        localHandshake.getSenderId(),
+        Identity.fromCertificate((X509Certificate) session.getLocalCertificates()[0]));
+  }
+
+  private static void checkCertificate(String owner, String nodeId, Optional<Identity> identity)
+      throws HandshakeException {
+    if (!identity.equals(Optional.of(Identity.forNode(nodeId)))) {
       throw new HandshakeException(
-          "the peer claims to be node '%s', but its certificate is that of %s; give each node its own certificate"
-              .formatted(peerId, identity.map(Identity::toString).orElse("no identity")));
+          "%s claims to be node '%s', but its certificate is that of %s; give each node its own certificate"
+              .formatted(owner, nodeId, identity.map(Identity::toString).orElse("no identity")));
     }
   }
 }

@@ -48,9 +48,7 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
                   "nothing received for " + MAX_SILENT_TICK_COUNT * INTERVAL_MILLIS + " ms"));
     } else if (!isHeartbeatPending) {
       isHeartbeatPending = true;
-      channel
-          .writeAndFlush(channel.alloc().directBuffer(FrameDecoder.HEADER_BYTES).writeInt(0))
-          .addListener(write -> isHeartbeatPending = false);
+      FrameEncoder.writeHeartbeat(channel).addListener(write -> isHeartbeatPending = false);
     }
   }
 }

@@ -14,9 +14,11 @@ public final class InMemoryConnection {
   public InMemoryConnection(Consumer<NodeMessage> messageHandler) {
     TransportMetrics metrics = new TransportMetrics(new SimpleMeterRegistry());
     LinkType type = LinkType.PROCESSOR;
+    FrameDecoder decoder = new FrameDecoder();
+    decoder.expectMessages(Network.MAX_MESSAGE_BYTES);
     channel =
         new EmbeddedChannel(
-            new FrameDecoder(Network.MAX_MESSAGE_BYTES),
+            decoder,
             new MessageReceiver(Runnable::run, messageHandler, type.maxReceiveQueueBytes, metrics));
     sendQueue = new SendQueue(channel, type.maxSendQueueBytes, metrics);
   }

@@ -41,7 +41,7 @@ final class MessageReceiver extends ChannelInboundHandlerAdapter {
       throws InvalidProtocolBufferException {
     byte[] frame = (byte[]) input;
     NodeMessage message = parseMessage(frame);
-    metrics.receivedBytes.add(FrameDecoder.HEADER_BYTES + frame.length);
+    metrics.receivedBytes.add(FrameDecoder.OVERHEAD_BYTES + frame.length);
     Channel channel = context.channel();
     int heapBytes = frame.length + MESSAGE_OVERHEAD_BYTES;
     if (queuedBytes.addAndGet(heapBytes) >= maxQueuedBytes) {

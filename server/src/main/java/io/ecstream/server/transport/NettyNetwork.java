@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -117,6 +118,11 @@ public final class NettyNetwork implements Network {
     return peer != null
         ? peer.isConnected()
         : nodeId.equals(localNode.id()) || acceptor.getSendQueue(nodeId) != null;
+  }
+
+  /** Returns the cause if at least half of the peers that dial this node fail the handshake. */
+  public Optional<String> findRejection() {
+    return acceptor.findRejection();
   }
 
   private void deliverMessage(String senderId, NodeMessage message) {

@@ -84,6 +84,7 @@ final class PipelineBuilder {
 
   void startDialedHandshake(
       Channel channel,
+      String peerId,
       HostPort address,
       LinkType type,
       int connectionIndex,
@@ -93,7 +94,8 @@ final class PipelineBuilder {
           .pipeline()
           .addLast(clientTls.newHandler(channel.alloc(), address.host(), address.port()));
     }
-    Handshake indexed = handshake.toBuilder().setConnectionIndex(connectionIndex).build();
+    Handshake indexed =
+        handshake.toBuilder().setReceiverId(peerId).setConnectionIndex(connectionIndex).build();
     startHandshake(channel, new HandshakeHandler(indexed, type.handshakeTimeoutMillis, completion));
   }
 
@@ -105,7 +107,7 @@ final class PipelineBuilder {
                 .maxMessagesPerRead(MAX_READS_PER_PASS));
     channel
         .pipeline()
-        .addLast(DECODER_NAME, new FrameDecoder(HandshakeHandler.MAX_HANDSHAKE_BYTES))
+        .addLast(DECODER_NAME, new FrameDecoder())
         .addLast(ERROR_HANDLER_NAME, errorHandler)
         .addBefore(ERROR_HANDLER_NAME, null, handler);
   }
@@ -114,7 +116,7 @@ final class PipelineBuilder {
   SendQueue startMessaging(Channel channel, String peerId, LinkType type) {
     channel.attr(ConnectionErrorHandler.PEER_ID).set(peerId);
     ChannelPipeline pipeline = channel.pipeline();
-    pipeline.get(FrameDecoder.class).setMaxFrameBytes(MAX_FRAME_BYTES);
+    pipeline.get(FrameDecoder.class).expectMessages(MAX_FRAME_BYTES);
     pipeline.addBefore(
         ERROR_HANDLER_NAME,
         null,

@@ -10,6 +10,7 @@ final class TransportMetrics {
   final LongAdder receivedBytes;
   final LongAdder droppedBytes;
   final LongAdder connectionErrors;
+  final LongAdder corruptFrames;
 
   TransportMetrics(MeterRegistry registry) {
     sentBytes = registerCounter(registry, "sent.bytes", "Bytes written to other nodes");
@@ -19,6 +20,7 @@ final class TransportMetrics {
             registry, "dropped.bytes", "Bytes not sent: no connection, or a full send queue");
     connectionErrors =
         registerCounter(registry, "errors", "Connections that were refused or closed on an error");
+    corruptFrames = registerCounter(registry, "corrupt.frames", "Frames that failed verification");
   }
 
   private static LongAdder registerCounter(

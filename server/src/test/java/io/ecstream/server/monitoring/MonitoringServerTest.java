@@ -26,6 +26,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ class MonitoringServerTest {
   private final String address = SocketFixtures.allocateAddress();
   private final HttpClient client = HttpClient.newHttpClient();
   private volatile boolean isHealthy = true;
+  private volatile Optional<String> failure = Optional.empty();
 
   @AfterEach
   void stopServer() {
@@ -52,6 +54,15 @@ class MonitoringServerTest {
     isHealthy = false;
     assertThat(sendGet(client, "http", "/health").statusCode()).isEqualTo(503);
     assertThat(sendGet(client, "http", "/other").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void healthNamesAFailureOutsideTheRole() throws Exception {
+    startServer(Runnable::run, null);
+    failure = Optional.of("the handshake fails");
+    HttpResponse<String> response = sendGet(client, "http", "/health");
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.body()).contains("the handshake fails");
   }
 
   @Test
@@ -105,7 +116,7 @@ class MonitoringServerTest {
         address,
         tls,
         Map.of(
-            "/health", new HealthEndpoint(new IdleRole(), roleExecutor),
+            "/health", new HealthEndpoint(new IdleRole(), roleExecutor, () -> failure),
             "/metrics", new MetricsEndpoint(registry)));
   }
 

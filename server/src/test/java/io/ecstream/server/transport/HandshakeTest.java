@@ -6,11 +6,13 @@ import static io.ecstream.server.transport.SocketFixtures.createConfig;
 import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.HostPort;
 import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.security.CertificateGenerator;
 import io.ecstream.server.wire.Handshake;
 import java.io.DataInputStream;
@@ -57,9 +59,38 @@ class HandshakeTest {
     ClusterConfig config =
         createConfig(null, sourceNode, createNode("processor-1", processorNode.address()));
     try (NetworkNode source = new NetworkNode(config, "source-0");
-        NetworkNode _ = new NetworkNode(plaintextConfig, "processor-0")) {
+        NetworkNode processor = new NetworkNode(plaintextConfig, "processor-0")) {
       source.waitForErrors(2);
+      assertThat(waitForRejection(processor)).contains("expects node 'processor-1'");
       assertThat(source.network.isConnected("processor-1")).isFalse();
+    }
+  }
+
+  @Test
+  void aProcessorReportsARejectionOnlyIfHalfOfItsPeersHaveAnotherJob() {
+    NodeConfig[] nodes = {sourceNode, createNode("sink-0"), createNode("sink-1"), processorNode};
+    ClusterConfig config = createConfig(null, nodes);
+    Job otherJob = Job.withDefaults(List.of(new Feature("distance_km", 0, 2)));
+    try (NetworkNode processor = new NetworkNode(config, "processor-0");
+        NetworkNode _ = new NetworkNode(config, "source-0");
+        NetworkNode _ = new NetworkNode(createConfig("test", otherJob, null, nodes), "sink-0")) {
+      processor.waitForConnection("source-0");
+      assertThat(waitForRejection(processor)).contains("1 of 2 peers", "'sink-0' has job");
+      try (NetworkNode _ = new NetworkNode(config, "sink-1")) {
+        processor.waitForConnection("sink-1");
+        assertThat(processor.network.findRejection()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aProcessorReportsThatItHasTheCertificateOfAnotherNode() throws IOException {
+    ClusterConfig config = createTlsConfig("tls");
+    copyFile("tls/source-0.pem", "tls/processor-0.pem");
+    copyFile("tls/source-0.key", "tls/processor-0.key");
+    try (NetworkNode _ = new NetworkNode(config, "source-0");
+        NetworkNode processor = new NetworkNode(config, "processor-0")) {
+      assertThat(waitForRejection(processor)).contains("this node claims to be node 'processor-0'");
     }
   }
 
@@ -91,18 +122,18 @@ class HandshakeTest {
 
   @Test
   void invalidFramesCloseOnlyTheirConnection() throws Exception {
-    byte[] handshake = encodeFrame(SINK_HANDSHAKE.toByteArray());
-    byte[] malformed = encodeFrame(new byte[] {-1, -1, -1});
+    byte[] handshake = encodeHandshake(SINK_HANDSHAKE);
+    byte[] malformed = {-1, -1, -1};
     List<List<byte[]>> inputs =
         List.of(
             List.of(encodeLength(HandshakeHandler.MAX_HANDSHAKE_BYTES + 1)),
-            List.of(malformed),
+            List.of(encodeFirstFrame(malformed)),
             List.of(
-                encodeFrame(
-                    SINK_HANDSHAKE.toBuilder().setProtocolVersion(0).build().toByteArray())),
-            List.of(handshake, encodeLength(Integer.MAX_VALUE)),
-            List.of(handshake, encodeLength(-1)),
-            List.of(handshake, malformed));
+                encodeFirstFrame(SINK_HANDSHAKE.toBuilder().setChecksum(1).build().toByteArray())),
+            List.of(encodeHandshake(SINK_HANDSHAKE.toBuilder().setProtocolVersion(0).build())),
+            List.of(handshake, encodeLength(Integer.MAX_VALUE), encodeLength(~Integer.MAX_VALUE)),
+            List.of(handshake, encodeLength(-1), encodeLength(0)),
+            List.of(handshake, encodeMessageFrame(malformed)));
     try (NetworkNode source = new NetworkNode(plaintextConfig, "source-0");
         NetworkNode processor = new NetworkNode(plaintextConfig, "processor-0")) {
       source.waitForConnection("processor-0");
@@ -124,7 +155,7 @@ class HandshakeTest {
   void aSourceRefusesANodeThatItsConfigurationLacks() throws Exception {
     try (NetworkNode source = new NetworkNode(plaintextConfig, "source-0");
         Socket socket = connectTo(sourceNode)) {
-      socket.getOutputStream().write(encodeFrame(SINK_HANDSHAKE.toByteArray()));
+      socket.getOutputStream().write(encodeHandshake(SINK_HANDSHAKE));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
       assertThat(source.network.isConnected("sink-0")).isFalse();
     }
@@ -135,12 +166,14 @@ class HandshakeTest {
     try (NetworkNode processor = new NetworkNode(plaintextConfig, "processor-0");
         Socket oldSocket = connectTo(processorNode);
         Socket newSocket = connectTo(processorNode)) {
-      oldSocket.getOutputStream().write(encodeFrame(SINK_HANDSHAKE.toByteArray()));
+      oldSocket.getOutputStream().write(encodeHandshake(SINK_HANDSHAKE));
       processor.waitForConnection("sink-0");
-      newSocket.getOutputStream().write(encodeFrame(SINK_HANDSHAKE.toByteArray()));
+      newSocket.getOutputStream().write(encodeHandshake(SINK_HANDSHAKE));
       assertThat(oldSocket.getInputStream().read()).isEqualTo(-1);
       assertThat(processor.network.send("sink-0", createMessage(1, 10))).isTrue();
-      assertThat(readFrame(newSocket)).isEqualTo(createMessage(1, 10).toByteArray());
+      byte[] expectedFrame = encodeMessageFrame(createMessage(1, 10).toByteArray());
+      assertThat(newSocket.getInputStream().readNBytes(expectedFrame.length))
+          .isEqualTo(expectedFrame);
     }
   }
 
@@ -150,7 +183,14 @@ class HandshakeTest {
       processor.waitForErrors(2);
       assertThat(processor.network.isConnected("source-0")).isFalse();
       assertThat(source.network.isConnected("processor-0")).isFalse();
+      assertThat(waitForRejection(processor)).contains("the handshake fails with 1 of 1 peers");
     }
+  }
+
+  private static String waitForRejection(NetworkNode node) {
+    SocketFixtures.waitUntil(
+        "a rejection is reported", () -> node.network.findRejection().isPresent());
+    return node.network.findRejection().orElseThrow();
   }
 
   private ClusterConfig createTlsConfig(String directoryName) {
@@ -172,11 +212,11 @@ class HandshakeTest {
     HostPort address = HostPort.parse(node.address());
     Socket socket = new Socket(address.host(), address.port());
     socket.setSoTimeout((int) SocketFixtures.TIMEOUT.toMillis());
-    assertThat(Handshake.parseFrom(readFrame(socket)).getSenderId()).isEqualTo(node.id());
+    assertThat(Handshake.parseFrom(readFirstFrame(socket)).getSenderId()).isEqualTo(node.id());
     return socket;
   }
 
-  private static byte[] readFrame(Socket socket) throws IOException {
+  private static byte[] readFirstFrame(Socket socket) throws IOException {
     DataInputStream input = new DataInputStream(socket.getInputStream());
     return input.readNBytes(input.readInt());
   }
@@ -185,7 +225,20 @@ class HandshakeTest {
     return ByteBuffer.allocate(Integer.BYTES).putInt(length).array();
   }
 
-  private static byte[] encodeFrame(byte[] body) {
+  private static byte[] encodeHandshake(Handshake handshake) {
+    return encodeFirstFrame(HandshakeHandler.addChecksum(handshake).toByteArray());
+  }
+
+  private static byte[] encodeMessageFrame(byte[] body) {
+    return ByteBuffer.allocate(FrameDecoder.OVERHEAD_BYTES + body.length)
+        .putInt(body.length)
+        .putInt(~body.length)
+        .put(body)
+        .putInt(Checksums.computeCrc32c(ByteString.copyFrom(body)))
+        .array();
+  }
+
+  private static byte[] encodeFirstFrame(byte[] body) {
     return ByteBuffer.allocate(Integer.BYTES + body.length).putInt(body.length).put(body).array();
   }
 }
