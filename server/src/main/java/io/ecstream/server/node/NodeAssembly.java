@@ -15,6 +15,7 @@ import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.server.status.ObservedSink;
+import io.ecstream.server.storage.DiskWatcher;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.transport.EventLoops;
@@ -87,7 +88,9 @@ final class NodeAssembly {
 
   private NodeStorage openStorageDuring(Runnable warmUp) {
     CompletableFuture<Void> warmUpCompletion = CompletableFuture.runAsync(warmUp);
-    NodeStorage storage = NodeStorage.open(environment, new FileDisk(node.dataDirectory()));
+    FileDisk disk = new FileDisk(node.dataDirectory());
+    NodeStorage storage = NodeStorage.open(environment, disk);
+    DiskWatcher.startWatching(disk);
     warmUpCompletion.join();
     return storage;
   }

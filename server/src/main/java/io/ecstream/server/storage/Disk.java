@@ -1,6 +1,7 @@
 package io.ecstream.server.storage;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.files.FileLostException;
 import java.io.IOException;
 import java.util.List;
 
@@ -32,7 +33,11 @@ public interface Disk {
   /** Reads exactly {@code byteCount} bytes from any position. */
   ByteString read(String fileName, long position, int byteCount) throws IOException;
 
-  /** Makes earlier writes durable. After a failure, a repeated call says nothing about them. */
+  /**
+   * Makes earlier writes durable. After a failure, a repeated call says nothing about them.
+   *
+   * @throws FileLostException if the file was deleted, replaced or truncated
+   */
   void syncFile(String fileName) throws IOException;
 
   /** Makes earlier creations and deletions durable. */

@@ -1,5 +1,6 @@
 package io.ecstream.server.storage;
 
+import io.ecstream.server.files.FileLostException;
 import io.ecstream.server.runtime.Environment;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
@@ -35,7 +36,10 @@ final class DiskExecutor {
     nextWarningNanos = new AtomicLong(environment.getNanoTime());
   }
 
-  /** Passes the result of {@code operation}, or empty if it failed, to {@code completion}. */
+  /**
+   * Passes the result of {@code operation}, or empty if it failed, to {@code completion}. A {@link
+   * FileLostException} stops the node, since records that it has confirmed no longer exist.
+   */
   <T> void submit(Operation<T> operation, Consumer<Optional<T>> completion) {
     environment.runBlocking(() -> runOperation(operation), completion);
   }
@@ -43,6 +47,8 @@ final class DiskExecutor {
   private <T> Optional<T> runOperation(Operation<T> operation) {
     try {
       return Optional.of(operation.run(disk));
+    } catch (FileLostException e) {
+      throw DiskWatcher.createFailure(e);
     } catch (IOException e) {
       failureCounter.increment();
       long nowNanos = environment.getNanoTime();

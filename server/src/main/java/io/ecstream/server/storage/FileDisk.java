@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.sun.nio.file.ExtendedOpenOption;
+import io.ecstream.server.files.FileLostException;
 import io.ecstream.server.files.FileSync;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -35,9 +36,9 @@ public final class FileDisk implements Disk, Closeable {
 
   private final Path directory;
   private final FileStore fileStore;
-  private final FileChannel lockChannel;
+  private final OpenFile lockFile;
   private final Set<OpenOption> openOptions;
-  private final Map<String, FileChannel> channels = new ConcurrentHashMap<>();
+  private final Map<String, OpenFile> openFiles = new ConcurrentHashMap<>();
   private final TransferBuffers writeBuffers = TransferBuffers.FOR_WRITES;
   private final TransferBuffers readBuffers = TransferBuffers.FOR_READS;
 
@@ -53,7 +54,7 @@ public final class FileDisk implements Disk, Closeable {
       fileStore = Files.getFileStore(directory);
       // Before locking, because closing any descriptor of the lock file releases the lock.
       openOptions = chooseOpenOptions(directory, fileStore);
-      lockChannel = lockDirectory(directory);
+      lockFile = lockDirectory(directory);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot use data_directory " + directory + ": " + e, e);
     }
@@ -73,21 +74,23 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void deleteFile(String fileName) throws IOException {
-    FileChannel channel = channels.remove(fileName);
-    if (channel != null) {
-      channel.close();
+    OpenFile file = openFiles.remove(fileName);
+    if (file != null) {
+      file.getChannel().close();
     }
     Files.deleteIfExists(directory.resolve(fileName));
   }
 
   @Override
   public long getFileBytes(String fileName) throws IOException {
-    return getChannel(fileName).size();
+    return getFile(fileName).getChannel().size();
   }
 
   @Override
   public void write(String fileName, long position, List<ByteString> parts) throws IOException {
-    FileChannel channel = getChannel(fileName);
+    OpenFile file = getFile(fileName);
+    file.verifySize();
+    FileChannel channel = file.getChannel();
     ByteBuffer buffer = writeBuffers.acquireBuffer();
     try {
       long nextPosition = position;
@@ -102,7 +105,7 @@ public final class FileDisk implements Disk, Closeable {
         }
       }
       buffer.put(ZERO_BLOCK, 0, Disk.roundUpToBlock(buffer.position()) - buffer.position());
-      writeBuffer(channel, nextPosition, buffer);
+      file.recordWriteEnd(nextPosition + writeBuffer(channel, nextPosition, buffer));
     } finally {
       writeBuffers.releaseBuffer(buffer);
     }
@@ -110,7 +113,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public ByteString read(String fileName, long position, int byteCount) throws IOException {
-    FileChannel channel = getChannel(fileName);
+    FileChannel channel = getFile(fileName).getChannel();
     byte[] bytes = new byte[byteCount];
     ByteBuffer buffer = readBuffers.acquireBuffer();
     try {
@@ -136,12 +139,15 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void syncFile(String fileName) throws IOException {
-    getChannel(fileName).force(/* metaData= */ false);
+    OpenFile file = getFile(fileName);
+    file.getChannel().force(/* metaData= */ false);
+    file.verifyPath();
   }
 
   @Override
   public void syncDirectory() throws IOException {
     FileSync.syncPath(directory);
+    lockFile.verifyPath();
   }
 
   @Override
@@ -157,9 +163,9 @@ public final class FileDisk implements Disk, Closeable {
   /** Closes every file and unlocks the directory. */
   @Override
   public void close() throws IOException {
-    try (lockChannel) {
-      for (FileChannel channel : channels.values()) {
-        channel.close();
+    try (var _ = lockFile.getChannel()) {
+      for (OpenFile file : openFiles.values()) {
+        file.getChannel().close();
       }
     }
   }
@@ -169,14 +175,29 @@ public final class FileDisk implements Disk, Closeable {
     return directory.toString();
   }
 
-  private FileChannel getChannel(String fileName) throws IOException {
-    FileChannel channel = channels.get(fileName);
-    if (channel == null) {
-      // The first access to a file is its creation or recovery, which no other access overlaps.
-      channel = FileChannel.open(directory.resolve(fileName), openOptions);
-      channels.put(fileName, channel);
+  /** Throws {@link FileLostException} if any open file was deleted, replaced or truncated. */
+  void verifyFiles() throws IOException {
+    lockFile.verifyPath();
+    for (OpenFile file : openFiles.values()) {
+      try {
+        file.verifyPath();
+      } catch (FileLostException e) {
+        // A concurrent deleteFile removes the file from openFiles before it unlinks it.
+        if (openFiles.containsValue(file)) {
+          throw e;
+        }
+      }
     }
-    return channel;
+  }
+
+  private OpenFile getFile(String fileName) throws IOException {
+    OpenFile file = openFiles.get(fileName);
+    if (file == null) {
+      // The first access to a file is its creation or recovery, which no other access overlaps.
+      file = new OpenFile(directory.resolve(fileName), openOptions);
+      openFiles.put(fileName, file);
+    }
+    return file;
   }
 
   /** Writes and clears {@code buffer}, and returns the number of bytes written. */
@@ -220,13 +241,14 @@ public final class FileDisk implements Disk, Closeable {
     return Set.of(READ, WRITE);
   }
 
-  private static FileChannel lockDirectory(Path directory) throws IOException {
-    FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+  private static OpenFile lockDirectory(Path directory) throws IOException {
+    OpenFile file = new OpenFile(directory.resolve(LOCK_FILE_NAME), Set.of(WRITE));
+    FileChannel channel = file.getChannel();
     try {
       if (channel.tryLock() == null) {
         throw new OverlappingFileLockException();
       }
-      return channel;
+      return file;
     } catch (OverlappingFileLockException e) {
       channel.close();
       throw new IOException(

@@ -16,7 +16,8 @@ public record NodeStorage(RecordLog payloadLog, RecordLog resultLog, RecordLog h
   /**
    * Recovers the logs on {@code disk}. Blocks, so call it before the role thread starts.
    *
-   * @throws UncheckedIOException if a segment is unreadable or has an unknown format version
+   * @throws UncheckedIOException if a segment cannot be opened or synced, or has an unknown format
+   *     version
    */
   public static NodeStorage open(Environment environment, Disk disk) {
     try {

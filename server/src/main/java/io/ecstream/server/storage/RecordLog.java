@@ -41,7 +41,8 @@ public interface RecordLog {
   /**
    * Reads a record that is not yet released. Releasing it during the read is allowed.
    *
-   * @param completion receives the value, or empty if it is damaged or unreadable
+   * @param completion receives the value, or empty if it is damaged or unreadable. A later read may
+   *     succeed, so release the record only after its replacement is synced.
    */
   void read(StoredRecord record, Consumer<Optional<ByteString>> completion);
 

@@ -8,6 +8,7 @@ package io.ecstream.server.storage;
  * OPEN    -> SEALED   the next record does not fit (a recovered segment starts as SEALED)
  * OPEN    -> RETIRED  a write or sync failed
  * SEALED  -> FREE     no reference is left
+ * SEALED  -> deleted  no reference is left, and a read has failed
  * RETIRED -> deleted  no reference is left
  * FREE    -> deleted  unused for a long time
  * </pre>
@@ -26,12 +27,15 @@ final class Segment {
   /** False until the first write has created the file. */
   boolean hasFile;
 
+  /** Prevents reuse, because a defective sector can accept writes that it cannot return. */
+  boolean hasFailedRead;
+
   long generation;
 
   /** Where the next write starts: a block boundary, so that it cannot tear a synced record. */
   int writePosition;
 
-  /** The number of unreleased records and reads in progress. */
+  /** The number of unreleased records and reads in progress, plus 1 if recovery skipped a block. */
   int referenceCount;
 
   long freedAtNanos;

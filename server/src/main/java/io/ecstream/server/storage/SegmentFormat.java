@@ -64,6 +64,19 @@ final class SegmentFormat {
     return copy.concat(copy);
   }
 
+  /**
+   * Returns {@code content} with the header of its first record's generation, if that is intact.
+   */
+  static ByteString rebuildHeaderBlock(ByteString content) {
+    if (content.size() < FIRST_RECORD_POSITION + RECORD_KEY_OFFSET) {
+      return content;
+    }
+    ByteString records = content.substring(FIRST_RECORD_POSITION);
+    return decodeRecord(records, viewBytes(records).getLong(0), FIRST_RECORD_POSITION)
+        .map(frame -> encodeHeaderBlock(frame.generation()).concat(records))
+        .orElse(content);
+  }
+
   /** Returns the consecutive parts of a record. */
   static List<ByteString> encodeRecord(Frame frame) {
     int keyBytes = frame.key().size();

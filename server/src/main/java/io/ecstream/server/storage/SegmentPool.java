@@ -61,10 +61,17 @@ final class SegmentPool {
         continue;
       }
       nextFileNumber = Math.max(nextFileNumber, Long.parseLong(matcher.group(1)) + 1);
-      disk.syncFile(fileName);
-      ByteString content = disk.read(fileName, 0, Math.toIntExact(disk.getFileBytes(fileName)));
+      try {
+        disk.syncFile(fileName);
+      } catch (IOException e) {
+        throw new IOException("cannot sync " + fileName + ": " + e, e);
+      }
+      SegmentReader.Content content = SegmentReader.readSegment(disk, fileName);
       Segment segment = new Segment(fileName, /* hasFile= */ true);
-      for (Frame frame : SegmentFormat.scanSegment(fileName, content)) {
+      // The unreadable blocks may hold a record's last copy, which a later start may be able to
+      // read.
+      segment.referenceCount = content.hasUnreadableBlocks() ? 1 : 0;
+      for (Frame frame : content.frames()) {
         records.add(new SegmentRecord(segment, frame));
         segment.referenceCount++;
       }
@@ -201,7 +208,8 @@ final class SegmentPool {
     if (segment.referenceCount > 0) {
       return;
     }
-    if (segment.state == State.RETIRED) {
+    if (segment.state == State.RETIRED
+        || (segment.state == State.SEALED && segment.hasFailedRead)) {
       deletableSegments.add(segment);
     } else if (segment.state == State.SEALED) {
       segment.state = State.FREE;

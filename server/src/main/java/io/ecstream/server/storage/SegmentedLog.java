@@ -232,6 +232,7 @@ final class SegmentedLog implements RecordLog {
           read.record()::readValue,
           value -> {
             runningReadCount--;
+            read.segment().hasFailedRead |= value.isEmpty();
             pool.removeReference(read.segment());
             startReads();
             read.completion().accept(value);
