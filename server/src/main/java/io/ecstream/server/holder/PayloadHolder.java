@@ -3,6 +3,7 @@ package io.ecstream.server.holder;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.storage.RecordLog;
@@ -19,12 +20,16 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's payload records equal to what the metadata requires: stores new ones, repairs
  * missing ones and reclaims obsolete ones. Every source and sink has one.
  */
 public final class PayloadHolder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PayloadHolder.class);
+
   private final Environment environment;
   private final MetadataReplica replica;
   private final PayloadStore store;
@@ -45,7 +50,7 @@ public final class PayloadHolder {
     this.environment = environment;
     this.replica = replica;
     repair = new PayloadRepair(environment);
-    store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleLoss);
+    store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleStoreChange);
     dispatcher = new Dispatcher(environment, config.job().getFeatureCount(), store);
     unorderedIds = new LinkedHashSet<>(store.getRecordIds());
   }
@@ -64,13 +69,24 @@ public final class PayloadHolder {
     }
   }
 
+  /** Stores a copy, or refuses it if it does not match the checksum that its source computed. */
   public void handleStoreRecord(String senderId, StoreRecord record) {
     StoreOutcome.Builder outcome = StoreOutcome.newBuilder().setId(record.getId());
-    storeRecord(
-        record,
+    Consumer<Boolean> sendOutcome =
         isSynced ->
             sendMessage(
-                senderId, NodeMessage.newBuilder().setStoreOutcome(outcome.setIsSynced(isSynced))));
+                senderId, NodeMessage.newBuilder().setStoreOutcome(outcome.setIsSynced(isSynced)));
+    RecordReference committed = getOrder().findRetainedRecord(record.getId());
+    if (Checksums.computeCrc32c(record.getPayload()) == record.getChecksum()
+        && (committed == null || committed.getChecksum() == record.getChecksum())) {
+      storeRecord(record, sendOutcome);
+    } else {
+      LOGGER.error(
+          "Refusing payload record {} from {}: checksum mismatch; check the memory and network of both hosts",
+          PayloadStore.formatId(record.getId()),
+          senderId);
+      sendOutcome.accept(false);
+    }
   }
 
   public void handleFetchRecord(String senderId, RecordId id) {
@@ -121,22 +137,24 @@ public final class PayloadHolder {
       OrderedBatch batch = order.getBatch(nextBatch);
       orderedBatches.addLast(batch);
       unorderedIds.remove(batch.getRecord().getId());
-      repairIfRequired(batch.getRecord().getId());
+      updateRepair(batch.getRecord().getId());
     }
   }
 
-  private void handleLoss(RecordId id) {
+  private void handleStoreChange(RecordId id) {
     // The repair ends with the release of the position, so that must be in orderedBatches.
     followOrder();
-    repairIfRequired(id);
+    updateRepair(id);
   }
 
-  private void repairIfRequired(RecordId id) {
+  private void updateRepair(RecordId id) {
     RecordReference reference = getOrder().findRetainedRecord(id);
     if (reference != null
         && reference.getHolderIdsList().contains(environment.getNodeId())
         && !store.containsRecord(reference)) {
       repair.addRecord(reference);
+    } else {
+      repair.removeRecord(id);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.ecstream.server.holder;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
@@ -33,24 +34,42 @@ final class PayloadStore {
     @Nullable StoredRecord stored;
     @Nullable ByteString cachedPayload;
 
+    /**
+     * Whether the last read of {@code stored} failed. That may be transient, so the record is still
+     * read on demand, and released only when its replacement is synced.
+     */
+    boolean hasFailedRead;
+
     Entry(int checksum) {
       this.checksum = checksum;
+    }
+
+    boolean isSynced() {
+      return stored != null && !hasFailedRead;
+    }
+
+    boolean isSyncing() {
+      return !syncWaiters.isEmpty();
+    }
+
+    boolean matchesChecksum(ByteString payload) {
+      return Checksums.computeCrc32c(payload) == checksum;
     }
   }
 
   private final RecordLog log;
   private final long maxQueueBytes;
-  private final Consumer<RecordId> lossListener;
+  private final Consumer<RecordId> changeListener;
   private final Map<RecordId, Entry> entries = new LinkedHashMap<>();
   private final Deque<Entry> cacheOrder = new ArrayDeque<>();
   private long cachedBytes;
   private long unsyncedBytes;
 
-  /** {@code lossListener} learns of records that failed to sync or turned out to be damaged. */
-  PayloadStore(RecordLog log, long maxQueueBytes, Consumer<RecordId> lossListener) {
+  /** {@code changeListener} learns when a sync or a read changes {@link #containsRecord}. */
+  PayloadStore(RecordLog log, long maxQueueBytes, Consumer<RecordId> changeListener) {
     this.log = log;
     this.maxQueueBytes = maxQueueBytes;
-    this.lossListener = lossListener;
+    this.changeListener = changeListener;
     for (StoredRecord stored : log.takeRecoveredRecords()) {
       RecordReference key = Protobufs.parseMessage(RecordReference.parser(), stored.getKey());
       Entry entry = new Entry(key.getChecksum());
@@ -61,51 +80,50 @@ final class PayloadStore {
     }
   }
 
+  static String formatId(RecordId id) {
+    return id.getSourceId() + "/" + id.getIncarnation() + "/" + id.getIndex();
+  }
+
   Set<RecordId> getRecordIds() {
     return entries.keySet();
   }
 
-  /** Returns whether the record is synced or being synced. */
+  /** Returns whether the record is being synced, or synced and not known to be unreadable. */
   boolean containsRecord(RecordReference reference) {
-    return findEntry(reference.getId(), reference.getChecksum()) != null;
+    Entry entry = findEntry(reference.getId(), reference.getChecksum());
+    return entry != null && (entry.isSynced() || entry.isSyncing());
   }
 
   /** Stores a record; {@code completion}, which may run at once, learns whether it is synced. */
   void storeRecord(StoreRecord record, Consumer<Boolean> completion) {
     Entry existing = findEntry(record.getId(), record.getChecksum());
-    if (existing != null && existing.stored != null) {
+    if (existing != null && existing.isSynced()) {
       completion.accept(true);
-    } else if (existing != null) {
+    } else if (existing != null && existing.isSyncing()) {
       existing.syncWaiters.add(completion);
     } else if (unsyncedBytes > maxQueueBytes) {
       completion.accept(false);
     } else {
-      appendRecord(record, completion);
+      appendRecord(
+          record, existing != null ? existing : new Entry(record.getChecksum()), completion);
     }
   }
 
-  /** Loads a payload; {@code completion}, which may run at once, gets empty if it is not here. */
+  /**
+   * Loads a payload; {@code completion}, which may run at once, gets empty unless it is here and
+   * matches the checksum of {@code reference}.
+   */
   void loadPayload(RecordReference reference, Consumer<Optional<ByteString>> completion) {
-    RecordId id = reference.getId();
-    Entry entry = findEntry(id, reference.getChecksum());
-    if (entry == null || entry.cachedPayload != null || entry.stored == null) {
-      completion.accept(Optional.ofNullable(entry == null ? null : entry.cachedPayload));
-      return;
+    Entry entry = findEntry(reference.getId(), reference.getChecksum());
+    if (entry != null
+        && entry.cachedPayload != null
+        && entry.matchesChecksum(entry.cachedPayload)) {
+      completion.accept(Optional.of(entry.cachedPayload));
+    } else if (entry != null && entry.stored != null) {
+      readPayload(reference.getId(), entry, entry.stored, completion);
+    } else {
+      completion.accept(Optional.empty());
     }
-    log.read(
-        entry.stored,
-        payload -> {
-          if (payload.isEmpty() && entries.get(id) == entry) {
-            LOGGER.error(
-                "Payload record {}/{}/{} is damaged on this disk; fetching the other copy",
-                id.getSourceId(),
-                id.getIncarnation(),
-                id.getIndex());
-            removeRecord(id);
-            lossListener.accept(id);
-          }
-          completion.accept(payload);
-        });
   }
 
   void removeRecord(RecordId id) {
@@ -124,11 +142,34 @@ final class PayloadStore {
     return entry != null && entry.checksum == checksum ? entry : null;
   }
 
-  private void appendRecord(StoreRecord record, Consumer<Boolean> completion) {
+  private void readPayload(
+      RecordId id, Entry entry, StoredRecord stored, Consumer<Optional<ByteString>> completion) {
+    log.read(
+        stored,
+        value -> {
+          Optional<ByteString> payload = value.filter(entry::matchesChecksum);
+          boolean isCurrent = entries.get(id) == entry && stored.equals(entry.stored);
+          if (isCurrent && entry.hasFailedRead != payload.isEmpty()) {
+            entry.hasFailedRead = payload.isEmpty();
+            if (entry.hasFailedRead) {
+              LOGGER.error(
+                  "Payload record {} ({}) is damaged or unreadable; fetching the other copy",
+                  formatId(id),
+                  stored);
+            }
+            changeListener.accept(id);
+          }
+          completion.accept(payload);
+        });
+  }
+
+  private void appendRecord(StoreRecord record, Entry entry, Consumer<Boolean> completion) {
     RecordId id = record.getId();
     int payloadBytes = record.getPayload().size();
-    removeRecord(id);
-    Entry entry = new Entry(record.getChecksum());
+    if (entries.get(id) != entry) {
+      removeRecord(id);
+    }
+    evictPayload(entry);
     entry.syncWaiters.add(completion);
     entry.cachedPayload = record.getPayload();
     entries.put(id, entry);
@@ -148,17 +189,24 @@ final class PayloadStore {
   }
 
   private void finishAppend(RecordId id, Entry entry, Optional<StoredRecord> stored) {
+    List<Consumer<Boolean>> waiters = List.copyOf(entry.syncWaiters);
+    entry.syncWaiters.clear();
     if (entries.get(id) != entry) {
       stored.ifPresent(log::release);
     } else if (stored.isPresent()) {
+      if (entry.stored != null) {
+        log.release(entry.stored);
+      }
       entry.stored = stored.get();
+      entry.hasFailedRead = false;
     } else {
-      removeRecord(id);
-      lossListener.accept(id);
+      if (entry.stored == null) {
+        removeRecord(id);
+      }
+      evictPayload(entry);
+      changeListener.accept(id);
     }
-    List<Consumer<Boolean>> waiters = List.copyOf(entry.syncWaiters);
-    entry.syncWaiters.clear();
-    waiters.forEach(waiter -> waiter.accept(entry.stored != null));
+    waiters.forEach(waiter -> waiter.accept(entry.isSynced()));
   }
 
   private void trimCache() {

@@ -21,7 +21,9 @@ final class ResultRepair {
 
   private final Environment environment;
   private final ResultStore store;
+  private final LostResults lostResults;
   private final String peerId;
+  private final Interval lossRetryInterval = new Interval(250);
   private final Interval warningInterval = new Interval(30_000);
   private long gapOffset = -1;
   private long gapStartNanos;
@@ -29,35 +31,56 @@ final class ResultRepair {
   private boolean hasFetched;
   private long missingCount;
 
-  ResultRepair(Environment environment, ResultStore store, String peerId) {
+  /** Past lost results, where the search for a gap resumes, so that a poll scans few entries. */
+  private long scanOffset;
+
+  ResultRepair(Environment environment, ResultStore store, LostResults lostResults, String peerId) {
     this.environment = environment;
     this.store = store;
+    this.lostResults = lostResults;
     this.peerId = peerId;
     Gauge.builder("ecstream.sink.missing.results", () -> missingCount)
         .description("Offsets from this sink's first gap to the end of the computed results")
         .register(environment.getMeterRegistry());
   }
 
-  void handleFetchResults(FetchResults request) {
+  /** Answers the peer. The input of the results below {@code checkpointOffset} is released. */
+  void handleFetchResults(FetchResults request, long checkpointOffset) {
+    long offset = request.getFirstOffset();
     store.readResults(
-        request.getFirstOffset(),
+        offset,
         request.getEndOffset(),
-        batches ->
-            sendToPeer(
-                NodeMessage.newBuilder()
-                    .setFetchedResults(FetchedResults.newBuilder().addAllBatches(batches))));
+        batches -> {
+          FetchedResults.Builder fetched =
+              FetchedResults.newBuilder().setFirstOffset(offset).addAllBatches(batches);
+          if (store.isOffsetMissing(offset)) {
+            fetched.setLostEndOffset(Math.min(store.findGapEnd(offset), checkpointOffset));
+          }
+          sendToPeer(
+              NodeMessage.newBuilder()
+                  .setFetchedResults(ResultChecksums.addChecksum(fetched.build())));
+        });
   }
 
   void handleFetchedResults(FetchedResults fetched, long nowNanos) {
     fetched.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
     hasFetched = fetched.getBatchesCount() > 0;
+    lostResults.recordPeerGap(fetched.getFirstOffset(), fetched.getLostEndOffset(), nowNanos);
   }
 
-  /** Fetches the first gap below {@code computedOffset}, which one of the sinks has reached. */
+  /**
+   * Fetches the gaps below {@code computedOffset}, which one of the sinks has reached, in order.
+   */
   void poll(long computedOffset, long nowNanos) {
-    long offset = store.getCompleteOffset();
-    missingCount = Math.max(0, computedOffset - offset);
-    if (missingCount == 0) {
+    missingCount = Math.max(0, computedOffset - store.getCompleteOffset());
+    lostResults.removeClosedGaps();
+    if (lossRetryInterval.tryRestart(nowNanos)) {
+      lostResults.listGapOffsets().forEach(this::fetchGap);
+      scanOffset = 0;
+    }
+    long offset = lostResults.findFetchableGap(Math.max(scanOffset, store.getCompleteOffset()));
+    scanOffset = offset > store.getCompleteOffset() ? offset : 0;
+    if (offset >= computedOffset) {
       gapOffset = -1;
       hasFetched = false;
       return;
@@ -70,9 +93,7 @@ final class ResultRepair {
     }
     if (nowNanos - nextFetchNanos >= 0 && store.hasCapacity()) {
       nextFetchNanos = nowNanos + FETCH_TIMEOUT_NANOS;
-      FetchResults.Builder request =
-          FetchResults.newBuilder().setFirstOffset(offset).setEndOffset(store.findGapEnd(offset));
-      sendToPeer(NodeMessage.newBuilder().setFetchResults(request));
+      fetchGap(offset);
     }
     if (nowNanos - gapStartNanos > WARNING_NANOS && warningInterval.tryRestart(nowNanos)) {
       LOGGER.error(
@@ -80,6 +101,12 @@ final class ResultRepair {
           offset,
           peerId);
     }
+  }
+
+  private void fetchGap(long offset) {
+    FetchResults.Builder request =
+        FetchResults.newBuilder().setFirstOffset(offset).setEndOffset(store.findGapEnd(offset));
+    sendToPeer(NodeMessage.newBuilder().setFetchResults(request));
   }
 
   private void sendToPeer(NodeMessage.Builder message) {

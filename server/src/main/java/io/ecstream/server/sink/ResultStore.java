@@ -20,8 +20,6 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The retained results by offset, possibly with gaps. Results can be recomputed until their payload
@@ -31,7 +29,6 @@ import org.slf4j.LoggerFactory;
  * <p>A record's key is its first and end offset as big-endian int64; its value is a ResultBatch.
  */
 final class ResultStore {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ResultStore.class);
   private static final long WRITE_DELAY_NANOS = 500_000_000;
   private static final int MAX_WRITING_BYTES = 8 << 20;
   private static final int MAX_READ_BYTES = 1 << 20;
@@ -56,6 +53,7 @@ final class ResultStore {
 
   private final RecordLog log;
   private final long maxUnsyncedBytes;
+  private final UnreadableResults unreadableResults;
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Deque<Entry> writeQueue = new ArrayDeque<>();
   private ObjLongConsumer<ResultBatch> resultListener = (_, _) -> {};
@@ -68,11 +66,9 @@ final class ResultStore {
   ResultStore(RecordLog log, long maxUnsyncedBytes) {
     this.log = log;
     this.maxUnsyncedBytes = maxUnsyncedBytes;
+    unreadableResults = new UnreadableResults(log, this::tryAddRecord);
     for (StoredRecord stored : log.takeRecoveredRecords()) {
-      ByteBuffer key = stored.getKey().asReadOnlyByteBuffer();
-      Entry entry = new Entry(key.getLong(), key.getLong(), stored.getValueBytes());
-      entry.stored = stored;
-      if (entries.putIfAbsent(entry.firstOffset, entry) != null) {
+      if (!tryAddRecord(stored)) {
         log.release(stored);
       }
     }
@@ -115,6 +111,11 @@ final class ResultStore {
 
   boolean containsOffset(long offset) {
     return findEntry(offset) != null;
+  }
+
+  /** Returns whether {@code offset} is retained and not here. */
+  boolean isOffsetMissing(long offset) {
+    return offset >= retainedOffset && !containsOffset(offset);
   }
 
   /** Adds results, unless they are already here or no longer retained. */
@@ -167,6 +168,7 @@ final class ResultStore {
     while (!entries.isEmpty() && entries.firstEntry().getValue().endOffset <= retainedOffset) {
       removeEntry(entries.firstEntry().getValue());
     }
+    unreadableResults.poll(retainedOffset, nowNanos);
     while (!writeQueue.isEmpty()) {
       Entry entry = writeQueue.getFirst();
       if (entry.unsynced != null) {
@@ -180,6 +182,14 @@ final class ResultStore {
       }
       writeQueue.removeFirst();
     }
+  }
+
+  /** Returns false if the results of {@code stored} are already here. */
+  private boolean tryAddRecord(StoredRecord stored) {
+    ByteBuffer key = stored.getKey().asReadOnlyByteBuffer();
+    Entry entry = new Entry(key.getLong(), key.getLong(), stored.getValueBytes());
+    entry.stored = stored;
+    return entries.putIfAbsent(entry.firstOffset, entry) == null;
   }
 
   private void writeEntry(Entry entry, ByteString value) {
@@ -199,6 +209,7 @@ final class ResultStore {
             entry.stored = stored.get();
             entry.unsynced = null;
             unsyncedBytes -= entry.chargedBytes;
+            unreadableResults.releaseRecord(entry.endOffset);
           }
         });
   }
@@ -212,11 +223,9 @@ final class ResultStore {
         entry.stored,
         value -> {
           if (value.isEmpty() && entry.stored != null) {
-            LOGGER.error(
-                "The results at offsets {} to {} are damaged on this disk; restoring them",
-                entry.firstOffset,
-                entry.endOffset - 1);
-            removeEntry(entry);
+            unreadableResults.addRecord(entry.firstOffset, entry.endOffset, entry.stored);
+            entries.remove(entry.firstOffset);
+            entry.stored = null;
             completeOffset = Math.min(completeOffset, entry.firstOffset);
             syncedOffset = Math.min(syncedOffset, entry.firstOffset);
           }

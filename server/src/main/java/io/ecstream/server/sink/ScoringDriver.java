@@ -179,7 +179,11 @@ final class ScoringDriver {
     ownProgressNanos = nowNanos;
     environment
         .getNetwork()
-        .send(peerId, NodeMessage.newBuilder().setResultShipment(shipment).build());
+        .send(
+            peerId,
+            NodeMessage.newBuilder()
+                .setResultShipment(ResultChecksums.addChecksum(shipment))
+                .build());
   }
 
   private void adoptCheckpoints(Checkpoint clusterCheckpoint, long nowNanos) {

@@ -13,17 +13,22 @@ import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.function.ObjLongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Produces and serves results. {@link ScoringDriver} fills the {@link ResultStore}, {@link
  * SubscriberFeeds} sends from it, and {@link CheckpointReporter} lets the cluster release payload.
  */
 public final class SinkRole implements Role {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SinkRole.class);
+
   private final Environment environment;
   private final String peerId;
   private final Learner learner;
   private final HolderNode node;
   private final ResultStore store;
+  private final LostResults lostResults;
   private final ResultRepair repair;
   private final ScoringDriver driver;
   private final CheckpointReporter reporter;
@@ -40,10 +45,11 @@ public final class SinkRole implements Role {
     learner = new Learner(config.job());
     node = new HolderNode(environment, config, storage);
     store = new ResultStore(storage.resultLog(), environment.getMaxQueueBytes());
-    repair = new ResultRepair(environment, store, peerId);
+    lostResults = new LostResults(store);
+    repair = new ResultRepair(environment, store, lostResults, peerId);
     driver = new ScoringDriver(environment, config, node.getPeers(), learner, store, peerId);
     reporter = new CheckpointReporter(environment.getNodeId(), node.getReplica());
-    feeds = new SubscriberFeeds(store);
+    feeds = new SubscriberFeeds(store, lostResults);
     requests = new SinkRequests(node.getReplica(), learner, feeds);
   }
 
@@ -94,12 +100,20 @@ public final class SinkRole implements Role {
     if (!node.getReplica().isSessionOpen()) {
       return;
     }
+    if (ResultChecksums.isCorrupted(message)) {
+      LOGGER.error(
+          "Discarding results from {}: checksum mismatch; check the memory and network of both hosts",
+          senderId);
+      return;
+    }
     long nowNanos = environment.getNanoTime();
     switch (message.getKindCase()) {
       case MANIFESTS, PIECE_REPLIES -> driver.handleProcessingMessage(message);
       case RESULT_SHIPMENT -> driver.handleShipment(message.getResultShipment(), nowNanos);
       case DRIVER_HEARTBEAT -> driver.handleHeartbeat(message.getDriverHeartbeat(), nowNanos);
-      case FETCH_RESULTS -> repair.handleFetchResults(message.getFetchResults());
+      case FETCH_RESULTS ->
+          repair.handleFetchResults(
+              message.getFetchResults(), getMetadata().getOrder().getCheckpoint().getNextOffset());
       case FETCHED_RESULTS -> repair.handleFetchedResults(message.getFetchedResults(), nowNanos);
       default -> {}
     }
@@ -113,7 +127,7 @@ public final class SinkRole implements Role {
       store.poll(state.getSubscriptions().getRetainedOffset(), nowNanos);
       driver.poll(state.getOrder(), nowNanos);
       Checkpoint position = driver.getPosition();
-      feeds.poll(state.getSubscriptions(), isHealthy(), position.getNextOffset(), nowNanos);
+      feeds.poll(state.getSubscriptions(), canProduceResults(), position.getNextOffset(), nowNanos);
       requests.answerExports(position);
       repair.poll(driver.getComputedOffset(), nowNanos);
       reporter.poll(position, store, nowNanos);
@@ -126,6 +140,10 @@ public final class SinkRole implements Role {
 
   @Override
   public boolean isHealthy() {
+    return canProduceResults() && !lostResults.hasConfirmedLoss();
+  }
+
+  private boolean canProduceResults() {
     return node.getReplica().isConnected() && !driver.isStalled(environment.getNanoTime());
   }
 }

@@ -27,10 +27,12 @@ final class SubscriberFeeds {
   }
 
   private final ResultStore store;
+  private final LostResults lostResults;
   private final List<Feed> feeds = new ArrayList<>();
 
-  SubscriberFeeds(ResultStore store) {
+  SubscriberFeeds(ResultStore store, LostResults lostResults) {
     this.store = store;
+    this.lostResults = lostResults;
   }
 
   void addFeed(String subscription, long firstOffset, ResponseStream<SubscribeResponse> stream) {
@@ -51,6 +53,7 @@ final class SubscriberFeeds {
                     .formatted(feed.nextOffset, subscriptions.getRetainedOffset())));
       } else {
         sendResults(feed, nowNanos);
+        lostResults.findError(feed.nextOffset).ifPresent(feed.stream::close);
         if (feed.stream.isReady() && feed.heartbeatInterval.tryRestart(nowNanos)) {
           feed.stream.send(
               SubscribeResponse.newBuilder()

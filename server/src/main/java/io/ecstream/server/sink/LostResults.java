@@ -1,0 +1,86 @@
+package io.ecstream.server.sink;
+
+import io.grpc.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The retained offsets that neither sink can read, and whose input is released. */
+final class LostResults {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LostResults.class);
+
+  /** A gap that the peer reports for less time may be a transient read error or a late message. */
+  private static final long CONFIRMATION_TIMEOUT_NANOS = 5_000_000_000L;
+
+  private record Gap(long firstOffset, long endOffset, long firstReportNanos, boolean isConfirmed) {
+    String formatError() {
+      return "the results at offsets %d to %d are damaged or missing on both sinks, and their input is released; restore either sink's disk, or skip them by committing position %d or by recreating the subscription with --at-end"
+          .formatted(firstOffset, endOffset - 1, endOffset);
+    }
+  }
+
+  private final ResultStore store;
+  private final TreeMap<Long, Gap> gapsByFirstOffset = new TreeMap<>();
+
+  LostResults(ResultStore store) {
+    this.store = store;
+  }
+
+  /**
+   * Records that the peer lacks, and cannot recompute, the offsets of a range that may be empty.
+   */
+  void recordPeerGap(long firstOffset, long peerEndOffset, long nowNanos) {
+    Gap previous = gapsByFirstOffset.remove(firstOffset);
+    if (peerEndOffset <= firstOffset || !store.isOffsetMissing(firstOffset)) {
+      return;
+    }
+    long firstReportNanos = previous == null ? nowNanos : previous.firstReportNanos();
+    Gap gap =
+        new Gap(
+            firstOffset,
+            Math.min(peerEndOffset, store.findGapEnd(firstOffset)),
+            firstReportNanos,
+            nowNanos - firstReportNanos >= CONFIRMATION_TIMEOUT_NANOS);
+    gapsByFirstOffset.put(firstOffset, gap);
+    if (gap.isConfirmed() && !gap.equals(previous)) {
+      LOGGER.error("Data loss: {}", gap.formatError());
+    }
+  }
+
+  /** Removes the gaps whose first offset was restored or is no longer retained. */
+  void removeClosedGaps() {
+    gapsByFirstOffset.keySet().removeIf(offset -> !store.isOffsetMissing(offset));
+  }
+
+  /** Returns the first offset of each gap, whether or not it is confirmed. */
+  List<Long> listGapOffsets() {
+    return List.copyOf(gapsByFirstOffset.keySet());
+  }
+
+  /** Returns the first missing offset from {@code startOffset} on that the peer may have. */
+  long findFetchableGap(long startOffset) {
+    long offset = store.findGap(startOffset);
+    for (Gap gap = gapsByFirstOffset.get(offset);
+        gap != null;
+        gap = gapsByFirstOffset.get(offset)) {
+      offset = store.findGap(gap.endOffset());
+    }
+    return offset;
+  }
+
+  boolean hasConfirmedLoss() {
+    return gapsByFirstOffset.values().stream().anyMatch(Gap::isConfirmed);
+  }
+
+  /** Returns the error for a subscriber at {@code offset}, if that result is lost. */
+  Optional<Status> findError(long offset) {
+    return Optional.ofNullable(gapsByFirstOffset.floorEntry(offset))
+        .map(Map.Entry::getValue)
+        .filter(
+            gap -> gap.isConfirmed() && offset < gap.endOffset() && store.isOffsetMissing(offset))
+        .map(gap -> Status.DATA_LOSS.withDescription(gap.formatError()));
+  }
+}
