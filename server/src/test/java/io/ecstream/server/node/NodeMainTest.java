@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeMainTest {
   private static final String CONFIG_TEMPLATE =
@@ -68,6 +70,18 @@ class NodeMainTest {
   @Test
   void anUnknownNodeIdFailsWithAMessage() throws Exception {
     assertFails(startNode("p9"), "ecstream: the configuration has no node with id 'p9'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s0", "k0"})
+  void anIdleSourceOrSinkStopsWhenItsDataDirectoryIsRemoved(String nodeId) throws Exception {
+    Process process = startNode(nodeId);
+    Path dataDirectory = directory.resolve(nodeId);
+    SocketFixtures.waitUntil(
+        nodeId + " has its spare segments",
+        () -> Files.exists(dataDirectory.resolve("payload-1.segment")));
+    Files.move(dataDirectory, directory.resolve("removed"));
+    assertFails(process, "was deleted or moved while it was in use; start this node again");
   }
 
   private static void assertFails(Process process, String expectedMessage) throws Exception {

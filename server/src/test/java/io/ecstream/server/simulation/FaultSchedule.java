@@ -16,6 +16,7 @@ final class FaultSchedule {
   private final RandomGenerator random;
   private final NodeFaults nodeFaults;
   private final DiskFaults diskFaults;
+  private final RetentionChecker retention;
   private final List<String> trace;
   private final List<Fault> activeFaults = new ArrayList<>();
 
@@ -24,6 +25,7 @@ final class FaultSchedule {
       SimulatedCluster cluster, Workload workload, RetentionChecker retention, List<String> trace) {
     this.cluster = cluster;
     this.workload = workload;
+    this.retention = retention;
     this.trace = trace;
     random = cluster.random;
     nodeFaults = new NodeFaults(cluster);
@@ -36,6 +38,7 @@ final class FaultSchedule {
       case CHAOS -> runChaos();
       case PROCESSOR_FAULTS -> runProcessorFaults();
       case BACKPRESSURE -> runStoppedSubscriber();
+      case STORAGE_FAULTS -> runStorageFaults();
       case FAILOVER -> runFailovers();
     }
   }
@@ -123,6 +126,26 @@ final class FaultSchedule {
   private void runStoppedSubscriber() {
     startFault(stopSubscriber());
     cluster.scheduler.runFor(Duration.ofSeconds(3));
+  }
+
+  /** Each round accumulates payload or results, empties the caches, and reads under a fault. */
+  private void runStorageFaults() {
+    StorageFaults storageFaults = new StorageFaults(cluster);
+    for (int round = 0; round < 3; round++) {
+      startFault(
+          random.nextBoolean()
+              ? stopSubscriber()
+              : nodeFaults.cutPower(cluster.getNodes(NodeRole.PROCESSOR)));
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(1200)));
+      cluster.getNodes(NodeRole.SOURCE).forEach(SimulatedNode::restart);
+      repairAllFaults();
+      if (retention.isDamageRepaired()) {
+        startFault(storageFaults.startPermanentFault());
+      }
+      startFault(storageFaults.startTransientFault());
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(800)));
+      List.copyOf(activeFaults).reversed().forEach(this::repairFault);
+    }
   }
 
   private void runFailovers() {

@@ -3,12 +3,12 @@ package io.ecstream.server.simulation;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -30,7 +30,7 @@ final class LogTracker<K> {
     this.keyDecoder = keyDecoder;
   }
 
-  /** {@code listener} learns when the node releases its last intact copy of a record. */
+  /** {@code listener} learns when the node releases its last copy of a record, readable or not. */
   void setReleaseListener(Consumer<K> listener) {
     releaseListener = listener;
   }
@@ -73,15 +73,25 @@ final class LogTracker<K> {
     lostKeys.remove(key);
   }
 
+  /** Returns the key of {@code record}, which no longer counts as held. */
+  private K removeRecord(StoredRecord record) {
+    K key = keyDecoder.apply(record.getKey());
+    heldCounts.computeIfPresent(key, (_, count) -> count > 1 ? count - 1 : null);
+    return key;
+  }
+
   private final class ObservedLog implements RecordLog {
     private final RecordLog log;
     private final List<StoredRecord> recoveredRecords;
-    private final Set<StoredRecord> damagedRecords =
-        Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** For each unreleased record, false if its last read failed. */
+    private final IdentityHashMap<StoredRecord, Boolean> readabilityByRecord =
+        new IdentityHashMap<>();
 
     ObservedLog(RecordLog log, List<StoredRecord> recoveredRecords) {
       this.log = log;
       this.recoveredRecords = recoveredRecords;
+      recoveredRecords.forEach(record -> readabilityByRecord.put(record, true));
     }
 
     @Override
@@ -97,6 +107,7 @@ final class LogTracker<K> {
           value,
           record -> {
             record.ifPresent(LogTracker.this::addRecord);
+            record.ifPresent(stored -> readabilityByRecord.put(stored, true));
             completion.accept(record);
           });
     }
@@ -106,8 +117,13 @@ final class LogTracker<K> {
       log.read(
           record,
           value -> {
-            if (value.isEmpty()) {
-              damagedRecords.add(record);
+            if (value.isPresent() && readabilityByRecord.replace(record, false, true)) {
+              addRecord(record);
+            } else if (value.isEmpty() && readabilityByRecord.replace(record, true, false)) {
+              K key = removeRecord(record);
+              if (!isHeld(key)) {
+                lostKeys.add(key);
+              }
             }
             completion.accept(value);
           });
@@ -116,14 +132,11 @@ final class LogTracker<K> {
     @Override
     public void release(StoredRecord record) {
       log.release(record);
-      K key = keyDecoder.apply(record.getKey());
-      if (heldCounts.merge(key, -1, Integer::sum) > 0) {
-        return;
+      if (Objects.requireNonNull(readabilityByRecord.remove(record))) {
+        removeRecord(record);
       }
-      heldCounts.remove(key);
-      if (damagedRecords.contains(record)) {
-        lostKeys.add(key);
-      } else {
+      K key = keyDecoder.apply(record.getKey());
+      if (!isHeld(key)) {
         releaseListener.accept(key);
       }
     }

@@ -29,6 +29,8 @@ record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
     PROCESSOR_FAULTS,
     /** A subscriber stops while one producer floods (P7). */
     BACKPRESSURE,
+    /** Read errors, corrupted copies and deleted directories. No seed draws this kind. */
+    STORAGE_FAULTS,
     /** One source, sink, controller or disk fails at a time, or a source and a sink (P8). */
     FAILOVER
   }
@@ -47,7 +49,10 @@ record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
           Kind.FAILOVER);
 
   static Scenario drawScenario(RandomGenerator random) {
-    Kind kind = pickElement(random, WEIGHTED_KINDS);
+    return drawScenario(random, pickElement(random, WEIGHTED_KINDS));
+  }
+
+  static Scenario drawScenario(RandomGenerator random, Kind kind) {
     int dataPieceCount = pickElement(random, List.of(1, 2, 2, 3, 4, 8, 8, 16));
     int parityPieceCount = random.nextInt(kind == Kind.PROCESSOR_FAULTS ? 1 : 0, 5);
     int groupSize = dataPieceCount + parityPieceCount;
@@ -60,7 +65,7 @@ record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
               pickElement(
                   random, List.of(16L << 10, 64L << 10, 256L << 10, 2L << 20, defaultBacklogBytes));
           case BACKPRESSURE -> random.nextLong(512 << 10, 2 << 20);
-          case PROCESSOR_FAULTS, FAILOVER -> defaultBacklogBytes;
+          case PROCESSOR_FAULTS, STORAGE_FAULTS, FAILOVER -> defaultBacklogBytes;
         };
     Plan plan = pickElement(random, List.of(Plan.values()));
     return new Scenario(

@@ -1,6 +1,8 @@
 package io.ecstream.server.simulation;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.files.FileLostException;
+import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.storage.Disk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -24,6 +26,8 @@ public final class SimulatedDisk implements Disk {
   private long foreignBytes;
   private double writeFailureProbability;
   private double syncFailureProbability;
+  private double readFailureProbability;
+  private boolean isDirectoryDeleted;
   private long remainingOperationCount = Long.MAX_VALUE;
 
   public SimulatedDisk(RandomGenerator random, long totalBytes) {
@@ -78,6 +82,7 @@ public final class SimulatedDisk implements Disk {
     if (position + byteCount > file.getSize()) {
       throw new EOFException(fileName);
     }
+    failRandomly(readFailureProbability);
     return file.read((int) position, byteCount);
   }
 
@@ -87,6 +92,9 @@ public final class SimulatedDisk implements Disk {
     SimulatedFile file = getFile(fileName);
     failWithTornWrites(file, syncFailureProbability);
     file.sync();
+    if (isDirectoryDeleted) {
+      throw new FileLostException(fileName + " was deleted");
+    }
   }
 
   @Override
@@ -117,6 +125,25 @@ public final class SimulatedDisk implements Disk {
   public void setFailureProbabilities(double writeProbability, double syncProbability) {
     writeFailureProbability = writeProbability;
     syncFailureProbability = syncProbability;
+  }
+
+  public void setReadFailureProbability(double probability) {
+    readFailureProbability = probability;
+  }
+
+  public void markSectorUnreadable(String fileName, int position) throws IOException {
+    getFile(fileName).markSectorUnreadable(position);
+  }
+
+  /**
+   * Unlinks every file. As with a FileDisk, reads and writes succeed and a sync reports the loss.
+   */
+  void deleteDirectory() {
+    isDirectoryDeleted = true;
+  }
+
+  boolean isDirectoryDeleted() {
+    return isDirectoryDeleted;
   }
 
   public void flipBit(String fileName, int bitIndex) throws IOException {
@@ -154,7 +181,7 @@ public final class SimulatedDisk implements Disk {
     remainingOperationCount = random.nextInt(5);
     try {
       task.run();
-    } catch (InterruptedTask expected) {
+    } catch (InterruptedTask | FatalNodeException expected) {
       // The remaining operations never happen.
     } finally {
       remainingOperationCount = Long.MAX_VALUE;
@@ -165,7 +192,11 @@ public final class SimulatedDisk implements Disk {
     if (remainingOperationCount-- == 0) {
       throw new InterruptedTask();
     }
-    if (failureProbability > 0 && random.nextDouble() < failureProbability) {
+    failRandomly(failureProbability);
+  }
+
+  private void failRandomly(double probability) throws IOException {
+    if (probability > 0 && random.nextDouble() < probability) {
       throw new IOException("Input/output error");
     }
   }

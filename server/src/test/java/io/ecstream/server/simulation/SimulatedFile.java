@@ -1,7 +1,9 @@
 package io.ecstream.server.simulation;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +16,7 @@ final class SimulatedFile {
 
   private final List<ByteString> sectors = new ArrayList<>();
   private final Map<Integer, ByteString> syncedSectorsByIndex = new TreeMap<>();
+  private final BitSet unreadableSectors = new BitSet();
   private int syncedSectorCount;
 
   int getSize() {
@@ -32,9 +35,12 @@ final class SimulatedFile {
     }
   }
 
-  ByteString read(int position, int byteCount) {
+  ByteString read(int position, int byteCount) throws IOException {
     int firstIndex = position / SECTOR_BYTES;
     int endIndex = Math.ceilDiv(position + byteCount, SECTOR_BYTES);
+    if (!unreadableSectors.get(firstIndex, endIndex).isEmpty()) {
+      throw new IOException("Input/output error");
+    }
     int start = position % SECTOR_BYTES;
     ByteString rope = ByteString.copyFrom(sectors.subList(firstIndex, endIndex));
     return ByteString.copyFrom(rope.substring(start, start + byteCount).toByteArray());
@@ -60,6 +66,11 @@ final class SimulatedFile {
       sectors.subList(syncedSectorCount, sectors.size()).clear();
     }
     sync();
+  }
+
+  /** Fails every later read of the sector at {@code position}, even after a write to it. */
+  void markSectorUnreadable(int position) {
+    unreadableSectors.set(position / SECTOR_BYTES);
   }
 
   void flipBit(int bitIndex) {

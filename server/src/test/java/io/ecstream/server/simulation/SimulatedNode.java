@@ -3,15 +3,18 @@ package io.ecstream.server.simulation;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.controller.ControllerRole;
 import io.ecstream.server.processor.ProcessorRole;
+import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, and a succession of processes that run the real role. */
@@ -33,6 +36,7 @@ final class SimulatedNode {
   private final SimulatedCluster cluster;
   private SimulatedDisk disk;
   private @Nullable Instance instance;
+  private UnaryOperator<NodeMessage> messageFilter = UnaryOperator.identity();
 
   /** True from a disk fault until a recovery has shown what the fault destroyed. */
   private boolean hasUnassessedDamage;
@@ -70,6 +74,9 @@ final class SimulatedNode {
     if (instance != null) {
       return;
     }
+    if (disk.isDirectoryDeleted()) {
+      replaceDisk(new SimulatedDisk(cluster.random, DISK_BYTES));
+    }
     SimulatedProcess process =
         new SimulatedProcess(
             config.id(),
@@ -78,6 +85,7 @@ final class SimulatedNode {
             cluster.network.getEndpoint(config.id()),
             disk);
     process.setMaxQueueBytes(cluster.maxQueueBytes);
+    process.setFailureHandler(this::handleFailure);
     Role role;
     try {
       role = createRole(process);
@@ -88,7 +96,8 @@ final class SimulatedNode {
     instance = new Instance(process, role);
     cluster.network.attachNode(
         config.id(),
-        (senderId, message) -> process.execute(() -> role.handleMessage(senderId, message)));
+        (senderId, message) ->
+            process.execute(() -> role.handleMessage(senderId, messageFilter.apply(message))));
     process.startPolling(role::poll);
   }
 
@@ -100,9 +109,28 @@ final class SimulatedNode {
     }
   }
 
+  void restart() {
+    crash();
+    start();
+  }
+
+  /** {@code filter} replaces each message that the node receives. */
+  void setMessageFilter(UnaryOperator<NodeMessage> filter) {
+    messageFilter = filter;
+  }
+
   @Override
   public String toString() {
     return config.id();
+  }
+
+  /** Only a node whose data directory is deleted may stop itself. */
+  private void handleFailure(FatalNodeException failure) {
+    if (!disk.isDirectoryDeleted()) {
+      throw failure;
+    }
+    crash();
+    cluster.scheduler.schedule(RESTART_DELAY_NANOS, this::start);
   }
 
   private Role createRole(SimulatedProcess process) {

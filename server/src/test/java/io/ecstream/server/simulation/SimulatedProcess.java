@@ -1,6 +1,7 @@
 package io.ecstream.server.simulation;
 
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Network;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -34,6 +35,10 @@ public final class SimulatedProcess implements Environment {
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   private final List<Runnable> runningDiskTasks = new ArrayList<>();
   private LongSupplier poller = () -> Long.MAX_VALUE;
+  private Consumer<FatalNodeException> failureHandler =
+      failure -> {
+        throw failure;
+      };
   private long pollCount;
   private boolean isPassScheduled;
   private boolean isPaused;
@@ -84,6 +89,11 @@ public final class SimulatedProcess implements Environment {
     // A pass that was scheduled under the old factor must not prolong the fault.
     isPassScheduled = false;
     schedulePass();
+  }
+
+  /** {@code handler} receives the exception with which a disk task stops the node. */
+  void setFailureHandler(Consumer<FatalNodeException> handler) {
+    failureHandler = handler;
   }
 
   void setMaxQueueBytes(long maxQueueBytes) {
@@ -145,7 +155,11 @@ public final class SimulatedProcess implements Environment {
             execute(
                 () -> {
                   runningDiskTasks.remove(diskTask);
-                  diskTask.run();
+                  try {
+                    diskTask.run();
+                  } catch (FatalNodeException e) {
+                    failureHandler.accept(e);
+                  }
                 }));
   }
 

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /** One run of a whole cluster, a function of its seed: start, faults, then convergence. */
 final class Simulation {
@@ -32,9 +34,17 @@ final class Simulation {
   private final List<String> trace = new ArrayList<>();
 
   Simulation(long seed) {
+    this(seed, Scenario::drawScenario);
+  }
+
+  Simulation(long seed, Kind kind) {
+    this(seed, random -> Scenario.drawScenario(random, kind));
+  }
+
+  private Simulation(long seed, Function<RandomGenerator, Scenario> drawScenario) {
     this.seed = seed;
     SplittableRandom random = new SplittableRandom(seed);
-    scenario = Scenario.drawScenario(random);
+    scenario = drawScenario.apply(random);
     cluster = new SimulatedCluster(random, scenario);
     timing = new TimingChecker(cluster.scheduler, scenario.kind());
     workload = new Workload(cluster, scenario.kind(), timing);

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,17 @@ final class SimulationTest {
 
   @Test
   void keepsEveryPromiseUnderSeededFaults() throws InterruptedException {
-    String[] bounds = System.getProperty("simulation.seeds", DEFAULT_SEEDS).split("\\.\\.", -1);
+    runSeeds(DEFAULT_SEEDS, Simulation::new);
+  }
+
+  @Test
+  void keepsEveryPromiseUnderStorageFaults() throws InterruptedException {
+    runSeeds("0..19", seed -> new Simulation(seed, Scenario.Kind.STORAGE_FAULTS));
+  }
+
+  private static void runSeeds(String defaultSeeds, LongFunction<Simulation> createSimulation)
+      throws InterruptedException {
+    String[] bounds = System.getProperty("simulation.seeds", defaultSeeds).split("\\.\\.", -1);
     int threadCount =
         Integer.getInteger(
             "simulation.threads",
@@ -35,7 +46,7 @@ final class SimulationTest {
       List<Future<Simulation.Summary>> runs =
           LongStream.rangeClosed(
                   Long.parseLong(bounds[0]), Long.parseLong(bounds[bounds.length - 1]))
-              .mapToObj(seed -> executor.submit(() -> new Simulation(seed).run()))
+              .mapToObj(seed -> executor.submit(() -> createSimulation.apply(seed).run()))
               .toList();
       for (Future<Simulation.Summary> run : runs) {
         try {

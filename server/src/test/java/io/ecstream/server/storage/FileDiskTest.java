@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.files.FileLostException;
+import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FileDiskTest {
   @TempDir Path directory;
@@ -49,6 +55,29 @@ final class FileDiskTest {
       assertThat(fileBytes).isEqualTo(Disk.roundUpToBlock(content.size()));
       assertThatThrownBy(() -> disk.read("file", fileBytes - 1, 2))
           .isInstanceOf(EOFException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"moved", "deleted", "replaced", "truncated"})
+  void stopsInsteadOfConfirmingAWriteToALostFile(String change) throws IOException {
+    Path file = directory.resolve("data/payload-0.segment");
+    try (FileDisk disk = new FileDisk(directory.resolve("data"))) {
+      StorageHarness harness = new StorageHarness(disk, 1);
+      harness.append("first", createValue(1, 100));
+      disk.verifyFiles();
+      switch (change) {
+        case "moved" -> Files.move(directory.resolve("data"), directory.resolve("moved"));
+        case "deleted" -> Files.delete(file);
+        case "replaced" ->
+            Files.move(
+                Files.copy(file, directory.resolve("copy")), file, StandardCopyOption.ATOMIC_MOVE);
+        default -> Files.write(file, new byte[0]);
+      }
+      assertThatThrownBy(disk::verifyFiles).isInstanceOf(FileLostException.class);
+      assertThatThrownBy(() -> harness.append("second", createValue(2, 100)))
+          .isInstanceOf(FatalNodeException.class)
+          .hasMessageContainingAll(file.toString(), change);
     }
   }
 
