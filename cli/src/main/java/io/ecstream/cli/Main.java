@@ -10,6 +10,7 @@ import io.ecstream.cli.job.JobCommand;
 import io.ecstream.cli.kafka.KafkaCommand;
 import io.ecstream.cli.model.ModelCommand;
 import io.ecstream.cli.produce.ProduceCommand;
+import io.ecstream.cli.producer.ProducerCommand;
 import io.ecstream.cli.replay.ReplayCommand;
 import io.ecstream.cli.run.RunCommand;
 import io.ecstream.cli.subscription.SubscriptionCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       ProduceCommand.class,
       ConsumeCommand.class,
       SubscriptionCommand.class,
+      ProducerCommand.class,
       ModelCommand.class,
       ReplayCommand.class,
       BenchCommand.class,

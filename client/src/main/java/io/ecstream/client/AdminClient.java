@@ -1,24 +1,35 @@
 package io.ecstream.client;
 
+import com.google.common.collect.Lists;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.protocol.v1.DeleteProducerRequest;
+import io.ecstream.protocol.v1.DeleteProducerResponse;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
+import io.ecstream.protocol.v1.DescribeProducerRequest;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.ListProducersRequest;
+import io.ecstream.protocol.v1.ListProducersResponse;
 import io.ecstream.protocol.v1.ListSubscriptionsRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.ProducerDescription;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.Subscription;
 import io.grpc.Status;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Manages subscriptions and the model. Thread-safe. Each call is retried across the sinks for
- * {@link ClientConfig#timeout}, and then throws {@link UnknownOutcomeException}.
+ * Manages subscriptions, producer ids and the model. Thread-safe. Each call is retried across the
+ * sinks for {@link ClientConfig#timeout}, and then throws {@link UnknownOutcomeException}.
  */
 public final class AdminClient implements AutoCloseable {
+  private static final int MAX_CONCURRENT_DELETIONS = 64;
+
   private final NodeChannels channels;
   private final UnaryCaller caller;
 
@@ -66,6 +77,52 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
+  /** Returns the existing producer ids that start with {@code prefix}, in ascending order. */
+  public ListProducersResponse listProducers(String prefix) throws InterruptedException {
+    ListProducersRequest.Builder request = ListProducersRequest.newBuilder().setPrefix(prefix);
+    ListProducersResponse.Builder result = ListProducersResponse.newBuilder();
+    while (true) {
+      ListProducersResponse page =
+          caller.callMethod(AdminGrpc.getListProducersMethod(), request.build());
+      result.mergeFrom(page);
+      if (page.getProducersCount() == 0) {
+        return result.build();
+      }
+      request.setAfterId(page.getProducers(page.getProducersCount() - 1).getProducerId());
+    }
+  }
+
+  /** Describes {@code producerId}, which need not exist, without fencing its instance. */
+  public ProducerDescription describeProducer(String producerId) throws InterruptedException {
+    return caller.callMethod(
+        AdminGrpc.getDescribeProducerMethod(),
+        DescribeProducerRequest.newBuilder().setProducerId(producerId).build());
+  }
+
+  /**
+   * Deletes producer ids with their committed sequences and cursors, and fences their instances.
+   *
+   * @param producers from {@link #listProducers} or {@link #describeProducer}
+   * @param allowsReuse whether the ids can be opened again, at sequence 0. Input that is then sent
+   *     again is committed again.
+   * @throws ClientException if an id was opened, or has committed events, since its description.
+   *     That id remains, and each of the others may or may not be deleted.
+   */
+  public void deleteProducers(List<ProducerDescription> producers, boolean allowsReuse)
+      throws InterruptedException {
+    for (List<ProducerDescription> group : Lists.partition(producers, MAX_CONCURRENT_DELETIONS)) {
+      List<CompletableFuture<DeleteProducerResponse>> responses =
+          group.stream().map(producer -> startDeletion(producer, allowsReuse)).toList();
+      for (int index = 0; index < group.size(); index++) {
+        if (!UnaryCaller.awaitResult(responses.get(index)).getIsDeleted()) {
+          throw new ClientException(
+              "producer id '%s' changed during the call and was not deleted; stop its producer and repeat the deletion"
+                  .formatted(group.get(index).getProducerId()));
+        }
+      }
+    }
+  }
+
   /** Returns the model after everything that was committed before the call. */
   public ExportModelResponse exportModel() throws InterruptedException {
     return caller.callMethod(
@@ -87,5 +144,17 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     channels.close();
+  }
+
+  private CompletableFuture<DeleteProducerResponse> startDeletion(
+      ProducerDescription producer, boolean allowsReuse) {
+    return caller.callMethodAsync(
+        AdminGrpc.getDeleteProducerMethod(),
+        DeleteProducerRequest.newBuilder()
+            .setProducerId(producer.getProducerId())
+            .setExpectedEpoch(producer.getEpoch())
+            .setExpectedSequence(producer.getCommittedSequence())
+            .setAllowReuse(allowsReuse)
+            .build());
   }
 }

@@ -2,11 +2,17 @@ package io.ecstream.server.api;
 
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.protocol.v1.DeleteProducerRequest;
+import io.ecstream.protocol.v1.DeleteProducerResponse;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
+import io.ecstream.protocol.v1.DescribeProducerRequest;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.ListProducersRequest;
+import io.ecstream.protocol.v1.ListProducersResponse;
+import io.ecstream.protocol.v1.ProducerDescription;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.sink.SinkRequests;
@@ -35,6 +41,29 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
       DeleteSubscriptionRequest request, StreamObserver<Subscription> observer) {
     GrpcResponder.forwardCall(
         environment, observer, responder -> requests.deleteSubscription(request, responder));
+  }
+
+  @Override
+  public void listProducers(
+      ListProducersRequest request, StreamObserver<ListProducersResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> requests.listProducers(request, responder));
+  }
+
+  @Override
+  public void describeProducer(
+      DescribeProducerRequest request, StreamObserver<ProducerDescription> observer) {
+    GrpcResponder.forwardCall(
+        environment,
+        observer,
+        responder -> requests.describeProducer(request.getProducerId(), responder));
+  }
+
+  @Override
+  public void deleteProducer(
+      DeleteProducerRequest request, StreamObserver<DeleteProducerResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> requests.deleteProducer(request, responder));
   }
 
   @Override

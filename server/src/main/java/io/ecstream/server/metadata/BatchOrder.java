@@ -1,9 +1,7 @@
 package io.ecstream.server.metadata;
 
-import io.ecstream.protocol.v1.ImportModelRequest;
-import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.server.wire.Checkpoint;
-import io.ecstream.server.wire.ImportReceipt;
+import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
@@ -22,22 +20,20 @@ public final class BatchOrder {
    */
   static final int MAX_RETAINED_BATCHES = 100_000;
 
-  private static final int IMPORT_RECEIPT_COUNT = 16;
-
   private final List<OrderedBatch> batches = new ArrayList<>();
   private final Map<RecordId, RecordReference> retainedRecords = new HashMap<>();
-  private final List<ImportReceipt> importReceipts;
   private Checkpoint checkpoint;
   private long chargedBytes;
+  private long importBytes;
+  private long rowRangeCount;
 
   BatchOrder(MetadataSnapshot snapshot) {
     checkpoint = snapshot.getCheckpoint();
-    importReceipts = new ArrayList<>(snapshot.getImportReceiptsList());
     snapshot.getBatchesList().forEach(this::retainBatch);
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
-    snapshot.setCheckpoint(checkpoint).addAllBatches(batches).addAllImportReceipts(importReceipts);
+    snapshot.setCheckpoint(checkpoint).addAllBatches(batches);
   }
 
   /** Returns the point from which every result can be recomputed. Earlier payload is released. */
@@ -65,8 +61,16 @@ public final class BatchOrder {
     return retainedRecords.get(id);
   }
 
-  boolean isFull() {
-    return batches.size() >= MAX_RETAINED_BATCHES;
+  boolean isFull(MetadataLimits limits) {
+    return batches.size() >= MAX_RETAINED_BATCHES || rowRangeCount >= limits.getMaxRowRanges();
+  }
+
+  int getRetainedCount() {
+    return batches.size();
+  }
+
+  long getImportBytes() {
+    return importBytes;
   }
 
   long getChargedBytes() {
@@ -79,30 +83,6 @@ public final class BatchOrder {
     return batch;
   }
 
-  ImportModelResponse importModel(ImportModelRequest request) {
-    for (ImportReceipt receipt : importReceipts) {
-      if (receipt.getImportToken() == request.getImportToken()) {
-        return receipt.getResponse();
-      }
-    }
-    OrderedBatch batch =
-        appendBatch(OrderedBatch.newBuilder().setImportedModel(request.getCoefficients()));
-    ImportModelResponse response =
-        ImportModelResponse.newBuilder()
-            .setBatch(batch.getBatch())
-            .setFirstOffset(batch.getFirstOffset())
-            .build();
-    importReceipts.add(
-        ImportReceipt.newBuilder()
-            .setImportToken(request.getImportToken())
-            .setResponse(response)
-            .build());
-    if (importReceipts.size() > IMPORT_RECEIPT_COUNT) {
-      importReceipts.removeFirst();
-    }
-    return response;
-  }
-
   /** Releases every position before {@code candidate}, if that is newer than the checkpoint. */
   void advanceCheckpoint(Checkpoint candidate) {
     long releasedCount = candidate.getNextBatch() - checkpoint.getNextBatch();
@@ -112,6 +92,8 @@ public final class BatchOrder {
     List<OrderedBatch> released = batches.subList(0, Math.toIntExact(releasedCount));
     for (OrderedBatch batch : released) {
       retainedRecords.remove(batch.getRecord().getId());
+      importBytes -= batch.getImportedModel().getSerializedSize();
+      rowRangeCount -= batch.getAcceptedRowsCount();
       chargedBytes -= BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
     }
     released.clear();
@@ -120,6 +102,8 @@ public final class BatchOrder {
 
   private void retainBatch(OrderedBatch batch) {
     batches.add(batch);
+    importBytes += batch.getImportedModel().getSerializedSize();
+    rowRangeCount += batch.getAcceptedRowsCount();
     chargedBytes += BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
     if (batch.hasRecord()) {
       retainedRecords.put(batch.getRecord().getId(), batch.getRecord());

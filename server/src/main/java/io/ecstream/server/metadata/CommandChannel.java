@@ -9,6 +9,7 @@ import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommandList;
+import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OpenSession;
 import io.ecstream.server.wire.Proposal;
@@ -48,6 +49,7 @@ final class CommandChannel {
   private final Environment environment;
   private final List<String> controllerIds;
   private final ClusterDefinition definition;
+  private final MetadataLimits limits;
   private final long token;
   private final Deque<PendingCommand> queue = new ArrayDeque<>();
   private final Interval retryInterval = new Interval(50);
@@ -67,6 +69,7 @@ final class CommandChannel {
     int sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
     proposalInterval =
         new Interval(Math.min(MAX_PROPOSAL_MILLIS, PROPOSAL_MILLIS_PER_SOURCE * sourceCount));
+    limits = LimitSets.createCurrent(config.settings().maxBacklogBytes());
     token = environment.getRandom().nextLong() | 1;
     definition =
         ClusterDefinition.newBuilder()
@@ -150,7 +153,10 @@ final class CommandChannel {
 
   private void proposeQueuedCommands(long sequence) {
     CommandList.Builder list =
-        CommandList.newBuilder().setIncarnation(incarnation).setSequence(sequence);
+        CommandList.newBuilder()
+            .setIncarnation(incarnation)
+            .setSequence(sequence)
+            .setLimits(limits);
     inFlightCommands = new ArrayList<>();
     long proposalBytes = 0;
     while (!queue.isEmpty() && proposalBytes < MAX_PROPOSAL_BYTES) {

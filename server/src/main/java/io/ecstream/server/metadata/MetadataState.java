@@ -10,6 +10,7 @@ import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommandList;
 import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OpenSession;
 import io.ecstream.server.wire.OrderedBatch;
@@ -31,7 +32,7 @@ import java.util.Optional;
  */
 public final class MetadataState {
   /** The version of the stored proposals and snapshots. */
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   private static final int RESULT_COPY_COUNT = 2;
 
@@ -42,6 +43,7 @@ public final class MetadataState {
   private final ProducerTable producers;
   private final SubscriptionTable subscriptions;
   private final BatchOrder order;
+  private final ModelImports imports;
   private ClusterDefinition definition;
   private long appliedCount;
   private long historyHash;
@@ -56,6 +58,7 @@ public final class MetadataState {
     producers = new ProducerTable(snapshot);
     subscriptions = new SubscriptionTable(snapshot);
     order = new BatchOrder(snapshot);
+    imports = new ModelImports(snapshot, order);
     definition = snapshot.getDefinition();
     appliedCount = snapshot.getAppliedCount();
     historyHash = snapshot.getHistoryHash();
@@ -75,6 +78,7 @@ public final class MetadataState {
     producers.writeSnapshot(snapshot);
     subscriptions.writeSnapshot(snapshot);
     order.writeSnapshot(snapshot);
+    imports.writeSnapshot(snapshot);
     return snapshot.build();
   }
 
@@ -171,11 +175,15 @@ public final class MetadataState {
       definition = request.getDefinition();
       for (String name : definition.getSubscriptionsList()) {
         subscriptions.createSubscription(
-            CreateSubscriptionRequest.newBuilder().setName(name).build());
+            CreateSubscriptionRequest.newBuilder().setName(name).build(), Integer.MAX_VALUE);
       }
     }
     if (request.getExpectedIncarnation() == getSession(nodeId).getIncarnation()
         && request.getDefinition().getJobFingerprint().equals(definition.getJobFingerprint())) {
+      // Raised so that an earlier release refuses every later snapshot.
+      int version =
+          Math.max(definition.getFormatVersion(), request.getDefinition().getFormatVersion());
+      definition = definition.toBuilder().setFormatVersion(version).build();
       // This also withdraws synced_offset: the node may have lost its disk.
       sessions.put(
           nodeId,
@@ -194,21 +202,26 @@ public final class MetadataState {
     }
     sessions.put(nodeId, session.toBuilder().setNextSequence(list.getSequence() + 1).build());
     List<Outcome> outcomes = new ArrayList<>(list.getCommandsCount());
+    MetadataLimits limits = list.hasLimits() ? list.getLimits() : LimitSets.FORMAT_1;
     for (Command command : list.getCommandsList()) {
-      outcomes.add(applyCommand(nodeId, command));
+      outcomes.add(applyCommand(nodeId, command, limits));
     }
     return outcomes;
   }
 
-  private Outcome applyCommand(String nodeId, Command command) {
+  private Outcome applyCommand(String nodeId, Command command, MetadataLimits limits) {
     return switch (command.getKindCase()) {
-      case COMMIT_RECORD -> commitRecord(nodeId, command.getCommitRecord());
-      case OPEN_PRODUCER -> new Outcome.Answered(producers.openProducer(command.getOpenProducer()));
+      case COMMIT_RECORD -> commitRecord(nodeId, command.getCommitRecord(), limits);
+      case OPEN_PRODUCER -> producers.openProducer(command.getOpenProducer(), limits);
+      case DELETE_PRODUCER ->
+          producers.getRegistry().deleteProducer(command.getDeleteProducer(), limits);
       case COMMIT_POSITION -> subscriptions.commitPosition(command.getCommitPosition());
-      case CREATE_SUBSCRIPTION -> subscriptions.createSubscription(command.getCreateSubscription());
+      case CREATE_SUBSCRIPTION ->
+          subscriptions.createSubscription(
+              command.getCreateSubscription(), limits.getMaxSubscriptions());
       case DELETE_SUBSCRIPTION ->
           subscriptions.deleteSubscription(command.getDeleteSubscription().getName());
-      case IMPORT_MODEL -> new Outcome.Answered(order.importModel(command.getImportModel()));
+      case IMPORT_MODEL -> imports.importModel(command.getImportModel(), getBacklogBytes(), limits);
       case REPORT_SINK_PROGRESS -> recordSinkProgress(nodeId, command.getReportSinkProgress());
       case READ_BARRIER -> Outcome.APPLIED;
       case KIND_NOT_SET ->
@@ -218,7 +231,7 @@ public final class MetadataState {
   }
 
   /** Accepts or rejects each range by itself, and orders the accepted rows as one micro-batch. */
-  private Outcome commitRecord(String sourceId, CommitRecord command) {
+  private Outcome commitRecord(String sourceId, CommitRecord command, MetadataLimits limits) {
     long nextRecordIndex = command.getRecord().getId().getIndex() + 1;
     sessions.put(
         sourceId, getSession(sourceId).toBuilder().setNextRecordIndex(nextRecordIndex).build());
@@ -228,7 +241,7 @@ public final class MetadataState {
     long resultBytes = 0;
     int firstRow = 0;
     for (ProducerRange range : command.getRangesList()) {
-      Optional<ProduceResponse> rejection = producers.findRejection(range);
+      Optional<ProduceResponse> rejection = producers.findRejection(range, limits);
       long charge =
           BacklogCharge.computeBatchCharge(
               command.getRecord().getPayloadBytes(), resultBytes + range.getResultBytes());
@@ -236,11 +249,11 @@ public final class MetadataState {
         responses.add(rejection.get());
       } else if (getBacklogBytes() + charge > command.getMaxBacklogBytes()) {
         responses.add(ProducerTable.createRefusal(range, "backlog.max_bytes is reached"));
-      } else if (order.isFull()) {
+      } else if (order.isFull(limits)) {
         responses.add(
             ProducerTable.createRefusal(
                 range,
-                BatchOrder.MAX_RETAINED_BATCHES
+                order.getRetainedCount()
                     + " micro-batches are retained; check that the processors and both sinks are running"));
       } else {
         responses.add(producers.acceptRange(range));
@@ -255,7 +268,7 @@ public final class MetadataState {
     }
     if (batch.getEventCount() > 0) {
       order.appendBatch(batch.getEventCount() == firstRow ? batch.clearAcceptedRows() : batch);
-      subscriptions.addResults(batch.getEventCount(), resultBytes);
+      subscriptions.addResults(batch.getEventCount(), resultBytes, limits.getResultSpanBytes());
     }
     return new Outcome.RangeResponses(responses);
   }

@@ -1,33 +1,37 @@
 package io.ecstream.server.metadata;
 
+import io.ecstream.protocol.v1.CursorUpdate;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.protocol.v1.ProduceResponse.Status;
+import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.ProducerState;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** The epoch and committed sequence of every producer: the basis of exactly-once input. */
 public final class ProducerTable {
   private static final int FENCED_EPOCH_COUNT = 16;
 
-  private final Map<String, ProducerState> producers;
+  private final ProducerRegistry registry;
 
   ProducerTable(MetadataSnapshot snapshot) {
-    producers = new HashMap<>(snapshot.getProducersMap());
+    registry = new ProducerRegistry(snapshot);
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
-    snapshot.putAllProducers(producers);
+    registry.writeSnapshot(snapshot);
+  }
+
+  public ProducerRegistry getRegistry() {
+    return registry;
   }
 
   public long getCommittedSequence(String producerId) {
-    return getProducer(producerId).getCommittedSequence();
+    return registry.getProducer(producerId).getCommittedSequence();
   }
 
   /**
@@ -35,13 +39,13 @@ public final class ProducerTable {
    * change, so a replica that lags may give it.
    */
   public Optional<ProduceResponse> findFinalResponse(ProducerRange range) {
-    ProducerState producer = getProducer(range.getProducerId());
+    ProducerState producer = registry.getProducer(range.getProducerId());
     long epochAge = producer.getEpoch() - range.getEpoch();
     if (epochAge > 0) {
       ProduceResponse.Builder response =
           createResponse(range, Status.STATUS_FENCED)
               .setMessage(
-                  "producer '%s' was opened by another instance: epoch %d replaces %d"
+                  "producer '%s' was deleted, or opened by another instance: epoch %d replaces %d"
                       .formatted(range.getProducerId(), producer.getEpoch(), range.getEpoch()));
       List<Long> fencedSequences = producer.getFencedSequencesList();
       if (epochAge <= fencedSequences.size()) {
@@ -61,15 +65,18 @@ public final class ProducerTable {
   }
 
   /** Returns the response to a range that must not be accepted; empty if it continues the epoch. */
-  Optional<ProduceResponse> findRejection(ProducerRange range) {
+  Optional<ProduceResponse> findRejection(ProducerRange range, MetadataLimits limits) {
     Optional<ProduceResponse> finalResponse = findFinalResponse(range);
     if (finalResponse.isPresent()) {
       return finalResponse;
     }
-    ProducerState producer = getProducer(range.getProducerId());
-    boolean isCurrentEpoch = range.getEpoch() == producer.getEpoch();
+    ProducerState producer = registry.getProducer(range.getProducerId());
+    boolean isCurrentEpoch =
+        range.getEpoch() == producer.getEpoch() && registry.containsId(range.getProducerId());
     if (isCurrentEpoch && range.getFirstSequence() == producer.getCommittedSequence()) {
-      return Optional.empty();
+      return registry
+          .findCursorRefusalReason(range.getProducerId(), range.getCursor().size(), limits)
+          .map(reason -> createRefusal(range, reason));
     }
     boolean isGap = isCurrentEpoch && range.getFirstSequence() > producer.getCommittedSequence();
     String message =
@@ -87,49 +94,77 @@ public final class ProducerTable {
   }
 
   ProduceResponse acceptRange(ProducerRange range) {
-    producers.put(
+    registry.putProducer(
         range.getProducerId(),
-        getProducer(range.getProducerId()).toBuilder()
+        registry.getProducer(range.getProducerId()).toBuilder()
             .setCommittedSequence(getEndSequence(range))
             .setCursor(range.getCursor())
             .build());
     return createCommittedResponse(range, getEndSequence(range));
   }
 
-  OpenProducerResponse openProducer(OpenProducerRequest request) {
-    ProducerState producer = getProducer(request.getProducerId());
-    if (request.hasCursorUpdate()) {
-      if (producer.getOwnerToken() == request.getOwnerToken()
-          && producer.getCommittedSequence() == request.getCursorUpdate().getCommittedSequence()) {
-        producer = producer.toBuilder().setCursor(request.getCursorUpdate().getCursor()).build();
-        producers.put(request.getProducerId(), producer);
-      }
-    } else if (producer.getOwnerToken() != request.getOwnerToken()
-        && producer.getEpoch() == request.getExpectedEpoch()) {
-      List<Long> fencedSequences = producer.getFencedSequencesList();
-      producer =
-          producer.toBuilder()
-              .setEpoch(producer.getEpoch() + 1)
-              .setOwnerToken(request.getOwnerToken())
-              .clearFencedSequences()
-              .addAllFencedSequences(
-                  fencedSequences.subList(
-                      Math.max(0, fencedSequences.size() + 1 - FENCED_EPOCH_COUNT),
-                      fencedSequences.size()))
-              .addFencedSequences(producer.getCommittedSequence())
-              .build();
-      producers.put(request.getProducerId(), producer);
+  Outcome openProducer(OpenProducerRequest request, MetadataLimits limits) {
+    String producerId = request.getProducerId();
+    ProducerState producer = registry.getProducer(producerId);
+    boolean isNew = !registry.containsId(producerId);
+    if (isNew && (request.getExpectedEpoch() != 0 || request.hasCursorUpdate())) {
+      return new Outcome.Answered(OpenProducerResponse.getDefaultInstance());
     }
-    return OpenProducerResponse.newBuilder()
-        .setIsOpened(producer.getOwnerToken() == request.getOwnerToken())
-        .setEpoch(producer.getEpoch())
-        .setCommittedSequence(producer.getCommittedSequence())
-        .setCursor(producer.getCursor())
-        .build();
+    if (request.hasCursorUpdate()) {
+      return updateCursor(producer, request, limits);
+    }
+    Optional<Outcome> failure =
+        isNew ? registry.findCreationFailure(producerId, limits) : Optional.empty();
+    if (failure.isPresent()) {
+      return failure.get();
+    }
+    if (producer.getOwnerToken() != request.getOwnerToken()
+        && (isNew || producer.getEpoch() == request.getExpectedEpoch())) {
+      registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken()));
+    }
+    return createOpenResponse(request);
   }
 
-  private ProducerState getProducer(String producerId) {
-    return producers.getOrDefault(producerId, ProducerState.getDefaultInstance());
+  private Outcome updateCursor(
+      ProducerState producer, OpenProducerRequest request, MetadataLimits limits) {
+    CursorUpdate update = request.getCursorUpdate();
+    if (producer.getOwnerToken() == request.getOwnerToken()
+        && producer.getCommittedSequence() == update.getCommittedSequence()) {
+      Optional<String> refusalReason =
+          registry.findCursorRefusalReason(
+              request.getProducerId(), update.getCursor().size(), limits);
+      if (refusalReason.isPresent()) {
+        return LimitSets.createRefusal(refusalReason.get());
+      }
+      registry.putProducer(
+          request.getProducerId(), producer.toBuilder().setCursor(update.getCursor()).build());
+    }
+    return createOpenResponse(request);
+  }
+
+  private Outcome createOpenResponse(OpenProducerRequest request) {
+    ProducerState producer = registry.getProducer(request.getProducerId());
+    return new Outcome.Answered(
+        OpenProducerResponse.newBuilder()
+            .setIsOpened(producer.getOwnerToken() == request.getOwnerToken())
+            .setEpoch(producer.getEpoch())
+            .setCommittedSequence(producer.getCommittedSequence())
+            .setCursor(producer.getCursor())
+            .build());
+  }
+
+  private static ProducerState createNextEpoch(ProducerState producer, long ownerToken) {
+    List<Long> fencedSequences = producer.getFencedSequencesList();
+    return producer.toBuilder()
+        .setEpoch(producer.getEpoch() + 1)
+        .setOwnerToken(ownerToken)
+        .clearFencedSequences()
+        .addAllFencedSequences(
+            fencedSequences.subList(
+                Math.max(0, fencedSequences.size() + 1 - FENCED_EPOCH_COUNT),
+                fencedSequences.size()))
+        .addFencedSequences(producer.getCommittedSequence())
+        .build();
   }
 
   private static long getEndSequence(ProducerRange range) {

@@ -15,9 +15,6 @@ import java.util.TreeMap;
 
 /** Subscription positions, and the range and size of the results that they retain. */
 public final class SubscriptionTable {
-  /** The granularity at which consumed results stop counting against the backlog bound. */
-  private static final long SPAN_BYTES = 64 << 10;
-
   private final Map<String, Long> positions;
   private final Deque<ResultSpan> spans;
   private long retainedOffset;
@@ -64,11 +61,12 @@ public final class SubscriptionTable {
     return chargedBytes;
   }
 
-  void addResults(int eventCount, long resultBytes) {
+  /** Consumed results stop counting against the backlog bound in units of {@code minSpanBytes}. */
+  void addResults(int eventCount, long resultBytes, long minSpanBytes) {
     long endOffset = getEndOffset() + eventCount;
     long spanBytes = BacklogCharge.computeRecordCharge(resultBytes);
     chargedBytes += spanBytes;
-    if (!spans.isEmpty() && spans.getLast().getChargedBytes() < SPAN_BYTES) {
+    if (!spans.isEmpty() && spans.getLast().getChargedBytes() < minSpanBytes) {
       spanBytes += spans.removeLast().getChargedBytes();
     }
     spans.addLast(
@@ -78,7 +76,12 @@ public final class SubscriptionTable {
     }
   }
 
-  Outcome createSubscription(CreateSubscriptionRequest request) {
+  Outcome createSubscription(CreateSubscriptionRequest request, int maxCount) {
+    if (positions.size() >= maxCount && !positions.containsKey(request.getName())) {
+      return LimitSets.createRefusal(
+          "cannot create subscription '%s': the cluster has its limit of %d; delete unused ones with `ecstream subscription delete`"
+              .formatted(request.getName(), maxCount));
+    }
     long start = request.getStartAtEnd() ? getEndOffset() : retainedOffset;
     long position = positions.computeIfAbsent(request.getName(), name -> start);
     return new Outcome.Answered(describeSubscription(request.getName(), position));

@@ -5,11 +5,16 @@ import io.ecstream.core.model.Model;
 import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.protocol.v1.DeleteProducerRequest;
+import io.ecstream.protocol.v1.DeleteProducerResponse;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.ListProducersRequest;
+import io.ecstream.protocol.v1.ListProducersResponse;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.ProducerDescription;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
@@ -112,6 +117,37 @@ public final class SinkRequests {
     }
   }
 
+  public void listProducers(
+      ListProducersRequest request, Responder<ListProducersResponse> responder) {
+    if (responder.validateRequest(
+        () -> {
+          validateOptionalName("prefix", request.getPrefix());
+          validateOptionalName("after_id", request.getAfterId());
+        })) {
+      readCurrentState(
+          responder::fail,
+          state -> responder.respond(state.getProducers().getRegistry().listProducers(request)));
+    }
+  }
+
+  public void describeProducer(String producerId, Responder<ProducerDescription> responder) {
+    if (responder.validateRequest(() -> Names.validateName("producer_id", producerId))) {
+      readCurrentState(
+          responder::fail,
+          state ->
+              responder.respond(state.getProducers().getRegistry().describeProducer(producerId)));
+    }
+  }
+
+  public void deleteProducer(
+      DeleteProducerRequest request, Responder<DeleteProducerResponse> responder) {
+    if (responder.validateRequest(
+        () -> Names.validateName("producer_id", request.getProducerId()))) {
+      submitCommand(
+          Command.newBuilder().setDeleteProducer(request), DeleteProducerResponse.class, responder);
+    }
+  }
+
   public void importModel(ImportModelRequest request, Responder<ImportModelResponse> responder) {
     if (responder.validateRequest(() -> validateImport(request))) {
       submitCommand(
@@ -146,6 +182,12 @@ public final class SinkRequests {
                   .setModelVersion(model.getVersion())
                   .setNextBatch(position.getNextBatch())
                   .build());
+    }
+  }
+
+  private static void validateOptionalName(String field, String name) {
+    if (!name.isEmpty()) {
+      Names.validateName(field, name);
     }
   }
 

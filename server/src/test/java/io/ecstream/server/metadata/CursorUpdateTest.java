@@ -16,12 +16,12 @@ class CursorUpdateTest {
 
   @Test
   void replacesTheCursorOnlyForTheOwnerAtItsCommittedSequence() {
-    table.openProducer(createRequest(7).build());
+    openProducer(createRequest(7).build());
 
     assertThat(updateCursor(8, 0).getCursor()).isEmpty();
     assertThat(updateCursor(7, 1).getCursor()).isEmpty();
     assertThat(updateCursor(7, 0).getIsOpened()).isTrue();
-    assertThat(table.openProducer(createRequest(9).setExpectedEpoch(1).build()).getCursor())
+    assertThat(openProducer(createRequest(9).setExpectedEpoch(1).build()).getCursor())
         .isEqualTo(CURSOR);
   }
 
@@ -31,11 +31,16 @@ class CursorUpdateTest {
   }
 
   private OpenProducerResponse updateCursor(long ownerToken, long sequence) {
-    return table.openProducer(
+    return openProducer(
         createRequest(ownerToken)
             .setCursorUpdate(
                 CursorUpdate.newBuilder().setCommittedSequence(sequence).setCursor(CURSOR))
             .build());
+  }
+
+  private OpenProducerResponse openProducer(OpenProducerRequest request) {
+    Outcome outcome = table.openProducer(request, LimitSets.createCurrent(Long.MAX_VALUE));
+    return (OpenProducerResponse) ((Outcome.Answered) outcome).response();
   }
 
   private static OpenProducerRequest.Builder createRequest(long ownerToken) {

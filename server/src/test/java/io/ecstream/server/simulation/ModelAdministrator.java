@@ -6,6 +6,7 @@ import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.sink.SinkRole;
+import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
 /** Imports and exports models on either sink, and checks the answers. */
@@ -72,7 +73,13 @@ final class ModelAdministrator {
                 unansweredImport = null;
               }
             },
-            status -> {});
+            status -> {
+              // The token of a refused import stays refused.
+              if (status.getCode() == Status.Code.OUT_OF_RANGE
+                  && request.equals(unansweredImport)) {
+                unansweredImport = null;
+              }
+            });
     call.sendToServer(SinkRole.class, role -> role.getRequests().importModel(request, call));
   }
 

@@ -1,0 +1,2 @@
+/** The commands that list and delete producer ids. */
+package io.ecstream.cli.producer;

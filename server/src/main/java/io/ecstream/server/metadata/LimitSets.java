@@ -1,0 +1,57 @@
+package io.ecstream.server.metadata;
+
+import io.ecstream.server.wire.MetadataLimits;
+import io.grpc.Status;
+
+/**
+ * The values of {@link MetadataLimits}. Every controller, source and sink keeps the metadata on its
+ * heap, and a controller has 512 MiB for it, its snapshots and the Raft log's cache. Each proposal
+ * carries its limits, so a release may change {@link #createCurrent} without changing the effect of
+ * stored proposals. See journal/metadata-limits.md.
+ */
+public final class LimitSets {
+  public static final long MAX_PRODUCER_BYTES_AT_OPEN = 16 << 20;
+
+  private static final long MAX_PRODUCER_BYTES = 20 << 20;
+  private static final int MAX_DELETED_PRODUCERS = 1_000_000;
+  private static final int MAX_SUBSCRIPTIONS = 1024;
+  private static final long MAX_IMPORT_BYTES = 8 << 20;
+  private static final int MAX_ROW_RANGES = 250_000;
+  private static final int MAX_RESULT_SPANS = 1 << 17;
+  private static final long MIN_RESULT_SPAN_BYTES = 64 << 10;
+
+  /** Applies to a proposal without limits. Part of the stored format: never change it. */
+  static final MetadataLimits FORMAT_1 =
+      MetadataLimits.newBuilder()
+          .setMaxProducerBytesAtOpen(Long.MAX_VALUE)
+          .setMaxProducerBytes(Long.MAX_VALUE)
+          .setMaxSubscriptions(Integer.MAX_VALUE)
+          .setMaxImportBytes(Long.MAX_VALUE)
+          .setMaxBatchesAtImport(Integer.MAX_VALUE)
+          .setMaxBacklogBytesAtImport(Long.MAX_VALUE)
+          .setMaxRowRanges(Integer.MAX_VALUE)
+          .setResultSpanBytes(64 << 10)
+          .build();
+
+  private LimitSets() {}
+
+  /** Returns the limits that this release proposes. */
+  static MetadataLimits createCurrent(long maxBacklogBytes) {
+    return MetadataLimits.newBuilder()
+        .setMaxProducerBytesAtOpen(MAX_PRODUCER_BYTES_AT_OPEN)
+        .setMaxProducerBytes(MAX_PRODUCER_BYTES)
+        .setMaxDeletedProducers(MAX_DELETED_PRODUCERS)
+        .setMaxSubscriptions(MAX_SUBSCRIPTIONS)
+        .setMaxImportBytes(MAX_IMPORT_BYTES)
+        .setMaxBatchesAtImport(BatchOrder.MAX_RETAINED_BATCHES)
+        .setMaxBacklogBytesAtImport(maxBacklogBytes)
+        .setMaxRowRanges(MAX_ROW_RANGES)
+        .setResultSpanBytes(Math.max(MIN_RESULT_SPAN_BYTES, maxBacklogBytes / MAX_RESULT_SPANS))
+        .build();
+  }
+
+  /** Clients would retry RESOURCE_EXHAUSTED until their timeout, and report an unknown outcome. */
+  static Outcome createRefusal(String description) {
+    return new Outcome.Failed(Status.OUT_OF_RANGE.withDescription(description));
+  }
+}
