@@ -8,17 +8,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a column of a CSV contains.
  *
+ * @param booleanCount how many of the numbers are words such as "yes"
  * @param textCount the number of values that are neither numbers nor missing
  * @param firstTextFault identifies the first of those
  */
 record ColumnProfile(
-    ColumnStatistics numbers, long textCount, @Nullable CsvException firstTextFault) {
-  static final ColumnProfile EMPTY = new ColumnProfile(ColumnStatistics.EMPTY, 0, null);
+    ColumnStatistics numbers,
+    long booleanCount,
+    long textCount,
+    @Nullable CsvException firstTextFault) {
+  static final ColumnProfile EMPTY = new ColumnProfile(ColumnStatistics.EMPTY, 0, 0, null);
 
   /** Returns the profile of these rows followed by those of {@code later}. */
   ColumnProfile mergeProfile(ColumnProfile later) {
     return new ColumnProfile(
         numbers.mergeStatistics(later.numbers),
+        booleanCount + later.booleanCount,
         textCount + later.textCount,
         firstTextFault != null ? firstTextFault : later.firstTextFault);
   }
@@ -28,6 +33,7 @@ record ColumnProfile(
     private final int column;
     private final double[] values;
     private int valueCount;
+    private int booleanCount;
     private int textCount;
     private @Nullable CsvException firstTextFault;
 
@@ -44,6 +50,7 @@ record ColumnProfile(
         }
         if (!Double.isNaN(value)) {
           values[valueCount++] = value;
+          booleanCount += row.hasDigit(column) ? 0 : 1;
         }
       } catch (InvalidNumberException e) {
         if (e.isAmbiguous()) {
@@ -57,7 +64,10 @@ record ColumnProfile(
 
     ColumnProfile toProfile() {
       return new ColumnProfile(
-          ColumnStatistics.computeStatistics(values, valueCount), textCount, firstTextFault);
+          ColumnStatistics.computeStatistics(values, valueCount),
+          booleanCount,
+          textCount,
+          firstTextFault);
     }
   }
 }

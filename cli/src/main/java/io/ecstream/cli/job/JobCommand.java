@@ -21,7 +21,7 @@ public final class JobCommand {
       description = {
         "Print a job file with the features, offsets and scales of a CSV.",
         "Each numeric column becomes a feature, with its mean as the offset and its standard"
-            + " deviation as the scale."
+            + " deviation as the scale. The optimizer is AdaGrad."
       })
   void printJob(
       @Parameters(paramLabel = "FILE", description = "A CSV, plain or gzip; - is standard input.")
@@ -30,6 +30,7 @@ public final class JobCommand {
       @Mixin CsvOptions csvOptions)
       throws IOException, InterruptedException {
     StandardOutput.writeText(
-        JobFile.format(inferenceOptions.inferJob(file, csvOptions, spec.commandLine().getErr())));
+        JobFile.format(
+            inferenceOptions.inferJob(file, csvOptions, spec.commandLine().getErr()).job()));
   }
 }

@@ -12,6 +12,7 @@ import io.ecstream.cli.csv.RowBlock;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
+import io.ecstream.core.model.OptimizerSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -20,27 +21,44 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /** Derives a job from a CSV: each numeric column becomes a standardized feature. */
 final class JobInference {
   private static final int BLOCK_ROW_COUNT = 500;
 
-  private record BlockProfile(int rowCount, List<ColumnProfile> columns) {}
+  private record BlockProfile(long rowCount, ColumnStatistics labels, List<ColumnProfile> columns) {
+    BlockProfile mergeProfile(BlockProfile later) {
+      return new BlockProfile(
+          rowCount + later.rowCount,
+          labels.mergeStatistics(later.labels),
+          IntStream.range(0, columns.size())
+              .mapToObj(index -> columns.get(index).mergeProfile(later.columns.get(index)))
+              .toList());
+    }
+  }
 
   private final CsvHeader header;
+  private final CsvOptions options;
   private final Loss loss;
   private final PrintWriter errors;
+  private final int eventIdColumn;
   private final int labelColumn;
   private final int[] candidateColumns;
 
   private JobInference(
-      CsvHeader header, Loss loss, List<String> excludedNames, PrintWriter errors) {
+      CsvHeader header,
+      CsvOptions options,
+      Loss loss,
+      List<String> excludedNames,
+      PrintWriter errors) {
     this.header = header;
+    this.options = options;
     this.loss = loss;
     this.errors = errors;
+    this.eventIdColumn = header.findColumn(EventCsvReader.EVENT_ID);
     this.labelColumn = header.findColumn(EventCsvReader.LABEL);
     Set<Integer> excludedColumns = new HashSet<>();
     Arrays.stream(header.getColumns(EventCsvReader.REQUIRED_COLUMNS)).forEach(excludedColumns::add);
@@ -53,27 +71,30 @@ final class JobInference {
   }
 
   /** Reads all of {@code file}, and prints progress and notes on unusual columns to errors. */
-  static Job inferJob(
+  static InferredJob inferJob(
       Path file, CsvOptions options, Loss loss, List<String> excludedNames, PrintWriter errors)
       throws IOException, InterruptedException {
     try (CsvInput input = CsvInput.open(file, options, EventCsvReader.REQUIRED_COLUMNS)) {
-      JobInference inference = new JobInference(input.getHeader(), loss, excludedNames, errors);
-      return inference.createJob(inference.profileColumns(input));
+      JobInference inference =
+          new JobInference(input.getHeader(), options, loss, excludedNames, errors);
+      BlockProfile profile = inference.profileColumns(input);
+      return new InferredJob(inference.createJob(profile), profile.rowCount());
     }
   }
 
-  private List<ColumnProfile> profileColumns(CsvInput input) throws InterruptedException {
-    List<ColumnProfile> profiles =
-        new ArrayList<>(Collections.nCopies(candidateColumns.length, ColumnProfile.EMPTY));
+  private BlockProfile profileColumns(CsvInput input) throws InterruptedException {
+    BlockProfile total =
+        new BlockProfile(
+            0,
+            ColumnStatistics.EMPTY,
+            Collections.nCopies(candidateColumns.length, ColumnProfile.EMPTY));
     int[] numberColumns =
         IntStream.concat(Arrays.stream(candidateColumns), IntStream.of(labelColumn)).toArray();
     try (ProgressReporter progress = new ProgressReporter(errors, "rows read");
         BlockPipeline<BlockProfile> blocks =
             input.parseBlocks(BLOCK_ROW_COUNT, numberColumns, this::profileBlock)) {
       for (BlockProfile block = blocks.takeBlock(); block != null; block = blocks.takeBlock()) {
-        for (int index = 0; index < profiles.size(); index++) {
-          profiles.set(index, profiles.get(index).mergeProfile(block.columns().get(index)));
-        }
+        total = total.mergeProfile(block);
         progress.addCount(block.rowCount());
       }
       if (progress.getCount() == 0) {
@@ -81,7 +102,7 @@ final class JobInference {
             header.inputName() + " has no rows, so offsets and scales cannot be computed");
       }
     }
-    return profiles;
+    return total;
   }
 
   private BlockProfile profileBlock(RowBlock block) {
@@ -89,71 +110,76 @@ final class JobInference {
         Arrays.stream(candidateColumns)
             .mapToObj(column -> new ColumnProfile.Collector(column, block.getMaxRowCount()))
             .toList();
+    DoubleStream.Builder labels = DoubleStream.builder();
     block.forEachRow(
         row -> {
-          checkLabel(row);
+          checkEventId(row);
+          labels.add(readLabel(row));
           for (ColumnProfile.Collector collector : collectors) {
             collector.addRow(row);
           }
         });
+    double[] presentLabels = labels.build().filter(Double::isFinite).toArray();
     return new BlockProfile(
         block.getMaxRowCount(),
+        ColumnStatistics.computeStatistics(presentLabels, presentLabels.length),
         collectors.stream().map(ColumnProfile.Collector::toProfile).toList());
   }
 
-  private void checkLabel(CsvRow row) {
-    double label = row.getNumber(labelColumn);
+  private void checkEventId(CsvRow row) {
+    if (row.getText(eventIdColumn).isBlank()) {
+      throw new CsvException(
+          header.inputName(),
+          row.getLine(),
+          "the row is not an event, since it has no event_id; add one, or remove a row of totals or units");
+    }
+  }
+
+  private double readLabel(CsvRow row) {
+    double label = options.readLabel(row, labelColumn);
     if (loss == Loss.LOGISTIC && !Double.isNaN(label) && label != 0 && Math.abs(label) != 1) {
       throw row.createException(
           labelColumn, "is not 0, 1 or empty; to predict a quantity, pass --loss squared");
     }
+    return label;
   }
 
-  private Job createJob(List<ColumnProfile> profiles) {
+  /**
+   * AdaGrad shrinks the steps of a feature that outgrows its scale in later data, where SGD
+   * diverges. Its steps have the unit of the margin, so the squared loss needs the labels' mean and
+   * deviation. journal/derived-job.md has the measurements.
+   */
+  private Job createJob(BlockProfile profile) {
+    List<Feature> features = createFeatures(profile.columns());
+    Job defaults = Job.withDefaults(features);
+    ColumnStatistics labels = profile.labels();
+    double marginScale = loss == Loss.SQUARED && labels.deviation() > 0 ? labels.deviation() : 1;
+    OptimizerSettings.Type type = OptimizerSettings.Type.ADAGRAD;
+    return new Job(
+        features,
+        defaults.initialWeights(),
+        loss == Loss.SQUARED ? labels.mean() : defaults.initialIntercept(),
+        loss,
+        new OptimizerSettings(
+            type,
+            type.getDefaultLearningRate() * marginScale,
+            0,
+            0,
+            defaults.optimizer().gradientClip()),
+        defaults.maxBatchEvents());
+  }
+
+  private List<Feature> createFeatures(List<ColumnProfile> profiles) {
+    FeatureInference inference = new FeatureInference(header, errors);
     List<Feature> features = new ArrayList<>();
     for (int index = 0; index < profiles.size(); index++) {
-      createFeature(candidateColumns[index], profiles.get(index)).ifPresent(features::add);
+      inference
+          .createFeature(candidateColumns[index], profiles.get(index))
+          .ifPresent(features::add);
     }
     if (features.isEmpty()) {
       throw new CsvException(header.inputName() + " has no numeric column to use as a feature");
     }
-    Job defaults = Job.withDefaults(features);
-    return new Job(
-        features,
-        defaults.initialWeights(),
-        defaults.initialIntercept(),
-        loss,
-        defaults.optimizer(),
-        defaults.maxBatchEvents());
-  }
-
-  private Optional<Feature> createFeature(int column, ColumnProfile profile) {
-    String name = header.names().get(column);
-    ColumnStatistics numbers = profile.numbers();
-    if (name.isEmpty()) {
-      if (numbers.count() + profile.textCount() > 0) {
-        errors.printf("note: column %d has no name and is not a feature%n", column + 1);
-      }
-      return Optional.empty();
-    }
-    CsvException textFault = profile.firstTextFault();
-    if (textFault != null && profile.textCount() > numbers.count()) {
-      errors.printf("note: column '%s' holds text and is not a feature%n", name);
-      return Optional.empty();
-    }
-    if (textFault != null) {
-      throw new CsvException(
-          "%s, or pass --exclude '%s' if the column is not a feature"
-              .formatted(textFault.getMessage(), name));
-    }
-    header.checkEncoding(column);
-    header.findColumn(name); // Fails for a repeated name.
-    if (numbers.deviation() == 0) {
-      errors.printf(
-          "note: column '%s' is %s; its scale is 1%n",
-          name, numbers.count() == 0 ? "empty" : "constant");
-      return Optional.of(new Feature(name, numbers.mean(), 1));
-    }
-    return Optional.of(new Feature(name, numbers.mean(), numbers.deviation()));
+    return features;
   }
 }

@@ -1,7 +1,6 @@
 package io.ecstream.cli.job;
 
 import io.ecstream.cli.csv.CsvOptions;
-import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -29,7 +28,7 @@ public final class JobInferenceOptions {
   }
 
   /** Returns the job for {@code file}, and prints progress and notes to {@code errors}. */
-  public Job inferJob(Path file, CsvOptions csvOptions, PrintWriter errors)
+  public InferredJob inferJob(Path file, CsvOptions csvOptions, PrintWriter errors)
       throws IOException, InterruptedException {
     return JobInference.inferJob(file, csvOptions, loss, excludedNames, errors);
   }

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 
 /** Compares the predictions of labelled events with those of the best constant. Unweighted. */
 final class QualityReport {
+  /** The table of figures, and whether the model's error exceeds that of the best constant. */
+  record Summary(String text, boolean isWorseThanConstant) {}
 
   private static final String ROW_FORMAT = "%-10s%12.4f%12.4f%n";
 
@@ -27,34 +29,42 @@ final class QualityReport {
     eventCount += batch.getRowCount();
   }
 
-  /** Returns the table of figures. Call this once, after the last result. */
-  String formatReport(Loss loss) {
+  long getEventCount() {
+    return eventCount;
+  }
+
+  /** Call this once, after the last result. */
+  Summary createSummary(Loss loss) {
     double[] labels = labelBuilder.build().toArray();
     double[] predictions = predictionBuilder.build().toArray();
     String counts = formatText("%,d events, %,d labelled%n", eventCount, labels.length);
     if (labels.length == 0) {
-      return counts;
+      return new Summary(counts, false);
     }
     double[] constant = new double[labels.length];
     Arrays.fill(constant, Arrays.stream(labels).average().orElseThrow());
-    return counts
-        + switch (loss) {
-          case LOGISTIC ->
-              formatText("%22s%12s%n", "model", "base rate")
-                  + formatText(
-                      ROW_FORMAT,
-                      "log loss",
-                      computeLogLoss(labels, predictions),
-                      computeLogLoss(labels, constant))
-                  + formatText(ROW_FORMAT, "AUC", computeAuc(labels, predictions), 0.5);
-          case SQUARED ->
-              formatText("%22s%12s%n", "model", "label mean")
-                  + formatText(
-                      ROW_FORMAT,
-                      "RMSE",
-                      computeRmse(labels, predictions),
-                      computeRmse(labels, constant));
-        };
+    String text =
+        counts
+            + switch (loss) {
+              case LOGISTIC ->
+                  formatText("%22s%12s%n", "model", "base rate")
+                      + formatText(
+                          ROW_FORMAT,
+                          "log loss",
+                          computeLogLoss(labels, predictions),
+                          computeLogLoss(labels, constant))
+                      + formatText(ROW_FORMAT, "AUC", computeAuc(labels, predictions), 0.5);
+              case SQUARED ->
+                  formatText("%22s%12s%n", "model", "label mean")
+                      + formatText(
+                          ROW_FORMAT,
+                          "RMSE",
+                          computeRmse(labels, predictions),
+                          computeRmse(labels, constant));
+            };
+    return new Summary(
+        text,
+        computeMeanError(loss, labels, predictions) > computeMeanError(loss, labels, constant));
   }
 
   static double computeLogLoss(double[] labels, double[] predictions) {

@@ -79,7 +79,7 @@ public final class RunCommand implements Callable<Integer> {
     Job job =
         jobFile != null
             ? JobFile.read(jobFile)
-            : inferenceOptions.inferJob(inputFile, csvOptions, errors);
+            : BatchSizing.fitBatchSize(inferenceOptions.inferJob(inputFile, csvOptions, errors));
     ClusterSpec clusterSpec =
         new ClusterSpec(job, Objects.requireNonNullElse(processorCount, code.getGroupSize()), code);
     Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
@@ -94,7 +94,14 @@ public final class RunCommand implements Callable<Integer> {
       try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {
         modelOutput.write(ModelFile.formatModel(job, admin.exportModel()).getBytes(UTF_8));
       }
-      StandardOutput.writeText(report.formatReport(job.loss()));
+      QualityReport.Summary summary = report.createSummary(job.loss());
+      StandardOutput.writeText(summary.text());
+      if (summary.isWorseThanConstant()
+          && BatchSizing.hasTooFewBatches(job, report.getEventCount())) {
+        errors.printf(
+            "note: the file may be too short for this job, which updates the model once per micro-batch; use more events, or pass --job with a lower batch.max_events (%d) or another optimizer.learning_rate (%s)%n",
+            job.maxBatchEvents(), job.optimizer().learningRate());
+      }
     }
     return 0;
   }

@@ -8,14 +8,22 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.ecstream.cli.CommandResult;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Loss;
+import io.ecstream.core.model.Model;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.server.config.JobFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobCommandTest {
   @TempDir Path directory;
@@ -33,13 +41,9 @@ class JobCommandTest {
 
     CommandResult result = runSuccessfully("job", "init", file);
 
-    assertThat(parseJob(result))
-        .isEqualTo(
-            Job.withDefaults(
-                List.of(
-                    new Feature("km", 3, 2),
-                    new Feature("constant", 0.1, 1),
-                    new Feature("empty", 0, 1))));
+    assertThat(parseJob(result).features())
+        .containsExactly(
+            new Feature("km", 3, 2), new Feature("constant", 0.1, 1), new Feature("empty", 0, 1));
     assertThat(result.errors())
         .contains(
             "column 1 has no name",
@@ -89,6 +93,118 @@ class JobCommandTest {
   void refusesAFileWithoutRows() throws IOException {
     assertThat(runForFailure("job", "init", writeCsv("stream,event_id,label,x\n")))
         .contains("has no rows");
+  }
+
+  @Test
+  void treatsRoundingNoiseAsConstantAndKeepsSmallScales() throws IOException {
+    CommandResult result = initializeJob("toll,tiny", "0.3,1e-17", "0.30000000000000004,3e-17");
+
+    assertThat(parseJob(result).features().get(0).scale()).isEqualTo(1);
+    assertThat(parseJob(result).features().get(1).scale()).isCloseTo(1e-17, withinPercentage(1e-9));
+    assertThat(result.errors())
+        .contains("'toll' is constant within rounding")
+        .doesNotContain("tiny");
+  }
+
+  @Test
+  void excludesSavedRowIndexes() throws IOException {
+    CommandResult result =
+        initializeJob("Unnamed: 0.1,Unnamed: 0,...1,level_0,index", "0,4,1,0,97", "1,9,2,1,104");
+
+    assertThat(parseJob(result).features()).extracting(Feature::name).containsExactly("index");
+    assertThat(result.errors()).contains("'Unnamed: 0' is a saved row index");
+  }
+
+  @Test
+  void treatsBooleansAmongOtherWordsAsText() throws IOException {
+    CommandResult result = initializeJob("x,insured,wind", "1,yes,N", "2,no,N", "3,unknown,SW");
+
+    assertThat(parseJob(result).features()).extracting(Feature::name).containsExactly("x");
+    assertThat(result.errors()).contains("'insured' holds text", "'wind' holds text");
+  }
+
+  @Test
+  void namesATotalsRow() throws IOException {
+    assertThat(
+            runForFailure(
+                "job", "init", writeCsv("stream,event_id,label,x\na,1,1,1\nTotal,,2,6\n")))
+        .contains("line 3", "has no event_id");
+  }
+
+  @Test
+  void scalesTimestampsForLaterEvents() throws IOException {
+    CommandResult result =
+        initializeJob(
+            "s,ms,amount", "1700000000,1700000000000,17000", "1700000002,1700000000000,17002");
+
+    assertThat(parseJob(result).features())
+        .extracting(Feature::scale)
+        .containsExactly(7_776_000.0, 7_776_000_000.0, 1.0);
+    assertThat(result.errors()).contains("'s' looks like a Unix time");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOGISTIC, 1700000000, 500",
+    "LOGISTIC, 0, 10000",
+    "SQUARED, 1700000000, 500",
+    "SQUARED, 0, 10000"
+  })
+  void derivesAJobThatLearnsFromLaterRowsOfAGrowingColumn(
+      Loss loss, long firstTime, int sampleRowCount) throws IOException {
+    Random random = new Random(1);
+    double[] labels = new double[200_000];
+    double[] values = new double[2 * labels.length];
+    StringBuilder sample = new StringBuilder("stream,event_id,label,time,x\n");
+    for (int row = 0; row < labels.length; row++) {
+      double x = random.nextGaussian();
+      double outcome = x + random.nextGaussian();
+      labels[row] = loss == Loss.SQUARED ? 500 + 100 * outcome : outcome > 1 ? 1 : 0;
+      values[2 * row] = firstTime + 30.0 * row;
+      values[2 * row + 1] = x;
+      if (row < sampleRowCount) {
+        sample.append("a,%d,%s,%s,%s\n".formatted(row, labels[row], values[2 * row], x));
+      }
+    }
+
+    Job job = parseJob(runSuccessfully("job", "init", writeCsv(sample.toString()), "--loss", loss));
+
+    double meanLabel = Arrays.stream(labels).average().orElseThrow();
+    double constantError =
+        Arrays.stream(labels).map(label -> loss.computeError(label, meanLabel)).sum();
+    assertThat(computeProgressiveError(job, labels, values)).isLessThan(0.8 * constantError);
+  }
+
+  /** Returns the summed error when each micro-batch is scored before the model trains on it. */
+  private static double computeProgressiveError(Job job, double[] labels, double[] values) {
+    Learner learner = new Learner(job);
+    Model model = learner.createInitialModel();
+    double errorSum = 0;
+    for (int start = 0; start < labels.length; start += job.maxBatchEvents()) {
+      int end = start + job.maxBatchEvents();
+      ByteBuffer rows = LittleEndian.encodeDoubles(Arrays.copyOfRange(values, 2 * start, 2 * end));
+      learner.standardizeRows(rows);
+      double[] predictions =
+          LittleEndian.decodeDoubles(
+              learner.computePredictions(learner.computeMargins(model.getCoefficients(), rows)));
+      for (int row = start; row < end; row++) {
+        errorSum += job.loss().computeError(labels[row], predictions[row - start]);
+      }
+      ByteBuffer batchLabels = LittleEndian.encodeDoubles(Arrays.copyOfRange(labels, start, end));
+      model =
+          learner.applyGradient(
+              model,
+              learner.computeGradient(
+                  model.getCoefficients(), rows, batchLabels, LittleEndian.encodeDoubles()));
+    }
+    return errorSum;
+  }
+
+  /** Runs {@code job init} on one unlabelled event for each of {@code featureRows}. */
+  private CommandResult initializeJob(String featureNames, String... featureRows)
+      throws IOException {
+    String rows = "\na,1,," + String.join("\na,1,,", featureRows);
+    return runSuccessfully("job", "init", writeCsv("stream,event_id,label," + featureNames + rows));
   }
 
   private Path writeCsv(String content) throws IOException {

@@ -18,13 +18,7 @@ class RunCommandTest {
 
   @Test
   void learnsFromRawUnitsAndLeavesNoProcess() throws IOException {
-    Random random = new Random(3);
-    StringBuilder content = new StringBuilder("stream,event_id,label,distance\n");
-    for (int id = 0; id < 20_000; id++) {
-      int distance = 1000 + random.nextInt(2000);
-      content.append("a,%s,%s,%s\n".formatted(id, distance >= 2000, distance));
-    }
-    Path input = Files.writeString(directory.resolve("events.csv"), content);
+    Path input = writeSeparableEvents(20_000);
     Path results = directory.resolve("results.csv");
     Path model = directory.resolve("model.json");
     long previousProcessCount = ProcessHandle.current().descendants().count();
@@ -34,7 +28,7 @@ class RunCommandTest {
 
     assertThat(result.output())
         .contains("20,000 events, 20,000 labelled")
-        .containsPattern("log loss +0\\.[345]\\d+ +0\\.693")
+        .containsPattern("log loss +0\\.[1-5]\\d+ +0\\.693")
         .containsPattern("AUC +0\\.99");
     assertThat(result.errors()).doesNotContain("warning");
     assertThat(Files.readAllLines(results)).hasSize(20_001);
@@ -44,11 +38,41 @@ class RunCommandTest {
   }
 
   @Test
+  void learnsFromAFileShorterThanOneDefaultMicroBatch() throws IOException {
+    CommandResult result = runSuccessfully("run", writeSeparableEvents(480), "--code=1+0");
+
+    assertThat(result.output()).containsPattern("log loss +0\\.[23]\\d+ +0\\.69");
+    assertThat(result.errors()).doesNotContain("too short");
+  }
+
+  @Test
+  void explainsThatAFileIsTooShortForTheGivenJob() throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("job.yaml"),
+            "features: [{name: distance, offset: 2000, scale: 600}]");
+
+    assertThat(
+            runSuccessfully("run", writeSeparableEvents(480), "--code=1+0", "--job", job).errors())
+        .contains("too short", "batch.max_events (500)", "optimizer.learning_rate");
+  }
+
+  @Test
   void refusesToOverwriteItsInput() throws IOException {
     Path input = Files.writeString(directory.resolve("events.csv"), "stream,event_id,label,x\n");
 
     assertThat(CommandResult.runCommand("run", input, "--output", input).errors())
         .contains("is the input");
     assertThat(input).isNotEmptyFile();
+  }
+
+  private Path writeSeparableEvents(int eventCount) throws IOException {
+    Random random = new Random(3);
+    StringBuilder content = new StringBuilder("stream,event_id,label,distance\n");
+    for (int id = 0; id < eventCount; id++) {
+      int distance = 1000 + random.nextInt(2000);
+      content.append("a,%s,%s,%s\n".formatted(id, distance >= 2000, distance));
+    }
+    return Files.writeString(directory.resolve("events.csv"), content);
   }
 }
