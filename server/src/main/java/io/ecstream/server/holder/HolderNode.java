@@ -3,6 +3,7 @@ package io.ecstream.server.holder;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.wire.NodeMessage;
@@ -19,6 +20,8 @@ public final class HolderNode {
   private final MetadataReplica replica;
   private final PayloadHolder holder;
   private final PeerMonitor peers;
+  private final NodeLiveness liveness;
+  private final HolderReplacer replacer;
 
   public HolderNode(Environment environment, ClusterConfig config, NodeStorage storage) {
     this.environment = environment;
@@ -26,6 +29,10 @@ public final class HolderNode {
     replica = new MetadataReplica(environment, config, storage.historyLog());
     holder = new PayloadHolder(environment, config, replica, storage.payloadLog());
     peers = new PeerMonitor(environment.getNetwork());
+    liveness = new NodeLiveness(environment.getNetwork());
+    liveness.replaceNodes(
+        CopyPlacement.listPeers(config, environment.getNodeId()), environment.getNanoTime());
+    replacer = new HolderReplacer(environment.getNodeId(), config, replica, liveness);
   }
 
   public MetadataReplica getReplica() {
@@ -40,9 +47,15 @@ public final class HolderNode {
     return peers;
   }
 
+  /** Returns the liveness of the other sources and sinks. */
+  public NodeLiveness getLiveness() {
+    return liveness;
+  }
+
   /** Takes every message that the role receives, and ignores those of the role's own. */
   public void handleMessage(String senderId, NodeMessage message) {
     peers.recordMessage(senderId);
+    liveness.recordMessage(senderId, environment.getNanoTime());
     switch (message.getKindCase()) {
       case METADATA_ENTRIES -> replica.handleEntries(message.getMetadataEntries());
       case METADATA_SNAPSHOT -> replica.handleSnapshot(message.getMetadataSnapshot());
@@ -56,6 +69,10 @@ public final class HolderNode {
 
   /** Call last in the role's poll, so that the commands and appends of that poll leave with it. */
   public void poll(long nowNanos) {
+    liveness.poll(nowNanos);
+    if (storage.payloadLog().isWritable()) {
+      replacer.poll(nowNanos);
+    }
     replica.poll(nowNanos);
     holder.poll(nowNanos);
     peers.poll(nowNanos);

@@ -12,7 +12,6 @@ import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
-import io.ecstream.server.wire.StoreOutcome;
 import io.ecstream.server.wire.StoreRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,6 +34,7 @@ public final class PayloadHolder {
   private final PayloadStore store;
   private final PayloadRepair repair;
   private final Dispatcher dispatcher;
+  private final StoreOutcomeSender outcomeSender;
 
   /** Records here that have no position in the order, as far as the replica knows. */
   private final Set<RecordId> unorderedIds;
@@ -44,6 +44,7 @@ public final class PayloadHolder {
 
   private final Interval reclaimInterval = new Interval(100);
   private long nextBatch;
+  private long holderAdditionCount;
 
   public PayloadHolder(
       Environment environment, ClusterConfig config, MetadataReplica replica, RecordLog log) {
@@ -52,6 +53,7 @@ public final class PayloadHolder {
     repair = new PayloadRepair(environment);
     store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleStoreChange);
     dispatcher = new Dispatcher(environment, config.job().getFeatureCount(), store);
+    outcomeSender = new StoreOutcomeSender(environment);
     unorderedIds = new LinkedHashSet<>(store.getRecordIds());
   }
 
@@ -71,11 +73,8 @@ public final class PayloadHolder {
 
   /** Stores a copy, or refuses it if it does not match the checksum that its source computed. */
   public void handleStoreRecord(String senderId, StoreRecord record) {
-    StoreOutcome.Builder outcome = StoreOutcome.newBuilder().setId(record.getId());
     Consumer<Boolean> sendOutcome =
-        isSynced ->
-            sendMessage(
-                senderId, NodeMessage.newBuilder().setStoreOutcome(outcome.setIsSynced(isSynced)));
+        isSynced -> outcomeSender.sendOutcome(senderId, record.getId(), isSynced);
     RecordReference committed = getOrder().findRetainedRecord(record.getId());
     if (Checksums.computeCrc32c(record.getPayload()) == record.getChecksum()
         && (committed == null || committed.getChecksum() == record.getChecksum())) {
@@ -112,6 +111,11 @@ public final class PayloadHolder {
 
   public void poll(long nowNanos) {
     followOrder();
+    if (holderAdditionCount != getOrder().getHolderAdditionCount()) {
+      holderAdditionCount = getOrder().getHolderAdditionCount();
+      orderedBatches.forEach(batch -> updateRepair(batch.getRecord().getId()));
+    }
+    outcomeSender.poll(nowNanos);
     if (reclaimInterval.tryRestart(nowNanos)) {
       for (Iterator<RecordId> iterator = unorderedIds.iterator(); iterator.hasNext(); ) {
         RecordId id = iterator.next();

@@ -32,9 +32,13 @@ final class PayloadRepair {
         .register(environment.getMeterRegistry());
   }
 
+  /** Starts the repair of {@code record}, or updates its holders if the repair has started. */
   void addRecord(RecordReference record) {
-    if (!requests.containsKey(record.getId())) {
+    Request request = requests.get(record.getId());
+    if (request == null) {
       queue.put(record.getId(), record);
+    } else {
+      requests.put(record.getId(), new Request(record, request.sentNanos()));
     }
   }
 

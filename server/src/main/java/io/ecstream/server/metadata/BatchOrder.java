@@ -1,5 +1,6 @@
 package io.ecstream.server.metadata;
 
+import io.ecstream.server.wire.AddHolder;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
@@ -24,16 +25,21 @@ public final class BatchOrder {
   private final Map<RecordId, RecordReference> retainedRecords = new HashMap<>();
   private Checkpoint checkpoint;
   private long chargedBytes;
+  private long holderAdditionCount;
   private long importBytes;
   private long rowRangeCount;
 
   BatchOrder(MetadataSnapshot snapshot) {
     checkpoint = snapshot.getCheckpoint();
+    holderAdditionCount = snapshot.getHolderAdditionCount();
     snapshot.getBatchesList().forEach(this::retainBatch);
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
-    snapshot.setCheckpoint(checkpoint).addAllBatches(batches);
+    snapshot
+        .setCheckpoint(checkpoint)
+        .addAllBatches(batches)
+        .setHolderAdditionCount(holderAdditionCount);
   }
 
   /** Returns the point from which every result can be recomputed. Earlier payload is released. */
@@ -61,6 +67,11 @@ public final class BatchOrder {
     return retainedRecords.get(id);
   }
 
+  /** Returns a count that increases whenever the holders of a retained record change. */
+  public long getHolderAdditionCount() {
+    return holderAdditionCount;
+  }
+
   boolean isFull(MetadataLimits limits) {
     return batches.size() >= MAX_RETAINED_BATCHES || rowRangeCount >= limits.getMaxRowRanges();
   }
@@ -81,6 +92,23 @@ public final class BatchOrder {
     OrderedBatch batch = builder.setBatch(getNextBatch()).setFirstOffset(getNextOffset()).build();
     retainBatch(batch);
     return batch;
+  }
+
+  Outcome addHolder(String nodeId, AddHolder command) {
+    batches.replaceAll(
+        batch -> {
+          List<String> holderIds = batch.getRecord().getHolderIdsList();
+          if (!batch.hasRecord()
+              || batch.getBatch() >= command.getEndBatch()
+              || !holderIds.equals(command.getExpectedHolderIdsList())) {
+            return batch;
+          }
+          RecordReference record = batch.getRecord().toBuilder().addHolderIds(nodeId).build();
+          retainedRecords.put(record.getId(), record);
+          holderAdditionCount++;
+          return batch.toBuilder().setRecord(record).build();
+        });
+    return Outcome.APPLIED;
   }
 
   /** Releases every position before {@code candidate}, if that is newer than the checkpoint. */

@@ -223,6 +223,7 @@ public final class MetadataState {
           subscriptions.deleteSubscription(command.getDeleteSubscription().getName());
       case IMPORT_MODEL -> imports.importModel(command.getImportModel(), getBacklogBytes(), limits);
       case REPORT_SINK_PROGRESS -> recordSinkProgress(nodeId, command.getReportSinkProgress());
+      case ADD_HOLDER -> order.addHolder(nodeId, command.getAddHolder());
       case READ_BARRIER -> Outcome.APPLIED;
       case KIND_NOT_SET ->
           throw new FatalNodeException(

@@ -101,7 +101,7 @@ final class AttemptSender {
 
   /** Returns the first available holder; if there is none, attempts alternate between them. */
   String selectHolder(BatchTask task, long nowNanos) {
-    List<String> holderIds = task.position.getRecord().getHolderIdsList();
+    List<String> holderIds = task.holderIds;
     for (String holderId : holderIds) {
       if (peers.isAvailable(holderId, nowNanos)) {
         return holderId;

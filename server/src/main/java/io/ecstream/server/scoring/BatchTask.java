@@ -5,6 +5,7 @@ import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PieceReply;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ final class BatchTask {
   final @Nullable PieceReply[] replies;
   int replyCount;
   int attemptCount;
+
+  /** The current holders, including those added after {@code position} was read. */
+  List<String> holderIds;
 
   /** The latest dispatch; null for a model import. */
   @Nullable Attempt attempt;
@@ -39,6 +43,7 @@ final class BatchTask {
 
   BatchTask(OrderedBatch position, int pieceCount) {
     this.position = position;
+    holderIds = position.getRecord().getHolderIdsList();
     replies = new PieceReply[pieceCount];
   }
 

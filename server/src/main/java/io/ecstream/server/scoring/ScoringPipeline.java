@@ -54,6 +54,7 @@ public final class ScoringPipeline {
   private final List<BatchTask> decodableTasks = new ArrayList<>();
   private long nextBatch;
   private long windowBytes;
+  private long holderAdditionCount;
 
   public ScoringPipeline(
       Environment environment,
@@ -136,6 +137,7 @@ public final class ScoringPipeline {
    */
   public Optional<ResultShipment> poll(BatchOrder order, boolean admitsBatches, long nowNanos) {
     startDecoding();
+    updateHolders(order);
     if (admitsBatches) {
       admitBatches(order, nowNanos);
     }
@@ -149,6 +151,14 @@ public final class ScoringPipeline {
 
   private @Nullable BatchTask findTask(long dispatchId, long batch) {
     return sender.hasIssued(dispatchId) ? window.get(batch) : null;
+  }
+
+  private void updateHolders(BatchOrder order) {
+    if (holderAdditionCount != order.getHolderAdditionCount()) {
+      holderAdditionCount = order.getHolderAdditionCount();
+      window.forEach(
+          (batch, task) -> task.holderIds = order.getBatch(batch).getRecord().getHolderIdsList());
+    }
   }
 
   private void admitBatches(BatchOrder order, long nowNanos) {

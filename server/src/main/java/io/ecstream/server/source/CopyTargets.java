@@ -2,10 +2,10 @@ package io.ecstream.server.source;
 
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.holder.CopyPlacement;
 import io.ecstream.server.runtime.PeerMonitor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +52,8 @@ final class CopyTargets {
       biasBytes += SINK_BIAS_BYTES;
       targets.add(new Target(sinkId, biasBytes, nowNanos));
     }
-    // Two copies on one host would be lost together.
-    String host = config.getNode(sourceId).getHost();
-    Predicate<Target> isOnThisHost = target -> config.getNode(target.nodeId).getHost().equals(host);
-    if (!targets.stream().allMatch(isOnThisHost)) {
-      targets.removeIf(isOnThisHost);
-    }
+    List<String> eligibleIds = CopyPlacement.listEligibleIds(config, sourceId);
+    targets.removeIf(target -> !eligibleIds.contains(target.nodeId));
   }
 
   /** Returns the best available target; if there is none, the one after {@code previous}. */

@@ -15,6 +15,7 @@ final class RefusedSendTest {
   @EnumSource(
       names = {
         "STORE_RECORD",
+        "STORE_OUTCOME",
         "PROPOSE",
         "METADATA_ENTRIES",
         "DISPATCH",

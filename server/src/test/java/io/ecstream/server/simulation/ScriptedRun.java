@@ -43,6 +43,25 @@ final class ScriptedRun implements ModelProducer.Listener {
     return Scenario.createNodes(sourceCount, 1, 3);
   }
 
+  /** Returns nodes with two sources, where only {@code nodeIds} share a host. */
+  static List<NodeConfig> createColocatedNodes(String... nodeIds) {
+    return createNodes(2).stream()
+        .map(
+            node ->
+                List.of(nodeIds).contains(node.id())
+                    ? new NodeConfig(
+                        node.id(),
+                        node.role(),
+                        "shared:1",
+                        null,
+                        null,
+                        null,
+                        node.dataDirectory(),
+                        null)
+                    : node)
+        .toList();
+  }
+
   BatchOrder getOrder() {
     return cluster.history.getState().getOrder();
   }

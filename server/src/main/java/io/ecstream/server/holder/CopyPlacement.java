@@ -1,0 +1,31 @@
+package io.ecstream.server.holder;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeConfig;
+import io.ecstream.server.config.NodeRole;
+import java.util.List;
+
+/** The rule for which nodes may store the second copy of another node's payload or results. */
+public final class CopyPlacement {
+  private CopyPlacement() {}
+
+  /**
+   * Returns the sources and sinks on other hosts than {@code holderId}, in file order. If there are
+   * none, returns all other sources and sinks.
+   */
+  public static List<String> listEligibleIds(ClusterConfig config, String holderId) {
+    String host = config.getNode(holderId).getHost();
+    List<NodeConfig> peers = listPeers(config, holderId);
+    List<NodeConfig> remotePeers =
+        peers.stream().filter(peer -> !peer.getHost().equals(host)).toList();
+    return (remotePeers.isEmpty() ? peers : remotePeers).stream().map(NodeConfig::id).toList();
+  }
+
+  /** Returns the sources and sinks other than {@code nodeId}. */
+  static List<NodeConfig> listPeers(ClusterConfig config, String nodeId) {
+    return config.nodes().stream()
+        .filter(node -> node.role() == NodeRole.SOURCE || node.role() == NodeRole.SINK)
+        .filter(node -> !node.id().equals(nodeId))
+        .toList();
+  }
+}

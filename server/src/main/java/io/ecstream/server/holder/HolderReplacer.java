@@ -1,0 +1,85 @@
+package io.ecstream.server.holder;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.NodeLiveness;
+import io.ecstream.server.wire.AddHolder;
+import io.ecstream.server.wire.Command;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Proposes this node as an additional holder of the retained records that have only one responsive
+ * holder. After the commit, {@link PayloadHolder} fetches them like any other missing record. No
+ * holder is removed, so a false timeout costs only an extra copy.
+ */
+final class HolderReplacer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HolderReplacer.class);
+
+  private final String nodeId;
+  private final ClusterConfig config;
+  private final MetadataReplica replica;
+  private final NodeLiveness liveness;
+  private final Interval scanInterval = new Interval(1000);
+
+  /** The end of the order at the previous scan. Later records are normally released uncopied. */
+  private long scanEndBatch;
+
+  private int pendingCommandCount;
+
+  HolderReplacer(
+      String nodeId, ClusterConfig config, MetadataReplica replica, NodeLiveness liveness) {
+    this.nodeId = nodeId;
+    this.config = config;
+    this.replica = replica;
+    this.liveness = liveness;
+  }
+
+  /** Call only while this node can write payload. */
+  void poll(long nowNanos) {
+    if (pendingCommandCount > 0 || !replica.isConnected() || !scanInterval.tryRestart(nowNanos)) {
+      return;
+    }
+    BatchOrder order = replica.getState().getOrder();
+    Set<List<String>> holderLists = new LinkedHashSet<>();
+    for (long batch = order.getCheckpoint().getNextBatch(); batch < scanEndBatch; batch++) {
+      holderLists.add(order.getBatch(batch).getRecord().getHolderIdsList());
+    }
+    for (List<String> holderIds : holderLists) {
+      if (needsLocalCopy(holderIds, nowNanos)) {
+        proposeAddition(holderIds);
+      }
+    }
+    scanEndBatch = order.getNextBatch();
+  }
+
+  private boolean needsLocalCopy(List<String> holderIds, long nowNanos) {
+    List<String> responsiveIds =
+        holderIds.stream().filter(id -> !liveness.hasTimedOut(id, nowNanos)).toList();
+    if (holderIds.contains(nodeId) || responsiveIds.isEmpty()) {
+      return false;
+    }
+    List<String> eligibleIds = CopyPlacement.listEligibleIds(config, responsiveIds.getFirst());
+    return eligibleIds.contains(nodeId) && responsiveIds.stream().noneMatch(eligibleIds::contains);
+  }
+
+  private void proposeAddition(List<String> holderIds) {
+    LOGGER.info(
+        "A holder in {} has timed out; proposing to copy their payload below micro-batch {}",
+        holderIds,
+        scanEndBatch);
+    pendingCommandCount++;
+    replica.submitCommand(
+        Command.newBuilder()
+            .setAddHolder(
+                AddHolder.newBuilder()
+                    .addAllExpectedHolderIds(holderIds)
+                    .setEndBatch(scanEndBatch)),
+        outcome -> pendingCommandCount--);
+  }
+}
