@@ -34,7 +34,7 @@ public final class MetadataState {
   /** The version of the stored proposals and snapshots. */
   public static final int FORMAT_VERSION = 2;
 
-  private static final int RESULT_COPY_COUNT = 2;
+  public static final int RESULT_COPY_COUNT = 2;
 
   /** The outcome of each command of a proposal; none if it opened a session or was a duplicate. */
   public record AppliedProposal(String nodeId, long incarnation, List<Outcome> outcomes) {}
@@ -143,7 +143,7 @@ public final class MetadataState {
     return isDecided && order.findRetainedRecord(id) == null;
   }
 
-  /** Returns whether every result below {@code offset} is consumed or synced on both sinks. */
+  /** Returns whether every result below {@code offset} is consumed or synced on two nodes. */
   public boolean areResultsSafe(long offset) {
     return offset <= subscriptions.getRetainedOffset()
         || sessions.values().stream().filter(session -> session.getSyncedOffset() >= offset).count()

@@ -2,6 +2,7 @@ package io.ecstream.server.sink;
 
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Command;

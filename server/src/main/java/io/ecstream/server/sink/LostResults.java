@@ -1,5 +1,6 @@
 package io.ecstream.server.sink;
 
+import io.ecstream.server.results.ResultStore;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +9,10 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The retained offsets that neither sink can read, and whose input is released. */
+/**
+ * The retained offsets that neither sink can read and no source supplies, and whose input is
+ * released.
+ */
 final class LostResults {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostResults.class);
 
@@ -17,7 +21,7 @@ final class LostResults {
 
   private record Gap(long firstOffset, long endOffset, long firstReportNanos, boolean isConfirmed) {
     String formatError() {
-      return "the results at offsets %d to %d are damaged or missing on both sinks, and their input is released; restore either sink's disk, or skip them by committing position %d or by recreating the subscription with --at-end"
+      return "the results at offsets %d to %d are damaged or missing on both sinks, no running source has a copy, and their input is released; start any source that is down, restore either sink's disk, or skip them by committing position %d or by recreating the subscription with --at-end"
           .formatted(firstOffset, endOffset - 1, endOffset);
     }
   }
@@ -38,15 +42,27 @@ final class LostResults {
       return;
     }
     long firstReportNanos = previous == null ? nowNanos : previous.firstReportNanos();
+    long endOffset =
+        previous == null ? peerEndOffset : Math.min(peerEndOffset, previous.endOffset());
     Gap gap =
         new Gap(
             firstOffset,
-            Math.min(peerEndOffset, store.findGapEnd(firstOffset)),
+            Math.min(endOffset, store.findGapEnd(firstOffset)),
             firstReportNanos,
             nowNanos - firstReportNanos >= CONFIRMATION_TIMEOUT_NANOS);
     gapsByFirstOffset.put(firstOffset, gap);
     if (gap.isConfirmed() && !gap.equals(previous)) {
       LOGGER.error("Data loss: {}", gap.formatError());
+    }
+  }
+
+  /** Ends the gap at {@code firstOffset} where a source's copy of the results may begin. */
+  void recordSourceGap(long firstOffset, long sourceEndOffset) {
+    Gap gap = gapsByFirstOffset.get(firstOffset);
+    if (gap != null && sourceEndOffset > firstOffset && sourceEndOffset < gap.endOffset()) {
+      gapsByFirstOffset.put(
+          firstOffset,
+          new Gap(firstOffset, sourceEndOffset, gap.firstReportNanos(), gap.isConfirmed()));
     }
   }
 

@@ -1,15 +1,20 @@
 package io.ecstream.server.sink;
 
+import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.FetchResults;
 import io.ecstream.server.wire.FetchedResults;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.Gauge;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fills the gaps of the result store from the other sink, and serves that sink's requests. */
+/**
+ * Fills the gaps of the result store from the other sink or a source. The first request for a gap
+ * goes to the node that last supplied results, and each retry to all of them.
+ */
 final class ResultRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultRepair.class);
 
@@ -23,8 +28,11 @@ final class ResultRepair {
   private final ResultStore store;
   private final LostResults lostResults;
   private final String peerId;
+  private final List<String> sourceIds;
   private final Interval lossRetryInterval = new Interval(250);
   private final Interval warningInterval = new Interval(30_000);
+  private String supplierId;
+  private boolean isGapRequested;
   private long gapOffset = -1;
   private long gapStartNanos;
   private long nextFetchNanos;
@@ -34,38 +42,38 @@ final class ResultRepair {
   /** Past lost results, where the search for a gap resumes, so that a poll scans few entries. */
   private long scanOffset;
 
-  ResultRepair(Environment environment, ResultStore store, LostResults lostResults, String peerId) {
+  ResultRepair(
+      Environment environment,
+      ResultStore store,
+      LostResults lostResults,
+      String peerId,
+      List<String> sourceIds) {
     this.environment = environment;
     this.store = store;
     this.lostResults = lostResults;
     this.peerId = peerId;
+    this.sourceIds = sourceIds;
+    supplierId = peerId;
     Gauge.builder("ecstream.sink.missing.results", () -> missingCount)
         .description("Offsets from this sink's first gap to the end of the computed results")
         .register(environment.getMeterRegistry());
   }
 
-  /** Answers the peer. The input of the results below {@code checkpointOffset} is released. */
-  void handleFetchResults(FetchResults request, long checkpointOffset) {
-    long offset = request.getFirstOffset();
-    store.readResults(
-        offset,
-        request.getEndOffset(),
-        batches -> {
-          FetchedResults.Builder fetched =
-              FetchedResults.newBuilder().setFirstOffset(offset).addAllBatches(batches);
-          if (store.isOffsetMissing(offset)) {
-            fetched.setLostEndOffset(Math.min(store.findGapEnd(offset), checkpointOffset));
-          }
-          sendToPeer(
-              NodeMessage.newBuilder()
-                  .setFetchedResults(ResultChecksums.addChecksum(fetched.build())));
-        });
-  }
-
-  void handleFetchedResults(FetchedResults fetched, long nowNanos) {
+  void handleFetchedResults(String senderId, FetchedResults fetched, long nowNanos) {
     fetched.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
-    hasFetched = fetched.getBatchesCount() > 0;
-    lostResults.recordPeerGap(fetched.getFirstOffset(), fetched.getLostEndOffset(), nowNanos);
+    if (fetched.getBatchesCount() > 0) {
+      hasFetched = true;
+      supplierId = senderId;
+      scanOffset = Math.min(scanOffset, fetched.getFirstOffset());
+    } else if (senderId.equals(supplierId) && !senderId.equals(peerId)) {
+      supplierId = peerId;
+      nextFetchNanos = nowNanos;
+    }
+    if (senderId.equals(peerId)) {
+      lostResults.recordPeerGap(fetched.getFirstOffset(), fetched.getLostEndOffset(), nowNanos);
+    } else {
+      lostResults.recordSourceGap(fetched.getFirstOffset(), fetched.getLostEndOffset());
+    }
   }
 
   /**
@@ -75,7 +83,7 @@ final class ResultRepair {
     missingCount = Math.max(0, computedOffset - store.getCompleteOffset());
     lostResults.removeClosedGaps();
     if (lossRetryInterval.tryRestart(nowNanos)) {
-      lostResults.listGapOffsets().forEach(this::fetchGap);
+      lostResults.listGapOffsets().forEach(this::fetchFromAllNodes);
       scanOffset = 0;
     }
     long offset = lostResults.findFetchableGap(Math.max(scanOffset, store.getCompleteOffset()));
@@ -87,29 +95,38 @@ final class ResultRepair {
     }
     if (offset != gapOffset) {
       gapOffset = offset;
+      isGapRequested = false;
       gapStartNanos = nowNanos;
       nextFetchNanos = hasFetched ? nowNanos : nowNanos + REORDER_NANOS;
       hasFetched = false;
     }
     if (nowNanos - nextFetchNanos >= 0 && store.hasCapacity()) {
       nextFetchNanos = nowNanos + FETCH_TIMEOUT_NANOS;
-      fetchGap(offset);
+      if (isGapRequested) {
+        fetchFromAllNodes(offset);
+      } else {
+        fetchGap(supplierId, offset);
+      }
+      isGapRequested = true;
     }
     if (nowNanos - gapStartNanos > WARNING_NANOS && warningInterval.tryRestart(nowNanos)) {
       LOGGER.error(
-          "The retained result at offset {} is missing here, and {} has not supplied it",
+          "The retained result at offset {} is missing here, and neither {} nor a source has supplied it",
           offset,
           peerId);
     }
   }
 
-  private void fetchGap(long offset) {
-    FetchResults.Builder request =
-        FetchResults.newBuilder().setFirstOffset(offset).setEndOffset(store.findGapEnd(offset));
-    sendToPeer(NodeMessage.newBuilder().setFetchResults(request));
+  private void fetchFromAllNodes(long offset) {
+    fetchGap(peerId, offset);
+    sourceIds.forEach(sourceId -> fetchGap(sourceId, offset));
   }
 
-  private void sendToPeer(NodeMessage.Builder message) {
-    environment.getNetwork().send(peerId, message.build());
+  private void fetchGap(String nodeId, long offset) {
+    FetchResults.Builder request =
+        FetchResults.newBuilder().setFirstOffset(offset).setEndOffset(store.findGapEnd(offset));
+    environment
+        .getNetwork()
+        .send(nodeId, NodeMessage.newBuilder().setFetchResults(request).build());
   }
 }

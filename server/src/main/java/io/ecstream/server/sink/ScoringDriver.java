@@ -4,6 +4,8 @@ import io.ecstream.core.model.Learner;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.results.ResultChecksums;
+import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.PeerMonitor;

@@ -6,6 +6,9 @@ import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.holder.HolderNode;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.results.ResultChecksums;
+import io.ecstream.server.results.ResultFetchHandler;
+import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.scoring.ModelCodec;
@@ -13,21 +16,21 @@ import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.function.ObjLongConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Produces and serves results. {@link ScoringDriver} fills the {@link ResultStore}, {@link
  * SubscriberFeeds} sends from it, and {@link CheckpointReporter} lets the cluster release payload.
  */
 public final class SinkRole implements Role {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SinkRole.class);
+  /** Results that every subscription consumes within this time are never written. */
+  private static final long WRITE_DELAY_NANOS = 500_000_000;
 
   private final Environment environment;
   private final String peerId;
   private final Learner learner;
   private final HolderNode node;
   private final ResultStore store;
+  private final ResultFetchHandler fetchHandler;
   private final LostResults lostResults;
   private final ResultRepair repair;
   private final ScoringDriver driver;
@@ -44,9 +47,12 @@ public final class SinkRole implements Role {
             .orElseThrow();
     learner = new Learner(config.job());
     node = new HolderNode(environment, config, storage);
-    store = new ResultStore(storage.resultLog(), environment.getMaxQueueBytes());
+    store = new ResultStore(storage.resultLog(), environment.getMaxQueueBytes(), WRITE_DELAY_NANOS);
+    fetchHandler = new ResultFetchHandler(environment.getNetwork(), node.getReplica(), store);
     lostResults = new LostResults(store);
-    repair = new ResultRepair(environment, store, lostResults, peerId);
+    repair =
+        new ResultRepair(
+            environment, store, lostResults, peerId, config.getNodeIds(NodeRole.SOURCE));
     driver = new ScoringDriver(environment, config, node.getPeers(), learner, store, peerId);
     reporter = new CheckpointReporter(environment.getNodeId(), node.getReplica());
     feeds = new SubscriberFeeds(store, lostResults);
@@ -97,13 +103,7 @@ public final class SinkRole implements Role {
   public void handleMessage(String senderId, NodeMessage message) {
     node.handleMessage(senderId, message);
     // Until the session is open, the stored results are not known to belong to this history.
-    if (!node.getReplica().isSessionOpen()) {
-      return;
-    }
-    if (ResultChecksums.isCorrupted(message)) {
-      LOGGER.error(
-          "Discarding results from {}: checksum mismatch; check the memory and network of both hosts",
-          senderId);
+    if (!node.getReplica().isSessionOpen() || !ResultChecksums.verifyMessage(senderId, message)) {
       return;
     }
     long nowNanos = environment.getNanoTime();
@@ -111,10 +111,9 @@ public final class SinkRole implements Role {
       case MANIFESTS, PIECE_REPLIES -> driver.handleProcessingMessage(message);
       case RESULT_SHIPMENT -> driver.handleShipment(message.getResultShipment(), nowNanos);
       case DRIVER_HEARTBEAT -> driver.handleHeartbeat(message.getDriverHeartbeat(), nowNanos);
-      case FETCH_RESULTS ->
-          repair.handleFetchResults(
-              message.getFetchResults(), getMetadata().getOrder().getCheckpoint().getNextOffset());
-      case FETCHED_RESULTS -> repair.handleFetchedResults(message.getFetchedResults(), nowNanos);
+      case FETCH_RESULTS -> fetchHandler.handleRequest(senderId, message.getFetchResults());
+      case FETCHED_RESULTS ->
+          repair.handleFetchedResults(senderId, message.getFetchedResults(), nowNanos);
       default -> {}
     }
   }

@@ -4,6 +4,7 @@ import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.SubscriptionTable;
+import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.ResponseStream;
 import io.grpc.Status;

@@ -10,6 +10,7 @@ import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.metadata.ProducerTable;
+import io.ecstream.server.results.ResultBackup;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.LatencyTimers;
@@ -43,6 +44,7 @@ public final class SourceRole implements Role {
   private final AdmissionControl admission;
   private final MicroBatcher batcher;
   private final RecordReplicator replicator;
+  private final ResultBackup resultBackup;
   private final List<ProduceCall> calls = new ArrayList<>();
   private final Interval heartbeatInterval = new Interval(20);
   private final Counter committedCounter;
@@ -58,6 +60,7 @@ public final class SourceRole implements Role {
     maxBacklogBytes = config.settings().maxBacklogBytes();
     admission = new AdmissionControl(maxBacklogBytes, environment.getMaxQueueBytes());
     replicator = new RecordReplicator(environment, config, node);
+    resultBackup = new ResultBackup(environment, config, node, storage);
     batcher = new MicroBatcher(config.job().getBatchEventLimit(), this::storeBatch);
     committedCounter = environment.getMeterRegistry().counter("ecstream.source.committed.events");
     refusedCounter = environment.getMeterRegistry().counter("ecstream.source.refused.events");
@@ -115,6 +118,7 @@ public final class SourceRole implements Role {
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
     node.handleMessage(senderId, message);
+    resultBackup.handleMessage(senderId, message);
     if (message.hasStoreOutcome()) {
       replicator.handleStoreOutcome(senderId, message.getStoreOutcome());
     }
@@ -131,6 +135,7 @@ public final class SourceRole implements Role {
       calls.removeIf(ProduceCall::isClosed);
       calls.forEach(call -> call.sendHeartbeat(heartbeat));
     }
+    resultBackup.poll(nowNanos);
     node.poll(nowNanos);
     return uncommittedBytes > 0 ? HolderNode.BUSY_POLL_NANOS : HolderNode.IDLE_POLL_NANOS;
   }

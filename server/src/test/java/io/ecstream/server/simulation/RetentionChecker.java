@@ -43,7 +43,10 @@ final class RetentionChecker {
                     && node.payloadTracker.getLostKeys().stream()
                         .allMatch(history.getState()::isRecordObsolete)
                     && node.resultTracker.getLostKeys().stream()
-                        .allMatch(offset -> getEndOffset(offset) <= getRetainedOffset()));
+                        .allMatch(
+                            offset ->
+                                getEndOffset(offset) <= getRetainedOffset()
+                                    || isOnBothSinks(offset)));
   }
 
   boolean hasTwoPayloadCopies() {
@@ -56,9 +59,7 @@ final class RetentionChecker {
 
   boolean hasTwoResultCopies() {
     return history.getExpectedResults().getResultsFrom(getRetainedOffset()).stream()
-        .allMatch(
-            batch ->
-                sinks.stream().allMatch(sink -> sink.resultTracker.isHeld(batch.getFirstOffset())));
+        .allMatch(batch -> isOnBothSinks(batch.getFirstOffset()));
   }
 
   boolean isAllSpaceReleased() {
@@ -106,7 +107,10 @@ final class RetentionChecker {
               long offset = batch.getFirstOffset();
               boolean areResultsSafe =
                   isConsumed(offset)
-                      || sinks.stream().allMatch(sink -> sink.resultTracker.isHeldOrLost(offset));
+                      || holders.stream()
+                              .filter(holder -> holder.resultTracker.isHeldOrLost(offset))
+                              .count()
+                          >= 2;
               Invariant.P1_SAVED.requireCondition(
                   areResultsSafe
                       && batch.getBatch()
@@ -121,6 +125,10 @@ final class RetentionChecker {
     Invariant.P2_EXACTLY_ONCE.requireCondition(
         isConsumed(firstOffset),
         () -> node + " released the unconsumed results at offset " + firstOffset);
+  }
+
+  private boolean isOnBothSinks(long firstOffset) {
+    return sinks.stream().allMatch(sink -> sink.resultTracker.isHeld(firstOffset));
   }
 
   private boolean isConsumed(long firstOffset) {

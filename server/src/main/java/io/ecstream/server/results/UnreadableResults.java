@@ -1,4 +1,4 @@
-package io.ecstream.server.sink;
+package io.ecstream.server.results;
 
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.storage.RecordLog;

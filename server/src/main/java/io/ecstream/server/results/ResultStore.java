@@ -1,4 +1,4 @@
-package io.ecstream.server.sink;
+package io.ecstream.server.results;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
@@ -24,12 +24,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The retained results by offset, possibly with gaps. Results can be recomputed until their payload
  * is released, so they are served from memory at once, and written only if subscribers have not
- * consumed them within {@link #WRITE_DELAY_NANOS}.
+ * consumed them within {@code writeDelayNanos}.
  *
  * <p>A record's key is its first and end offset as big-endian int64; its value is a ResultBatch.
  */
-final class ResultStore {
-  private static final long WRITE_DELAY_NANOS = 500_000_000;
+public final class ResultStore {
   private static final int MAX_WRITING_BYTES = 8 << 20;
   private static final int MAX_READ_BYTES = 1 << 20;
 
@@ -53,6 +52,7 @@ final class ResultStore {
 
   private final RecordLog log;
   private final long maxUnsyncedBytes;
+  private final long writeDelayNanos;
   private final UnreadableResults unreadableResults;
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Deque<Entry> writeQueue = new ArrayDeque<>();
@@ -63,9 +63,10 @@ final class ResultStore {
   private long completeOffset;
   private long syncedOffset;
 
-  ResultStore(RecordLog log, long maxUnsyncedBytes) {
+  public ResultStore(RecordLog log, long maxUnsyncedBytes, long writeDelayNanos) {
     this.log = log;
     this.maxUnsyncedBytes = maxUnsyncedBytes;
+    this.writeDelayNanos = writeDelayNanos;
     unreadableResults = new UnreadableResults(log, this::tryAddRecord);
     for (StoredRecord stored : log.takeRecoveredRecords()) {
       if (!tryAddRecord(stored)) {
@@ -74,52 +75,57 @@ final class ResultStore {
     }
   }
 
-  void setResultListener(ObjLongConsumer<ResultBatch> listener) {
+  public void setResultListener(ObjLongConsumer<ResultBatch> listener) {
     resultListener = listener;
   }
 
-  static long getEndOffset(ResultBatch batch) {
+  public static long getEndOffset(ResultBatch batch) {
     return batch.getFirstOffset() + Columns.countEvents(batch.getEvents());
   }
 
   /** Returns false while the disk is too far behind for more results. */
-  boolean hasCapacity() {
+  public boolean hasCapacity() {
     return unsyncedBytes < maxUnsyncedBytes;
   }
 
   /** Returns the first retained offset that is not here. */
-  long getCompleteOffset() {
+  public long getCompleteOffset() {
     completeOffset = findGap(completeOffset);
     return completeOffset;
   }
 
   /** Returns the first retained offset that is not synced here. */
-  long getSyncedOffset() {
-    syncedOffset = skipEntries(syncedOffset, entry -> entry.stored != null);
+  public long getSyncedOffset() {
+    syncedOffset = findUnsyncedOffset(syncedOffset);
     return syncedOffset;
   }
 
+  /** Returns the first retained offset from {@code offset} on that is not synced here. */
+  long findUnsyncedOffset(long offset) {
+    return skipEntries(offset, entry -> entry.stored != null);
+  }
+
   /** Returns the first retained offset from {@code offset} on that is not here. */
-  long findGap(long offset) {
+  public long findGap(long offset) {
     return skipEntries(offset, entry -> true);
   }
 
   /** Returns the end of the gap at {@code offset}; Long.MAX_VALUE if nothing follows. */
-  long findGapEnd(long offset) {
+  public long findGapEnd(long offset) {
     return Objects.requireNonNullElse(entries.higherKey(offset), Long.MAX_VALUE);
   }
 
-  boolean containsOffset(long offset) {
+  public boolean containsOffset(long offset) {
     return findEntry(offset) != null;
   }
 
   /** Returns whether {@code offset} is retained and not here. */
-  boolean isOffsetMissing(long offset) {
+  public boolean isOffsetMissing(long offset) {
     return offset >= retainedOffset && !containsOffset(offset);
   }
 
   /** Adds results, unless they are already here or no longer retained. */
-  void addResults(ResultBatch batch, long nowNanos) {
+  public void addResults(ResultBatch batch, long nowNanos) {
     Entry entry = new Entry(batch.getFirstOffset(), getEndOffset(batch), batch.getSerializedSize());
     if (entry.endOffset > retainedOffset && entries.putIfAbsent(entry.firstOffset, entry) == null) {
       resultListener.accept(batch, nowNanos);
@@ -134,7 +140,7 @@ final class ResultStore {
    * Reads about 1 MiB of consecutive micro-batches, from the one that holds {@code offset} up to
    * {@code endOffset} or a gap. {@code completion} may run at once.
    */
-  void readResults(long offset, long endOffset, Consumer<List<ResultBatch>> completion) {
+  public void readResults(long offset, long endOffset, Consumer<List<ResultBatch>> completion) {
     List<Entry> selected = new ArrayList<>();
     long selectedBytes = 0;
     for (Entry entry = findEntry(offset);
@@ -163,7 +169,7 @@ final class ResultStore {
   }
 
   /** Releases what lies below {@code newRetainedOffset}, and writes what is due. */
-  void poll(long newRetainedOffset, long nowNanos) {
+  public void poll(long newRetainedOffset, long nowNanos) {
     retainedOffset = newRetainedOffset;
     while (!entries.isEmpty() && entries.firstEntry().getValue().endOffset <= retainedOffset) {
       removeEntry(entries.firstEntry().getValue());
@@ -173,8 +179,7 @@ final class ResultStore {
       Entry entry = writeQueue.getFirst();
       if (entry.unsynced != null) {
         boolean isDue =
-            nowNanos - entry.queuedNanos >= WRITE_DELAY_NANOS
-                || unsyncedBytes > maxUnsyncedBytes / 2;
+            nowNanos - entry.queuedNanos >= writeDelayNanos || unsyncedBytes > maxUnsyncedBytes / 2;
         if (!isDue || writingBytes > MAX_WRITING_BYTES || !log.isWritable()) {
           return;
         }

@@ -1,4 +1,4 @@
-package io.ecstream.server.sink;
+package io.ecstream.server.results;
 
 import com.google.protobuf.MessageLite;
 import io.ecstream.server.wire.FetchedResults;
@@ -9,23 +9,37 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The checksums of the results that one sink sends to the other. */
-final class ResultChecksums {
+/** The checksums of the results that one node sends to another. */
+public final class ResultChecksums {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResultChecksums.class);
+
   private ResultChecksums() {}
 
-  static ResultShipment addChecksum(ResultShipment shipment) {
+  public static ResultShipment addChecksum(ResultShipment shipment) {
     ResultShipment.Builder builder = shipment.toBuilder().clearChecksum();
     return builder.setChecksum(computeChecksum(builder.build())).build();
   }
 
-  static FetchedResults addChecksum(FetchedResults fetched) {
+  public static FetchedResults addChecksum(FetchedResults fetched) {
     FetchedResults.Builder builder = fetched.toBuilder().clearChecksum();
     return builder.setChecksum(computeChecksum(builder.build())).build();
   }
 
-  /** Returns whether {@code message} has results that do not match their checksum. */
-  static boolean isCorrupted(NodeMessage message) {
+  /** Logs an error and returns false if {@code message} has results with a wrong checksum. */
+  public static boolean verifyMessage(String senderId, NodeMessage message) {
+    if (isCorrupted(message)) {
+      LOGGER.error(
+          "Discarding results from {}: checksum mismatch; check the memory and network of both hosts",
+          senderId);
+      return false;
+    }
+    return true;
+  }
+
+  private static boolean isCorrupted(NodeMessage message) {
     ResultShipment shipment = message.getResultShipment();
     FetchedResults fetched = message.getFetchedResults();
     return switch (message.getKindCase()) {

@@ -1,0 +1,169 @@
+package io.ecstream.server.results;
+
+import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.holder.HolderNode;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.FetchResults;
+import io.ecstream.server.wire.FetchedResults;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.ReportSinkProgress;
+import io.micrometer.core.instrument.Gauge;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A source's copy of the retained results. While {@link BackupPolicy} selects a sink, this fetches
+ * the results that the sink has synced and reports its own synced offset, so that the checkpoint
+ * advances with one sink. It serves the copies to the sinks until they are consumed.
+ */
+public final class ResultBackup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResultBackup.class);
+  private static final long MAX_UNSYNCED_BYTES = 16 << 20;
+  private static final long FETCH_TIMEOUT_NANOS = 250_000_000;
+  private static final long IDLE_DELAY_NANOS = 10_000_000;
+  private static final long NO_REQUEST = -1;
+
+  private final Environment environment;
+  private final MetadataReplica replica;
+  private final NodeStorage storage;
+  private final ResultStore store;
+  private final ResultFetchHandler fetchHandler;
+  private final BackupPolicy policy;
+  private final Interval reportInterval = new Interval(50);
+
+  /** The sink whose results are being copied; null while no copy is required. */
+  private @Nullable String sinkId;
+
+  /** The offset at which the search for gaps below the checkpoint resumes. */
+  private long scanOffset;
+
+  private long requestedOffset = NO_REQUEST;
+  private long nextFetchNanos;
+  private boolean isReporting;
+  private long missingCount;
+
+  public ResultBackup(
+      Environment environment, ClusterConfig config, HolderNode node, NodeStorage storage) {
+    this.environment = environment;
+    this.storage = storage;
+    replica = node.getReplica();
+    store =
+        new ResultStore(
+            storage.resultLog(),
+            Math.min(MAX_UNSYNCED_BYTES, environment.getMaxQueueBytes()),
+            /* writeDelayNanos= */ 0);
+    fetchHandler = new ResultFetchHandler(environment.getNetwork(), replica, store);
+    policy =
+        new BackupPolicy(
+            environment.getNodeId(), config, node.getLiveness(), environment.getNanoTime());
+    Gauge.builder("ecstream.source.missing.results", () -> missingCount)
+        .description(
+            "Offsets from this source's first gap to the checkpoint, while it copies results")
+        .register(environment.getMeterRegistry());
+  }
+
+  /** Takes every message that the source receives, and ignores those that are not about results. */
+  public void handleMessage(String senderId, NodeMessage message) {
+    // Until the session is open, the stored results are not known to belong to this history.
+    if (!replica.isSessionOpen() || !ResultChecksums.verifyMessage(senderId, message)) {
+      return;
+    }
+    switch (message.getKindCase()) {
+      case FETCH_RESULTS -> fetchHandler.handleRequest(senderId, message.getFetchResults());
+      case FETCHED_RESULTS -> handleFetchedResults(message.getFetchedResults());
+      default -> {}
+    }
+  }
+
+  public void poll(long nowNanos) {
+    if (!replica.isSessionOpen()) {
+      return;
+    }
+    MetadataState state = replica.getState();
+    store.poll(state.getSubscriptions().getRetainedOffset(), nowNanos);
+    if (reportInterval.tryRestart(nowNanos)) {
+      boolean isWritable = storage.payloadLog().isWritable() && storage.resultLog().isWritable();
+      setSink(isWritable ? policy.selectSink(state, nowNanos) : null, nowNanos);
+      reportProgress(state);
+    }
+    if (sinkId != null && nowNanos - nextFetchNanos >= 0 && store.hasCapacity()) {
+      fetchNextGap(sinkId, state.getSession(sinkId).getSyncedOffset(), nowNanos);
+    }
+  }
+
+  private void setSink(@Nullable String newSinkId, long nowNanos) {
+    if (Objects.equals(sinkId, newSinkId)) {
+      return;
+    }
+    if (newSinkId == null) {
+      LOGGER.info("Stopped copying the results of {}", sinkId);
+    } else {
+      LOGGER.info("Copying the retained results of {}, which lack a second copy", newSinkId);
+    }
+    sinkId = newSinkId;
+    scanOffset = store.getCompleteOffset();
+    nextFetchNanos = nowNanos;
+  }
+
+  /** Gaps from the checkpoint on have priority, because they prevent the release of payload. */
+  private void fetchNextGap(String supplierId, long endOffset, long nowNanos) {
+    long offset = store.findGap(getCheckpointOffset());
+    if (offset >= endOffset) {
+      scanOffset = store.findGap(scanOffset);
+      offset = scanOffset;
+    }
+    FetchResults.Builder request =
+        FetchResults.newBuilder()
+            .setFirstOffset(offset)
+            .setEndOffset(Math.min(endOffset, store.findGapEnd(offset)));
+    boolean isSent =
+        offset < endOffset
+            && environment
+                .getNetwork()
+                .send(supplierId, NodeMessage.newBuilder().setFetchResults(request).build());
+    requestedOffset = isSent ? offset : NO_REQUEST;
+    nextFetchNanos = nowNanos + (isSent ? FETCH_TIMEOUT_NANOS : IDLE_DELAY_NANOS);
+  }
+
+  private void handleFetchedResults(FetchedResults fetched) {
+    long nowNanos = environment.getNanoTime();
+    fetched.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
+    if (fetched.getFirstOffset() != requestedOffset) {
+      return;
+    }
+    if (fetched.getBatchesCount() > 0) {
+      nextFetchNanos = nowNanos;
+    } else if (requestedOffset == scanOffset && fetched.getLostEndOffset() > scanOffset) {
+      scanOffset = fetched.getLostEndOffset();
+      nextFetchNanos = nowNanos;
+    }
+  }
+
+  /**
+   * Reports 0 while no results are being copied, so that the next source does not count this one.
+   */
+  private void reportProgress(MetadataState state) {
+    long checkpointOffset = getCheckpointOffset();
+    missingCount = sinkId == null ? 0 : Math.max(0, checkpointOffset - store.getSyncedOffset());
+    long syncedOffset = sinkId == null ? 0 : store.findUnsyncedOffset(checkpointOffset);
+    if (!isReporting
+        && syncedOffset != state.getSession(environment.getNodeId()).getSyncedOffset()) {
+      isReporting = true;
+      replica.submitCommand(
+          Command.newBuilder()
+              .setReportSinkProgress(ReportSinkProgress.newBuilder().setSyncedOffset(syncedOffset)),
+          outcome -> isReporting = false);
+    }
+  }
+
+  private long getCheckpointOffset() {
+    return replica.getState().getOrder().getCheckpoint().getNextOffset();
+  }
+}
