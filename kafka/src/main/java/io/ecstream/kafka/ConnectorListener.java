@@ -7,4 +7,7 @@ public interface ConnectorListener {
 
   /** Records were left out, as the options allow. {@code problem} identifies them. */
   void onSkip(String problem);
+
+  /** The transfer continues, but {@code problem} delays or endangers it. */
+  void onWarning(String problem);
 }

@@ -98,7 +98,7 @@ final class EventDecoder {
     if (parser.nextToken() != null) {
       throw new InvalidEventException("text follows the JSON object; send one event per record");
     }
-    checkRequiredFields(presentFields);
+    checkRequiredFields(presentFields, !Double.isNaN(numbers[LABEL]));
     return new Event(
         stream != null ? stream : decodeKey(key),
         eventId,
@@ -107,15 +107,27 @@ final class EventDecoder {
         Arrays.copyOfRange(numbers, FIRST_FEATURE, numbers.length));
   }
 
-  private void checkRequiredFields(BitSet presentFields) {
+  private void checkRequiredFields(BitSet presentFields, boolean hasLabel) {
     if (!presentFields.get(EVENT_ID)) {
       throw new InvalidEventException("field 'event_id' is absent");
     }
     int absentIndex = presentFields.nextClearBit(FIRST_FEATURE);
-    if (absentIndex < fieldNames.size() && !allowsAbsentFeatures) {
+    if (absentIndex == fieldNames.size()) {
+      return;
+    }
+    boolean hasFeatures = presentFields.nextSetBit(FIRST_FEATURE) >= 0;
+    if (hasLabel && !hasFeatures) {
       throw new InvalidEventException(
-          "feature '%s' is absent; send null for a missing value, or pass --allow-absent-features"
+          "the record has a label but none of the job's features, such as '%s'; labels are not joined to earlier events, so repeat the event's features with its label"
               .formatted(fieldNames.get(absentIndex)));
+    }
+    if (!allowsAbsentFeatures) {
+      String remedy =
+          hasFeatures
+              ? "send null for a missing value, or pass --allow-absent-features"
+              : "the record has none of the job's features, which must be top-level fields";
+      throw new InvalidEventException(
+          "feature '%s' is absent; %s".formatted(fieldNames.get(absentIndex), remedy));
     }
   }
 

@@ -5,7 +5,7 @@ package io.ecstream.kafka;
  *
  * @param stopsAtEnd return after the records that the topic has at the start
  * @param skipsInvalidRecords report an invalid record and continue, instead of failing
- * @param skipsDeletedRecords likewise for records that Kafka deleted before their import
+ * @param skipsDeletedRecords likewise for records that Kafka deleted, compacted or lost
  * @param allowsAbsentFeatures treat an absent feature as a missing value
  */
 public record ImportOptions(

@@ -1,10 +1,14 @@
 package io.ecstream.kafka;
 
+import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -13,14 +17,21 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Creates Kafka clients. The settings that exactly-once depends on override the user's. */
 public final class KafkaClients {
+  /** Kafka's default of both transaction.timeout.ms and max.block.ms. */
+  private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
+
   private final Map<String, Object> properties;
 
   /** {@code properties} has {@code bootstrap.servers} and any other setting of Kafka's clients. */
@@ -54,6 +65,22 @@ public final class KafkaClients {
     return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
+  /**
+   * Returns the time after which the broker aborts a transaction or the producer's commit fails.
+   */
+  Duration getTransactionTimeout() {
+    return Duration.ofMillis(
+        Math.min(
+            getTimeoutMillis(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG),
+            getTimeoutMillis(ProducerConfig.MAX_BLOCK_MS_CONFIG)));
+  }
+
+  private long getTimeoutMillis(String name) {
+    return (Long)
+        ConfigDef.parseType(
+            name, properties.getOrDefault(name, DEFAULT_TIMEOUT_MILLIS), ConfigDef.Type.LONG);
+  }
+
   static TopicDescription describeTopic(Admin admin, String topic) throws InterruptedException {
     try {
       return awaitResult(admin.describeTopics(List.of(topic)).allTopicNames())
@@ -69,8 +96,38 @@ public final class KafkaClients {
     }
   }
 
+  static String fetchCleanupPolicy(Admin admin, String topic) throws InterruptedException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try {
+      return awaitResult(admin.describeConfigs(List.of(resource)).all())
+          .values()
+          .iterator()
+          .next()
+          .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+          .value();
+    } catch (TopicAuthorizationException e) {
+      throw new KafkaException(
+          "cannot read cleanup.policy of topic '%s'; grant DescribeConfigs on it".formatted(topic),
+          e);
+    }
+  }
+
+  /**
+   * Returns the end offset of each partition. A consumer's own end offset is that of the first open
+   * transaction, which committed records can follow.
+   */
+  static Map<TopicPartition, Long> fetchHighWatermarks(
+      Admin admin, Collection<TopicPartition> partitions) throws InterruptedException {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    partitions.forEach(partition -> request.put(partition, OffsetSpec.latest()));
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    awaitResult(admin.listOffsets(request).all())
+        .forEach((partition, result) -> offsets.put(partition, result.offset()));
+    return offsets;
+  }
+
   /** Waits for {@code future} and rethrows its failure. */
-  static <T> T awaitResult(KafkaFuture<T> future) throws InterruptedException {
+  static <T> T awaitResult(Future<T> future) throws InterruptedException {
     try {
       return future.get();
     } catch (ExecutionException e) {

@@ -1,7 +1,5 @@
 package io.ecstream.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Result;
@@ -10,10 +8,11 @@ import io.ecstream.client.Subscriber;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +28,10 @@ public final class KafkaExporter {
   private final PositionTopic positionTopic;
   private final ConnectorListener listener;
 
-  /** The last result that Kafka has committed, and the offset after it. */
+  /** The last result that Kafka had committed at the start. */
   private byte @Nullable [] lastResult;
 
+  /** The offset of the first result that Kafka has not committed. */
   private long nextOffset;
 
   public KafkaExporter(String topic, String subscription, ConnectorListener listener) {
@@ -46,19 +46,19 @@ public final class KafkaExporter {
    */
   public void exportResults(KafkaClients kafka, ClientConfig cluster, long endOffset)
       throws IOException, InterruptedException {
-    try (Producer<byte[], byte[]> producer =
-        kafka.createTransactionalProducer("ecstream-export:" + topic + ":" + subscription)) {
-      try (Admin admin = kafka.createAdmin()) {
-        KafkaClients.describeTopic(admin, topic);
-        positionTopic.createIfAbsent(admin);
-        producer.initTransactions();
-        lastResult = positionTopic.readLastResult(kafka, admin);
+    try (TransactionWriter writer =
+        new TransactionWriter(kafka, topic, subscription, positionTopic)) {
+      try (Admin admin = kafka.createAdmin();
+          Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
+        positionTopic.prepareTopic(admin, listener);
+        writer.fenceEarlierWriters();
+        lastResult = positionTopic.readLastResult(admin, consumer);
       }
       try (Subscriber subscriber = Subscriber.open(cluster, subscription)) {
         long position = subscriber.getNextOffset();
         nextOffset = lastResult == null ? position : ResultJson.decodeOffset(lastResult) + 1;
         checkPosition(cluster, position);
-        copyResults(subscriber, producer, endOffset);
+        copyResults(subscriber, writer, endOffset);
       }
     }
   }
@@ -78,51 +78,41 @@ public final class KafkaExporter {
 
   // A lost commit of the subscription only delays the release of results until the next one.
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void copyResults(Subscriber subscriber, Producer<byte[], byte[]> producer, long endOffset)
+  private void copyResults(Subscriber subscriber, TransactionWriter writer, long endOffset)
       throws IOException, InterruptedException {
     while (subscriber.getNextOffset() < Math.max(endOffset, nextOffset)) {
       List<ResultColumns> batches = subscriber.poll(POLL_TIMEOUT);
-      writeTransaction(producer, batches, endOffset);
-      if (!batches.isEmpty() && subscriber.getNextOffset() >= nextOffset) {
+      for (ResultColumns batch : batches) {
+        if (batch.getFirstOffset() < nextOffset && nextOffset <= batch.getNextOffset()) {
+          checkLastResult(batch);
+          subscriber.commitAsync(nextOffset);
+        }
+      }
+      Iterator<Result> results = iterateResults(batches, nextOffset, endOffset);
+      while (results.hasNext()) {
+        int recordCount = writer.writeTransaction(results);
+        nextOffset += recordCount;
+        listener.onCommit(recordCount);
         subscriber.commitAsync(nextOffset);
       }
     }
     subscriber.commit(nextOffset);
   }
 
-  // commitTransaction throws the failure of any send.
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void writeTransaction(
-      Producer<byte[], byte[]> producer, List<ResultColumns> batches, long endOffset)
-      throws IOException {
-    byte[] value = null;
-    int recordCount = 0;
-    for (ResultColumns batch : batches) {
-      for (Result result : batch) {
-        if (result.offset() < nextOffset) {
-          checkExportedResult(result);
-        } else if (result.offset() < endOffset) {
-          if (recordCount++ == 0) {
-            producer.beginTransaction();
-          }
-          value = ResultJson.encodeResult(result);
-          producer.send(new ProducerRecord<>(topic, result.stream().getBytes(UTF_8), value));
-        }
-      }
-    }
-    if (value != null) {
-      producer.send(positionTopic.createRecord(value));
-      producer.commitTransaction();
-      lastResult = value;
-      nextOffset += recordCount;
-      listener.onCommit(recordCount);
-    }
+  private static Iterator<Result> iterateResults(
+      List<ResultColumns> batches, long firstOffset, long endOffset) {
+    return batches.stream()
+        .flatMap(batch -> StreamSupport.stream(batch.spliterator(), false))
+        .filter(result -> firstOffset <= result.offset() && result.offset() < endOffset)
+        .iterator();
   }
 
-  private void checkExportedResult(Result result) throws IOException {
-    if (result.offset() == nextOffset - 1
-        && !Arrays.equals(ResultJson.encodeResult(result), lastResult)) {
-      throw createMismatchException("that result differs from the cluster's");
+  private void checkLastResult(ResultColumns batch) throws IOException {
+    for (Result result : batch) {
+      if (result.offset() == nextOffset - 1
+          && !Arrays.equals(ResultJson.encodeResult(result), lastResult)) {
+        throw createMismatchException("that result differs from the cluster's");
+      }
     }
   }
 

@@ -1,25 +1,34 @@
 package io.ecstream.kafka;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
 import io.ecstream.protocol.InvalidEventException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the records of a topic as events, exactly once. The offsets of all partitions are the
- * cursor of each request, so the cluster commits them atomically with the events.
+ * cursor of each request, so the cluster commits them atomically with the events. Offsets that
+ * follow the last event, such as those of an aborted transaction, are committed by themselves.
  */
 public final class KafkaImporter {
+  private static final Duration CURSOR_COMMIT_INTERVAL = Duration.ofSeconds(1);
+
   /** A record's event, or else its fault. */
-  private record DecodedRecord(int partition, long offset, @Nullable Event event, String fault) {}
+  private record DecodedRecord(
+      ConsumerRecord<byte[], byte[]> source, @Nullable Event event, String fault) {}
 
   private final Producer producer;
   private final ImportOptions options;
@@ -27,6 +36,8 @@ public final class KafkaImporter {
   private final ConnectorListener listener;
   private final EventDecoder decoder;
   private final EventColumnsBuilder request = new EventColumnsBuilder();
+  private ByteString sentCursor;
+  private long sentCursorNanos = System.nanoTime();
 
   private KafkaImporter(
       Producer producer,
@@ -37,6 +48,7 @@ public final class KafkaImporter {
     this.options = options;
     this.position = position;
     this.listener = listener;
+    this.sentCursor = producer.getCursor();
     this.decoder = new EventDecoder(producer.getJob(), options.allowsAbsentFeatures());
   }
 
@@ -48,7 +60,7 @@ public final class KafkaImporter {
         Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
       TopicPosition position =
           new TopicPosition(KafkaClients.describeTopic(admin, options.topic()).topicId());
-      if (producer.getCommittedSequence() > 0 && !position.loadCursor(producer.getCursor())) {
+      if (!position.loadCursor(producer.getCursor()) && producer.getCommittedSequence() > 0) {
         throw new IllegalArgumentException(
             "the producer id has committed %d events of another input, or of an earlier topic named '%s'; pass an unused --producer-id"
                 .formatted(producer.getCommittedSequence(), options.topic()));
@@ -60,24 +72,35 @@ public final class KafkaImporter {
 
   private void sendRecords(TopicReader reader) throws InterruptedException {
     try {
+      reader.validatePosition();
+      if (options.stopsAtEnd()) {
+        reader.reportOpenTransactions();
+      }
       while (!options.stopsAtEnd() || !reader.hasReachedInitialEnd()) {
-        ConsumerRecords<byte[], byte[]> records = reader.pollRecords();
-        for (DecodedRecord record : decodeRecords(records)) {
-          addRecord(record);
-        }
-        // These also pass transaction markers and aborted records.
-        records
-            .nextOffsets()
-            .forEach(
-                (partition, next) -> position.setNextOffset(partition.partition(), next.offset()));
+        addPolledRecords(reader);
         sendRequest();
+        if (System.nanoTime() - sentCursorNanos > CURSOR_COMMIT_INTERVAL.toNanos()) {
+          commitPosition();
+        }
       }
     } catch (KafkaException e) {
-      sendRequest();
-      producer.flush();
+      commitPosition();
       throw e;
     }
-    producer.flush();
+    commitPosition();
+  }
+
+  private void addPolledRecords(TopicReader reader) throws InterruptedException {
+    ConsumerRecords<byte[], byte[]> records = reader.pollRecords();
+    for (DecodedRecord record : decodeRecords(records)) {
+      reader.checkGap(record.source().partition(), record.source().offset());
+      addRecord(record);
+    }
+    // These also pass transaction markers and aborted records.
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> next : records.nextOffsets().entrySet()) {
+      reader.checkGap(next.getKey().partition(), next.getValue().offset());
+      position.setNextOffset(next.getKey().partition(), next.getValue());
+    }
   }
 
   /** Parsing JSON is most of the work, so it uses every core. The order is kept. */
@@ -90,28 +113,46 @@ public final class KafkaImporter {
   private DecodedRecord decodeRecord(ConsumerRecord<byte[], byte[]> record) {
     try {
       Event event = decoder.decodeEvent(record.key(), record.value());
-      return new DecodedRecord(record.partition(), record.offset(), event, "");
+      return new DecodedRecord(record, event, "");
     } catch (InvalidEventException e) {
-      return new DecodedRecord(record.partition(), record.offset(), null, e.getReason());
+      return new DecodedRecord(record, null, e.getReason());
     }
   }
 
   private void addRecord(DecodedRecord record) throws InterruptedException {
+    ConsumerRecord<byte[], byte[]> source = record.source();
     if (record.event() != null) {
       request.addEvent(record.event());
     } else {
       String problem =
           "topic '%s', partition %d, offset %d: %s"
-              .formatted(options.topic(), record.partition(), record.offset(), record.fault());
+              .formatted(options.topic(), source.partition(), source.offset(), record.fault());
       if (!options.skipsInvalidRecords()) {
         throw new KafkaException(problem + ". To continue without it, pass --skip-invalid");
       }
       listener.onSkip(problem);
     }
-    position.setNextOffset(record.partition(), record.offset() + 1);
+    position.setNextOffset(
+        source.partition(), new OffsetAndMetadata(source.offset() + 1, source.leaderEpoch(), ""));
     if (request.getEventCount() == producer.getJob().getMaxRequestEvents()) {
       sendRequest();
     }
+  }
+
+  /** Returns once the position and every event before it are committed. */
+  private void commitPosition() throws InterruptedException {
+    sendRequest();
+    if (position.toCursor().equals(sentCursor)) {
+      producer.flush();
+    } else {
+      producer.commitCursor(updateSentCursor());
+    }
+  }
+
+  private ByteString updateSentCursor() {
+    sentCursor = position.toCursor();
+    sentCursorNanos = System.nanoTime();
+    return sentCursor;
   }
 
   // The next call of the producer throws the failure of any of its futures.
@@ -120,7 +161,7 @@ public final class KafkaImporter {
     int eventCount = request.getEventCount();
     if (eventCount > 0) {
       producer
-          .send(request.takeColumns(), position.toCursor())
+          .send(request.takeColumns(), updateSentCursor())
           .thenRun(() -> listener.onCommit(eventCount));
     }
   }

@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -25,34 +29,53 @@ import org.jspecify.annotations.Nullable;
 final class PositionTopic {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
-  /** Bounds the scan at a start, since Kafka does not compact the active segment. */
-  private static final int SEGMENT_BYTES = 16 << 20;
+  /** The defaults of Kafka's transaction log, on which the export depends too. */
+  private static final int REPLICA_COUNT = 3;
 
+  private static final int MIN_IN_SYNC_REPLICA_COUNT = 2;
+
+  private static final long FIRST_SCAN_OFFSET_COUNT = 1_000;
+
+  private final String resultTopic;
   private final TopicPartition partition;
   private final byte[] key;
 
   PositionTopic(String resultTopic, String subscription) {
+    this.resultTopic = resultTopic;
     this.partition = new TopicPartition(resultTopic + ".position", 0);
     this.key = subscription.getBytes(UTF_8);
   }
 
-  void createIfAbsent(Admin admin) throws InterruptedException {
-    if (KafkaClients.awaitResult(admin.listTopics().names()).contains(partition.topic())) {
+  /** Creates the topic, or checks that the existing one keeps its records. */
+  void prepareTopic(Admin admin, ConnectorListener listener) throws InterruptedException {
+    int resultReplicaCount = countReplicas(KafkaClients.describeTopic(admin, resultTopic));
+    if (createIfAbsent(admin, resultReplicaCount)) {
       return;
     }
-    NewTopic topic =
-        new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
-            .configs(
-                Map.of(
-                    TopicConfig.CLEANUP_POLICY_CONFIG,
-                    TopicConfig.CLEANUP_POLICY_COMPACT,
-                    TopicConfig.SEGMENT_BYTES_CONFIG,
-                    Integer.toString(SEGMENT_BYTES)));
-    try {
-      KafkaClients.awaitResult(admin.createTopics(List.of(topic)).all());
-    } catch (TopicExistsException _) {
-      // Another export created it meanwhile.
+    String policy = KafkaClients.fetchCleanupPolicy(admin, partition.topic());
+    if (policy.contains(TopicConfig.CLEANUP_POLICY_DELETE)) {
+      throw new KafkaException(
+          "topic '%s' has cleanup.policy=%s, under which Kafka deletes the export's position; set cleanup.policy=compact"
+              .formatted(partition.topic(), policy));
     }
+    int replicaCount = countReplicas(KafkaClients.describeTopic(admin, partition.topic()));
+    if (replicaCount < resultReplicaCount) {
+      listener.onWarning(
+          "topic '%s' has replication factor %d, but '%s' has %d; add replicas with kafka-reassign-partitions.sh, or a broker's failure can stop the export and lose its position"
+              .formatted(partition.topic(), replicaCount, resultTopic, resultReplicaCount));
+    }
+  }
+
+  /** Sets only what the position's durability needs, since hosted brokers restrict the settings. */
+  NewTopic defineTopic(int resultReplicaCount, int brokerCount) {
+    int replicaCount = Math.max(resultReplicaCount, Math.min(REPLICA_COUNT, brokerCount));
+    Map<String, String> settings = new HashMap<>();
+    settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+    if (replicaCount > MIN_IN_SYNC_REPLICA_COUNT) {
+      settings.put(
+          TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, Integer.toString(MIN_IN_SYNC_REPLICA_COUNT));
+    }
+    return new NewTopic(partition.topic(), 1, (short) replicaCount).configs(settings);
   }
 
   ProducerRecord<byte[], byte[]> createRecord(byte[] lastResult) {
@@ -60,29 +83,70 @@ final class PositionTopic {
   }
 
   /** Returns the last committed result, or null. Call it after fencing the earlier exporters. */
-  byte @Nullable [] readLastResult(KafkaClients kafka, Admin admin) throws InterruptedException {
-    try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
-      consumer.assign(List.of(partition));
-      consumer.seekToBeginning(List.of(partition));
-      // Unlike an administrative call, this waits until a new topic is known to the brokers.
-      long nextOffset = consumer.position(partition);
-      // The consumer's own end offset stops at any open transaction, which can precede our record.
-      long endOffset =
-          KafkaClients.awaitResult(
-                  admin
-                      .listOffsets(Map.of(partition, OffsetSpec.latest()))
-                      .partitionResult(partition))
-              .offset();
-      byte[] lastResult = null;
-      while (nextOffset < endOffset) {
-        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-          if (Arrays.equals(record.key(), key)) {
-            lastResult = record.value();
-          }
-        }
-        nextOffset = consumer.position(partition);
+  byte @Nullable [] readLastResult(Admin admin, Consumer<byte[], byte[]> consumer)
+      throws InterruptedException {
+    consumer.assign(List.of(partition));
+    consumer.seekToBeginning(List.of(partition));
+    // Unlike an administrative call, this waits until a new topic is known to the brokers.
+    long firstOffset = consumer.position(partition);
+    long endOffset =
+        Objects.requireNonNull(
+            KafkaClients.fetchHighWatermarks(admin, List.of(partition)).get(partition));
+    // Kafka does not compact the active segment, of up to 1 GiB, so the scan starts at the end.
+    for (long offsetCount = FIRST_SCAN_OFFSET_COUNT; endOffset > firstOffset; offsetCount *= 10) {
+      long startOffset = Math.max(firstOffset, endOffset - offsetCount);
+      Optional<ConsumerRecord<byte[], byte[]>> last =
+          findLastRecord(consumer, startOffset, endOffset);
+      if (last.isPresent()) {
+        return last.get().value();
       }
-      return lastResult;
+      endOffset = startOffset;
     }
+    // Compaction never advances the first offset.
+    if (firstOffset > 0) {
+      throw new KafkaException(
+          "Kafka deleted offsets 0 to %d of topic '%s', which may have held the export's position; export to a new topic, or delete '%2$s' to continue at the subscription's position, which can repeat or omit results"
+              .formatted(firstOffset - 1, partition.topic()));
+    }
+    return null;
+  }
+
+  private Optional<ConsumerRecord<byte[], byte[]>> findLastRecord(
+      Consumer<byte[], byte[]> consumer, long startOffset, long endOffset) {
+    ConsumerRecord<byte[], byte[]> last = null;
+    consumer.seek(partition, startOffset);
+    while (consumer.position(partition) < endOffset) {
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+      if (records.isEmpty()) {
+        // Unlike a poll, this throws if the partition's leader stays unreachable.
+        consumer.endOffsets(List.of(partition));
+      }
+      for (ConsumerRecord<byte[], byte[]> record : records) {
+        if (Arrays.equals(record.key(), key)) {
+          last = record;
+        }
+      }
+    }
+    return Optional.ofNullable(last);
+  }
+
+  /** Returns whether this call created the topic. */
+  private boolean createIfAbsent(Admin admin, int resultReplicaCount) throws InterruptedException {
+    if (KafkaClients.awaitResult(admin.listTopics().names()).contains(partition.topic())) {
+      return false;
+    }
+    int brokerCount = KafkaClients.awaitResult(admin.describeCluster().nodes()).size();
+    try {
+      KafkaClients.awaitResult(
+          admin.createTopics(List.of(defineTopic(resultReplicaCount, brokerCount))).all());
+      return true;
+    } catch (TopicExistsException _) {
+      return false;
+    }
+  }
+
+  /** Returns the minimum over the partitions, since a reassignment adds replicas temporarily. */
+  private static int countReplicas(TopicDescription topic) {
+    return topic.partitions().stream().mapToInt(info -> info.replicas().size()).min().orElseThrow();
   }
 }

@@ -1,50 +1,92 @@
 package io.ecstream.kafka;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.ecstream.client.Producer;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 
 /**
- * The next offset of each partition of a topic. As a producer cursor it is, big-endian:
+ * The next offset of each partition of a topic, with the leader epoch of the record before it. As a
+ * producer cursor it is:
  *
  * <pre>
- * int8      format, 2 (1 is the cursor of a CSV)
- * byte[16]  topic id, which changes when a topic is deleted and created again
- * int64[]   the next offset of partition 0, 1, ...
+ * int8      format, 4
+ * byte[16]  topic id, big-endian, which changes when a topic is deleted and created again
+ * for partition 0, 1, ...
+ *   varint  next offset
+ *   varint  leader epoch + 1, or 0 if it is unknown
  * </pre>
+ *
+ * Format 2 has only a big-endian int64 offset per partition.
  */
 final class TopicPosition {
-  /** As many as fit a cursor of 4096 bytes. */
+  /** As many as fit a cursor of 4096 bytes, with offsets below 2^42 and epochs below 16,383. */
   static final int MAX_PARTITION_COUNT = 500;
 
-  private static final byte FORMAT = 2;
+  private static final byte FORMAT = 4;
+  private static final byte FORMAT_WITHOUT_EPOCHS = 2;
   private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
 
   private final Uuid topicId;
-  private long[] nextOffsets = {};
+  private final List<OffsetAndMetadata> nextOffsets = new ArrayList<>();
 
   /** Creates a position that has no partitions yet. */
   TopicPosition(Uuid topicId) {
     this.topicId = topicId;
   }
 
-  /** Loads {@code cursor}, and returns false if it does not belong to this topic. */
+  /** Adds the partitions of {@code cursor}. Returns false if it does not belong to this topic. */
   boolean loadCursor(ByteString cursor) {
-    if (!cursor.startsWith(toCursor().substring(0, HEADER_BYTES))) {
+    if (cursor.startsWith(createHeader(FORMAT_WITHOUT_EPOCHS))) {
+      LongBuffer offsets = cursor.substring(HEADER_BYTES).asReadOnlyByteBuffer().asLongBuffer();
+      while (offsets.hasRemaining()) {
+        addPartition(offsets.get());
+      }
+      return true;
+    }
+    if (!cursor.startsWith(createHeader(FORMAT))) {
       return false;
     }
-    nextOffsets = new long[(cursor.size() - HEADER_BYTES) / Long.BYTES];
-    cursor.substring(HEADER_BYTES).asReadOnlyByteBuffer().asLongBuffer().get(nextOffsets);
+    CodedInputStream input = cursor.substring(HEADER_BYTES).newCodedInput();
+    try {
+      while (!input.isAtEnd()) {
+        long offset = input.readUInt64();
+        int epoch = input.readUInt32() - 1;
+        nextOffsets.add(
+            new OffsetAndMetadata(offset, epoch < 0 ? Optional.empty() : Optional.of(epoch), ""));
+      }
+    } catch (IOException e) {
+      throw new KafkaException(
+          "the producer's cursor is malformed; pass an unused --producer-id", e);
+    }
     return true;
   }
 
   ByteString toCursor() {
-    ByteBuffer cursor = ByteBuffer.allocate(HEADER_BYTES + nextOffsets.length * Long.BYTES);
-    cursor.put(FORMAT);
-    cursor.putLong(topicId.getMostSignificantBits()).putLong(topicId.getLeastSignificantBits());
-    cursor.asLongBuffer().put(nextOffsets);
-    return ByteString.copyFrom(cursor.rewind());
+    byte[] cursor = new byte[Producer.MAX_CURSOR_BYTES];
+    CodedOutputStream output = CodedOutputStream.newInstance(cursor);
+    try {
+      output.writeRawBytes(createHeader(FORMAT));
+      for (OffsetAndMetadata next : nextOffsets) {
+        output.writeUInt64NoTag(next.offset());
+        output.writeUInt32NoTag(next.leaderEpoch().orElse(-1) + 1);
+      }
+    } catch (IOException e) {
+      throw new KafkaException(
+          "the offsets and leader epochs of %d partitions exceed a cursor of %d bytes; use a topic with fewer partitions"
+              .formatted(nextOffsets.size(), cursor.length),
+          e);
+    }
+    return ByteString.copyFrom(cursor, 0, output.getTotalBytesWritten());
   }
 
   Uuid getTopicId() {
@@ -52,19 +94,24 @@ final class TopicPosition {
   }
 
   int getPartitionCount() {
-    return nextOffsets.length;
+    return nextOffsets.size();
   }
 
   void addPartition(long firstOffset) {
-    nextOffsets = Arrays.copyOf(nextOffsets, nextOffsets.length + 1);
-    nextOffsets[nextOffsets.length - 1] = firstOffset;
+    nextOffsets.add(new OffsetAndMetadata(firstOffset));
   }
 
-  long getNextOffset(int partition) {
-    return nextOffsets[partition];
+  OffsetAndMetadata getNextOffset(int partition) {
+    return nextOffsets.get(partition);
   }
 
-  void setNextOffset(int partition, long offset) {
-    nextOffsets[partition] = offset;
+  void setNextOffset(int partition, OffsetAndMetadata next) {
+    nextOffsets.set(partition, next);
+  }
+
+  private ByteString createHeader(byte format) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).put(format);
+    header.putLong(topicId.getMostSignificantBits()).putLong(topicId.getLeastSignificantBits());
+    return ByteString.copyFrom(header.flip());
   }
 }

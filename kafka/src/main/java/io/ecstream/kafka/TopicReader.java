@@ -9,9 +9,13 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.jspecify.annotations.Nullable;
 
 /** Reads every partition of a topic from a {@link TopicPosition}, and never skips silently. */
 final class TopicReader {
@@ -23,8 +27,12 @@ final class TopicReader {
   private final ImportOptions options;
   private final TopicPosition position;
   private final ConnectorListener listener;
+  private final LossReporter losses;
   private final Map<TopicPartition, Long> initialEndOffsets;
   private long discoveryNanos;
+
+  /** Null until a gap in the offsets needs it, and again after each discovery interval. */
+  private @Nullable String cleanupPolicy;
 
   TopicReader(
       Admin admin,
@@ -38,39 +46,101 @@ final class TopicReader {
     this.options = options;
     this.position = position;
     this.listener = listener;
+    this.losses = new LossReporter(options, listener);
     assignPartitions();
-    this.initialEndOffsets = consumer.endOffsets(consumer.assignment());
+    this.initialEndOffsets = KafkaClients.fetchHighWatermarks(admin, consumer.assignment());
+  }
+
+  /**
+   * Checks the position against each partition's log. A poll does so too, but none is needed to
+   * reach the initial end if the log was truncated.
+   */
+  void validatePosition() throws InterruptedException {
+    for (Map.Entry<TopicPartition, Long> end : initialEndOffsets.entrySet()) {
+      long nextOffset = awaitValidatedOffset(end.getKey());
+      if (nextOffset > end.getValue()) {
+        throw losses.createTruncationException(end.getKey().partition(), nextOffset);
+      }
+    }
+  }
+
+  /** Tells the listener of each transaction that must end before the initial end is reached. */
+  void reportOpenTransactions() {
+    consumer
+        .endOffsets(initialEndOffsets.keySet())
+        .forEach(
+            (partition, lastStableOffset) -> {
+              if (lastStableOffset < initialEndOffsets.getOrDefault(partition, 0L)) {
+                listener.onWarning(
+                    "topic '%s', partition %d has an open transaction at offset %d; the import waits until it ends"
+                        .formatted(options.topic(), partition.partition(), lastStableOffset));
+              }
+            });
   }
 
   /** Returns whether the position has passed the records that the topic had at the start. */
   boolean hasReachedInitialEnd() {
     return initialEndOffsets.entrySet().stream()
-        .allMatch(end -> position.getNextOffset(end.getKey().partition()) >= end.getValue());
+        .allMatch(
+            end -> position.getNextOffset(end.getKey().partition()).offset() >= end.getValue());
   }
 
-  /** Returns further records. The caller advances the position past them before the next call. */
+  /**
+   * Returns further records. The caller advances the position past them before the next call, and
+   * calls {@link #checkGap} before each step.
+   */
   ConsumerRecords<byte[], byte[]> pollRecords() throws InterruptedException {
     if (System.nanoTime() - discoveryNanos > DISCOVERY_INTERVAL.toNanos()) {
+      cleanupPolicy = null;
       assignPartitions();
     }
     try {
-      return consumer.poll(POLL_TIMEOUT);
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+      if (!records.nextOffsets().isEmpty()) {
+        // The consumer follows the name to a new topic, and its records carry no topic id.
+        describeSameTopic();
+      }
+      return records;
     } catch (OffsetOutOfRangeException e) {
-      e.offsetOutOfRangePartitions().forEach(this::handleMissingOffset);
+      handleMissingOffsets(e);
       return ConsumerRecords.empty();
     }
   }
 
-  /** Adds the partitions that are new to the consumer. */
-  private void assignPartitions() throws InterruptedException {
+  /**
+   * Checks the offsets from the position to {@code endOffset}, for which the consumer returned no
+   * record. Without compaction they are transaction markers and aborted records. With it they can
+   * also be removed events, which the consumer does not distinguish from those.
+   */
+  void checkGap(int partition, long endOffset) throws InterruptedException {
+    long nextOffset = position.getNextOffset(partition).offset();
+    if (nextOffset == endOffset) {
+      return;
+    }
+    if (cleanupPolicy == null) {
+      cleanupPolicy = KafkaClients.fetchCleanupPolicy(admin, options.topic());
+    }
+    if (cleanupPolicy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      losses.reportCompaction(partition, nextOffset, endOffset);
+    }
+  }
+
+  /** Describes the topic, and throws if its id is not that of the position. */
+  private TopicDescription describeSameTopic() throws InterruptedException {
     TopicDescription topic = KafkaClients.describeTopic(admin, options.topic());
-    discoveryNanos = System.nanoTime();
     if (!topic.topicId().equals(position.getTopicId())) {
       throw new KafkaException(
           "topic '%s' was deleted and created again; import it under a new --producer-id"
               .formatted(options.topic()));
     }
-    int partitionCount = Math.max(topic.partitions().size(), position.getPartitionCount());
+    return topic;
+  }
+
+  /** Adds the partitions that are new to the consumer. */
+  private void assignPartitions() throws InterruptedException {
+    int partitionCount =
+        Math.max(describeSameTopic().partitions().size(), position.getPartitionCount());
+    discoveryNanos = System.nanoTime();
     if (partitionCount > TopicPosition.MAX_PARTITION_COUNT) {
       throw new KafkaException(
           "topic '%s' has %d partitions, the limit is %d"
@@ -85,34 +155,62 @@ final class TopicReader {
             .mapToObj(index -> new TopicPartition(options.topic(), index))
             .toList();
     consumer.assign(partitions);
-    for (TopicPartition partition : partitions.subList(assignedCount, partitionCount)) {
+    List<TopicPartition> newPartitions = partitions.subList(assignedCount, partitionCount);
+    // This also loads the leaders, without which seek defers the validation of an epoch to a poll.
+    Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(newPartitions);
+    boolean isFirstImport = position.getPartitionCount() == 0;
+    for (TopicPartition partition : newPartitions) {
       if (partition.partition() == position.getPartitionCount()) {
-        position.addPartition(fetchFirstOffset(partition));
+        // Every record of a partition that is newer than the first import must be imported.
+        position.addPartition(
+            isFirstImport ? Objects.requireNonNull(firstOffsets.get(partition)) : 0);
       }
       consumer.seek(partition, position.getNextOffset(partition.partition()));
     }
   }
 
-  private void handleMissingOffset(TopicPartition partition, long offset) {
-    long firstOffset = fetchFirstOffset(partition);
-    String location = "topic '%s', partition %d".formatted(options.topic(), partition.partition());
-    if (offset >= firstOffset) {
-      throw new KafkaException(
-          "%s ends before offset %d, which was imported: Kafka has lost records; import the topic under a new --producer-id"
-              .formatted(location, offset));
+  private long awaitValidatedOffset(TopicPartition partition) throws InterruptedException {
+    while (true) {
+      try {
+        return consumer.position(partition);
+      } catch (LogTruncationException e) {
+        handleMissingOffsets(e);
+      }
     }
-    String problem =
-        "%s: Kafka deleted offsets %d to %d before they were imported"
-            .formatted(location, offset, firstOffset - 1);
-    if (!options.skipsDeletedRecords()) {
-      throw new KafkaException(problem + "; pass --skip-deleted to continue without them");
-    }
-    listener.onSkip(problem);
-    consumer.seek(partition, firstOffset);
-    position.setNextOffset(partition.partition(), firstOffset);
   }
 
-  private long fetchFirstOffset(TopicPartition partition) {
-    return Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+  private void handleMissingOffsets(OffsetOutOfRangeException failure) throws InterruptedException {
+    describeSameTopic();
+    failure
+        .offsetOutOfRangePartitions()
+        .forEach(
+            (partition, offset) -> {
+              OffsetAndMetadata next =
+                  failure instanceof LogTruncationException truncation
+                      ? handleTruncation(partition, offset, truncation)
+                      : handleOffsetOutOfRange(partition, offset);
+              consumer.seek(partition, next);
+              position.setNextOffset(partition.partition(), next);
+            });
+  }
+
+  private OffsetAndMetadata handleTruncation(
+      TopicPartition partition, long offset, LogTruncationException truncation) {
+    OffsetAndMetadata divergence = truncation.divergentOffsets().get(partition);
+    if (divergence == null) {
+      throw losses.createTruncationException(partition.partition(), offset);
+    }
+    losses.reportTruncation(partition.partition(), divergence.offset(), offset);
+    return divergence;
+  }
+
+  private OffsetAndMetadata handleOffsetOutOfRange(TopicPartition partition, long offset) {
+    long firstOffset =
+        Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    if (offset >= firstOffset) {
+      throw losses.createTruncationException(partition.partition(), offset);
+    }
+    losses.reportDeletion(partition.partition(), offset, firstOffset);
+    return new OffsetAndMetadata(firstOffset);
   }
 }

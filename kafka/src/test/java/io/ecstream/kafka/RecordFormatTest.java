@@ -5,15 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.client.Event;
-import io.ecstream.client.Producer;
 import io.ecstream.client.Result;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
-import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordFormatTest {
   private static final JobDescription JOB =
@@ -86,17 +85,13 @@ class RecordFormatTest {
     assertThat(ResultJson.decodeOffset(value)).isEqualTo(7);
   }
 
-  @Test
-  void fitsTheMostPartitionsIntoACursorOfOneTopic() {
-    TopicPosition position = new TopicPosition(new Uuid(1, 2));
-    for (int partition = 0; partition < TopicPosition.MAX_PARTITION_COUNT; partition++) {
-      position.addPartition(Long.MAX_VALUE - partition);
-    }
-    TopicPosition loaded = new TopicPosition(new Uuid(1, 2));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsALabelWithoutFeatures(boolean allowsAbsentFeatures) {
+    byte[] value = "{\"stream\": \"a\", \"event_id\": 1, \"label\": 1}".getBytes(UTF_8);
 
-    assertThat(position.toCursor().size()).isLessThanOrEqualTo(Producer.MAX_CURSOR_BYTES);
-    assertThat(loaded.loadCursor(position.toCursor())).isTrue();
-    assertThat(loaded.getNextOffset(499)).isEqualTo(Long.MAX_VALUE - 499);
-    assertThat(new TopicPosition(new Uuid(1, 3)).loadCursor(position.toCursor())).isFalse();
+    assertThatThrownBy(() -> new EventDecoder(JOB, allowsAbsentFeatures).decodeEvent(null, value))
+        .hasMessageContaining("repeat the event's features")
+        .hasMessageNotContaining("--allow-absent-features");
   }
 }

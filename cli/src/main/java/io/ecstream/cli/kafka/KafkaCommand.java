@@ -47,7 +47,7 @@ public final class KafkaCommand {
           boolean skipsInvalid,
       @Option(
               names = "--skip-deleted",
-              description = "Report records that Kafka deleted before their import, and continue.")
+              description = "Report records that Kafka deleted, compacted or lost, and continue.")
           boolean skipsDeleted,
       @Option(
               names = "--allow-absent-features",
@@ -102,6 +102,11 @@ public final class KafkaCommand {
     @Override
     public void onSkip(String problem) {
       errors.println("skipped: " + problem);
+    }
+
+    @Override
+    public void onWarning(String problem) {
+      errors.println("warning: " + problem);
     }
   }
 }

@@ -11,12 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A single-node Kafka cluster in its own process, on free loopback ports. */
-record KafkaBroker(JavaProcess process, String address) implements AutoCloseable {
+record KafkaBroker(JavaProcess process, String address, Path directory) implements AutoCloseable {
   /**
    * Below the ephemeral range and the ports of local clusters, so that no other socket takes a port
    * before the broker binds it. The pid separates concurrent test runs.
    */
   private static final int FIRST_PORT = 10_000 + (int) (ProcessHandle.current().pid() % 3_000) * 2;
+
+  private static final String PROPERTIES_FILE = "server.properties";
+  private static final String LOG_FILE = "broker.log";
 
   /** Returns before the broker listens; Kafka's clients retry until it does. */
   static KafkaBroker start(Path directory) throws IOException, InterruptedException {
@@ -25,7 +28,7 @@ record KafkaBroker(JavaProcess process, String address) implements AutoCloseable
     String controllerAddress = "127.0.0.1:" + findFreePort(port + 1);
     Path properties =
         Files.writeString(
-            directory.resolve("server.properties"),
+            directory.resolve(PROPERTIES_FILE),
             """
             node.id=1
             process.roles=broker,controller
@@ -34,23 +37,42 @@ record KafkaBroker(JavaProcess process, String address) implements AutoCloseable
             controller.quorum.voters=1@%2$s
             log.dirs=%3$s
             auto.create.topics.enable=false
+            log.cleaner.backoff.ms=200
             transaction.state.log.num.partitions=1
             transaction.state.log.replication.factor=1
             transaction.state.log.min.isr=1
             """
                 .formatted(address, controllerAddress, directory.resolve("data")));
-    Path log = directory.resolve("broker.log");
+    Path log = directory.resolve(LOG_FILE);
     try (JavaProcess format =
         JavaProcess.startMainClass(
             log, "kafka.tools.StorageTool", "format", "-t", "test", "-c", properties)) {
       assertThat(format.process().waitFor()).as(Files.readString(log)).isZero();
     }
-    return new KafkaBroker(JavaProcess.startMainClass(log, "kafka.Kafka", properties), address);
+    return startProcess(address, directory);
+  }
+
+  /** Stops the broker cleanly, so that a restart need not wait for its session to expire. */
+  void shutDown() throws InterruptedException {
+    process.process().destroy();
+    process.process().waitFor();
+  }
+
+  /** Starts a broker with the same data and address, after {@link #shutDown}. */
+  KafkaBroker restart() throws IOException {
+    return startProcess(address, directory);
   }
 
   @Override
   public void close() {
     process.close();
+  }
+
+  private static KafkaBroker startProcess(String address, Path directory) throws IOException {
+    JavaProcess process =
+        JavaProcess.startMainClass(
+            directory.resolve(LOG_FILE), "kafka.Kafka", directory.resolve(PROPERTIES_FILE));
+    return new KafkaBroker(process, address, directory);
   }
 
   private static int findFreePort(int firstPort) throws IOException {

@@ -1,0 +1,146 @@
+package io.ecstream.cli.kafka;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.ecstream.cli.JavaProcess;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Exports, and their position in Kafka. */
+@SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
+abstract class ExportCases extends KafkaFixture {
+  private static final int KILL_COUNT = 4;
+
+  @Test
+  void transfersEachRecordOnceAcrossKillsOfBothDirections() throws Exception {
+    AtomicLong recordCount = new AtomicLong();
+    try (ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor()) {
+      load.scheduleWithFixedDelay(
+          () -> {
+            long id = recordCount.getAndIncrement();
+            sendEvent((int) (id % 3), id);
+          },
+          0,
+          500,
+          TimeUnit.MICROSECONDS);
+      Path log = directory.resolve("connector.log");
+      for (int killCount = 0; killCount < KILL_COUNT; killCount++) {
+        long targetOffset = firstOffset + recordCount.get() + 1000;
+        try (var _ = JavaProcess.startCommand(log, listImportArguments());
+            var _ = JavaProcess.startCommand(log, listExportArguments())) {
+          await().atMost(TIMEOUT).until(() -> cluster.getPosition(outputTopic) > targetOffset);
+        }
+      }
+    }
+    producer.flush();
+    runSuccessfully(listImportArguments("--until-end"));
+
+    List<JsonNode> results = exportRemainingResults();
+
+    assertThat(results.stream().map(result -> result.get("offset").asLong()).sorted().toList())
+        .isEqualTo(LongStream.range(firstOffset, firstOffset + recordCount.get()).boxed().toList());
+    for (int partition = 0; partition < 3; partition++) {
+      String stream = "stream-" + partition;
+      assertThat(
+              listEventIds(
+                  results.stream().filter(r -> r.get("stream").asText().equals(stream)).toList()))
+          .isEqualTo(
+              LongStream.iterate(partition, id -> id < recordCount.get(), id -> id + 3)
+                  .boxed()
+                  .toList());
+    }
+  }
+
+  @Test
+  void trustsThePositionInKafkaOverTheSubscription() throws Exception {
+    sendEvent(0, 1);
+    sendEvent(0, 2);
+    sendEvent(0, 3);
+    producer.flush();
+    runSuccessfully(listImportArguments("--until-end"));
+    runSuccessfully(listExportArguments("--count=" + (firstOffset + 1)));
+    String config = cluster.getConfigOption();
+    // The position is not in the first range that the export scans.
+    for (int index = 0; index < 2000; index++) {
+      producer.send(new ProducerRecord<>(outputTopic + ".position", "other", "{\"offset\":0}"));
+    }
+    producer.flush();
+
+    // The subscription falls behind Kafka, as after a kill between the two commits.
+    runSuccessfully("subscription", "delete", config, outputTopic);
+    runSuccessfully("subscription", "create", config, outputTopic);
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(1L, 2L, 3L);
+
+    sendEvent(0, 4);
+    producer.flush();
+    runSuccessfully(listImportArguments("--until-end"));
+    runSuccessfully("consume", config, "--subscription", outputTopic, "--count", firstOffset + 4);
+    assertThat(runForFailure(listExportArguments())).contains("another consumer has advanced");
+  }
+
+  @Test
+  void refusesAPositionTopicThatDeletesRecords() throws Exception {
+    String positionTopic = outputTopic + ".position";
+    produceEvents(2, ByteString.EMPTY);
+    runSuccessfully(listExportArguments("--count=" + (firstOffset + 1)));
+    Object[] arguments = listExportArguments("--count=" + (firstOffset + 2));
+
+    setTopicConfig(positionTopic, Map.of("cleanup.policy", "compact,delete"));
+    assertThat(runForFailure(arguments)).contains("has cleanup.policy=compact,delete");
+
+    deleteRecords(positionTopic, 0, 1);
+    setTopicConfig(positionTopic, Map.of("cleanup.policy", "compact"));
+    assertThat(runForFailure(arguments)).contains("Kafka deleted offsets 0 to 0");
+  }
+
+  @Test
+  void splitsABacklogIntoBoundedTransactions() throws Exception {
+    produceEvents(5000, ByteString.EMPTY);
+
+    assertThat(listEventIds(exportRemainingResults()))
+        .isEqualTo(LongStream.range(0, 5000).boxed().toList());
+    JsonNode firstPosition =
+        readValues(List.of(new TopicPartition(outputTopic + ".position", 0))).getFirst();
+    assertThat(firstPosition.get("offset").asLong()).isLessThan(firstOffset + 1000);
+  }
+
+  @Test
+  void failsAfterOneTimeoutWhileTheBrokerIsUnreachable() throws Exception {
+    produceEvents(1, ByteString.EMPTY);
+    runSuccessfully(listExportArguments("--count=" + (firstOffset + 1)));
+    // The next export shows that it has started by advancing the subscription, without a send.
+    runSuccessfully("subscription", "delete", cluster.getConfigOption(), outputTopic);
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), outputTopic);
+    Path properties =
+        Files.writeString(directory.resolve("client.properties"), "max.block.ms=5000");
+    Path log = directory.resolve("unreachable.log");
+    try (var exporter =
+        JavaProcess.startCommand(log, listExportArguments("--kafka-config=" + properties))) {
+      await().atMost(TIMEOUT).until(() -> cluster.getPosition(outputTopic) == firstOffset + 1);
+      sendSignal(broker.process(), "STOP");
+      produceEvents(1000, ByteString.EMPTY);
+      await().atMost(TIMEOUT).until(() -> !exporter.process().isAlive());
+      assertThat(exporter.process().exitValue()).isEqualTo(1);
+    } finally {
+      sendSignal(broker.process(), "CONT");
+    }
+
+    assertThat(log).content().contains("check that the brokers are reachable");
+    assertThat(exportRemainingResults()).hasSize(1001);
+  }
+}

@@ -1,0 +1,149 @@
+package io.ecstream.cli.kafka;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.cli.JavaProcess;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+/** Imports of a topic that has lost no record. */
+@SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
+abstract class ImportCases extends KafkaFixture {
+  @Test
+  void namesAnInvalidRecordAndSkipsItOnlyOnRequest() throws Exception {
+    sendEvent(1, 10);
+    producer.send(
+        new ProducerRecord<>(inputTopic, 1, "a", "{\"event_id\":11,\"label\":2,\"x\":0,\"y\":0}"));
+    sendEvent(1, 12);
+    producer.flush();
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("partition 1, offset 1: label is 2.0", "--skip-invalid");
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 1);
+    assertThat(runSuccessfully(listImportArguments("--until-end", "--skip-invalid")).errors())
+        .contains("skipped: topic '" + inputTopic + "', partition 1, offset 1");
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(10L, 12L);
+  }
+
+  @Test
+  void importsOnlyCommittedTransactions() throws Exception {
+    try (KafkaProducer<String, String> transactional = createTransactionalProducer()) {
+      transactional.beginTransaction();
+      transactional.send(createRecord(0, 1));
+      transactional.commitTransaction();
+      transactional.beginTransaction();
+      transactional.send(createRecord(0, 2));
+      transactional.send(createRecord(1, 3));
+      transactional.flush();
+      transactional.abortTransaction();
+      // A further transaction starts only after the markers of the previous one are written.
+      transactional.beginTransaction();
+      transactional.send(createRecord(2, 4)).get();
+      transactional.abortTransaction();
+    }
+
+    runSuccessfully(listImportArguments("--until-end"));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(1L);
+  }
+
+  @Test
+  void discoversANewPartitionWhileRunning() throws Exception {
+    try (var _ = JavaProcess.startCommand(directory.resolve("import.log"), listImportArguments())) {
+      sendEvent(0, 1);
+      await().atMost(TIMEOUT).until(() -> cluster.countEvents() == firstOffset + 1);
+      admin.createPartitions(Map.of(inputTopic, NewPartitions.increaseTo(4))).all().get();
+      sendEvent(3, 2);
+      await().atMost(TIMEOUT).until(() -> cluster.countEvents() == firstOffset + 2);
+    }
+    runSuccessfully(listImportArguments("--until-end"));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  @Test
+  void waitsForAnOpenTransactionBeforeTheEnd() throws Exception {
+    Path log = directory.resolve("open-transaction.log");
+    try (KafkaProducer<String, String> transactional = createTransactionalProducer()) {
+      sendEvent(0, 1);
+      producer.flush();
+      transactional.beginTransaction();
+      transactional.send(createRecord(0, 2)).get();
+      sendEvent(0, 3);
+      producer.flush();
+      try (var importer = JavaProcess.startCommand(log, listImportArguments("--until-end"))) {
+        await().atMost(TIMEOUT).until(() -> cluster.countEvents() == firstOffset + 1);
+        transactional.abortTransaction();
+        assertThat(importer.process().waitFor()).isZero();
+      }
+    }
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(1L, 3L);
+    assertThat(log).content().contains("partition 0 has an open transaction at offset 1");
+  }
+
+  @Test
+  void reportsNoLossAfterTheDeletionOfAnAbortedTransaction() throws Exception {
+    sendEvent(0, 1);
+    producer.flush();
+    runSuccessfully(listImportArguments("--until-end"));
+    try (KafkaProducer<String, String> transactional = createTransactionalProducer()) {
+      transactional.beginTransaction();
+      transactional.send(createRecord(0, 2)).get();
+      transactional.abortTransaction();
+    }
+    runSuccessfully(listImportArguments("--until-end"));
+    deleteRecords(inputTopic, 0, -1);
+    sendEvent(0, 3);
+    producer.flush();
+
+    runSuccessfully(listImportArguments("--until-end"));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void continuesAtACursorOfFormat2() throws Exception {
+    sendEvent(0, 0);
+    sendEvent(0, 1);
+    producer.flush();
+    Uuid topicId =
+        admin
+            .describeTopics(List.of(inputTopic))
+            .allTopicNames()
+            .get()
+            .values()
+            .iterator()
+            .next()
+            .topicId();
+    ByteBuffer cursor = ByteBuffer.allocate(17 + 3 * Long.BYTES).put((byte) 2);
+    cursor.putLong(topicId.getMostSignificantBits()).putLong(topicId.getLeastSignificantBits());
+    produceEvents(1, ByteString.copyFrom(cursor.putLong(1).array()));
+
+    runSuccessfully(listImportArguments("--until-end"));
+    sendEvent(0, 2);
+    producer.flush();
+    runSuccessfully(listImportArguments("--until-end"));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L, 2L);
+  }
+
+  private KafkaProducer<String, String> createTransactionalProducer() {
+    KafkaProducer<String, String> transactional =
+        createProducer(
+            Map.of("bootstrap.servers", broker.address(), "transactional.id", inputTopic));
+    transactional.initTransactions();
+    return transactional;
+  }
+}

@@ -1,0 +1,133 @@
+package io.ecstream.cli.kafka;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ecstream.cli.JavaProcess;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Imports of a topic from which Kafka has removed records. */
+@SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
+abstract class ImportLossCases extends KafkaFixture {
+  @Test
+  void reportsDeletedRecordsAndAnotherTopic() throws Exception {
+    sendEvent(0, 1);
+    producer.flush();
+    runSuccessfully(listImportArguments("--until-end"));
+    sendEvent(0, 2);
+    sendEvent(0, 3);
+    producer.flush();
+    deleteRecords(inputTopic, 0, 2);
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("partition 0: Kafka deleted offsets 1 to 1", "--skip-deleted");
+    runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(1L, 3L);
+    assertThat(
+            runForFailure(
+                listArguments("import", outputTopic, "--producer-id=kafka-" + inputTopic)))
+        .contains("events of another input");
+    assertThat(runForFailure(listArguments("import", "absent"))).contains("does not exist");
+  }
+
+  @Test
+  void startsAtTheEarliestRecordsButReportsDeletionsInALaterPartition() throws Exception {
+    sendEvent(0, 0);
+    sendEvent(0, 1);
+    producer.flush();
+    deleteRecords(inputTopic, 0, 1);
+    runSuccessfully(listImportArguments("--until-end"));
+    admin.createPartitions(Map.of(inputTopic, NewPartitions.increaseTo(4))).all().get();
+    sendEvent(3, 2);
+    sendEvent(3, 3);
+    producer.flush();
+    deleteRecords(inputTopic, 3, 1);
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("partition 3: Kafka deleted offsets 0 to 0");
+    runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(1L, 3L);
+  }
+
+  @Test
+  void reportsRecordsThatCompactionRemoved() throws Exception {
+    setTopicConfig(
+        inputTopic,
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0.0"));
+    sendEvent(0, 0);
+    producer.flush();
+    runSuccessfully(listImportArguments("--until-end"));
+    sendEvent(0, 1);
+    sendEvent(0, 2);
+    producer.flush();
+    // A later timestamp rolls the active segment, which Kafka does not compact.
+    long timestamp = System.currentTimeMillis() + 1000;
+    producer
+        .send(new ProducerRecord<>(inputTopic, 0, timestamp, "other", createRecord(0, 3).value()))
+        .get();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> readValues(List.of(new TopicPartition(inputTopic, 0))).size() == 2);
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("partition 0: offsets 1 to 1", "cleanup.policy", "--skip-deleted");
+    runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(0L, 2L, 3L);
+  }
+
+  /** As after an unclean leader election, a new leader epoch reuses imported offsets. */
+  @Test
+  void reportsATruncatedLogAndContinuesAtTheDivergence() throws Exception {
+    Path partitionDirectory = directory.resolve("data").resolve(inputTopic + "-0");
+    Path segment = partitionDirectory.resolve("%020d.log".formatted(0));
+    producer.send(createRecord(0, 0)).get();
+    byte[] survivingBytes = Files.readAllBytes(segment);
+    sendEvent(0, 1);
+    sendEvent(0, 2);
+    producer.flush();
+    runSuccessfully(listImportArguments("--until-end"));
+    broker.shutDown();
+    Files.write(segment, survivingBytes);
+    // The broker recovers a segment that has no index.
+    Files.delete(partitionDirectory.resolve("%020d.index".formatted(0)));
+    broker = broker.restart();
+    sendEvent(0, 3);
+    sendEvent(0, 4);
+    producer.flush();
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("partition 0: Kafka truncated the log to offset 1", "--skip-deleted");
+    runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
+    runSuccessfully(listImportArguments("--until-end"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void importsNothingFromATopicThatWasCreatedAgain() throws Exception {
+    Path log = directory.resolve("recreated.log");
+    try (var importer = JavaProcess.startCommand(log, listImportArguments());
+        var newProducer = createProducer(Map.of("bootstrap.servers", broker.address()))) {
+      sendEvent(0, 1);
+      await().atMost(TIMEOUT).until(() -> cluster.countEvents() == firstOffset + 1);
+      sendSignal(importer, "STOP");
+      admin.deleteTopics(List.of(inputTopic)).all().get();
+      createTopic(inputTopic);
+      newProducer.send(createRecord(0, 2));
+      newProducer.send(createRecord(0, 3)).get();
+      sendSignal(importer, "CONT");
+      assertThat(importer.process().waitFor()).isEqualTo(1);
+    }
+
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 1);
+    assertThat(log).content().contains("deleted and created again");
+  }
+}

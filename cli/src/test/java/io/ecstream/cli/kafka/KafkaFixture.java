@@ -1,0 +1,206 @@
+package io.ecstream.cli.kafka;
+
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.SmallCluster;
+import io.ecstream.client.Event;
+import io.ecstream.client.EventColumnsBuilder;
+import io.ecstream.client.Producer;
+import io.ecstream.launcher.ClientConfigs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
+
+/** The servers that {@link KafkaCommandTest} starts, and the topics of one test. */
+@SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
+abstract class KafkaFixture {
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  static Path directory;
+  static KafkaBroker broker;
+  static SmallCluster cluster;
+  static Admin admin;
+  static KafkaProducer<String, String> producer;
+
+  // The subscription has the name of the output topic.
+  String inputTopic;
+  String outputTopic;
+  long firstOffset;
+
+  static void startServers(Path serverDirectory) throws Exception {
+    directory = serverDirectory;
+    System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+    broker = KafkaBroker.start(directory);
+    cluster = new SmallCluster(directory);
+    admin = Admin.create(Map.of("bootstrap.servers", broker.address()));
+    producer = createProducer(Map.of("bootstrap.servers", broker.address()));
+  }
+
+  static void stopServers() throws IOException {
+    try (var _ = broker;
+        var _ = cluster;
+        var _ = admin) {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  @BeforeEach
+  void createTopics(TestInfo test) throws Exception {
+    inputTopic = test.getTestMethod().orElseThrow().getName() + "-events";
+    outputTopic = test.getTestMethod().orElseThrow().getName() + "-results";
+    createTopic(inputTopic);
+    createTopic(outputTopic);
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", outputTopic);
+    firstOffset = cluster.getPosition(outputTopic);
+  }
+
+  static KafkaProducer<String, String> createProducer(Map<String, Object> settings) {
+    return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+  }
+
+  static void createTopic(String name) throws Exception {
+    admin.createTopics(List.of(new NewTopic(name, 3, (short) 1))).all().get();
+  }
+
+  static void setTopicConfig(String topic, Map<String, String> settings) throws Exception {
+    List<AlterConfigOp> operations =
+        settings.entrySet().stream()
+            .map(entry -> new ConfigEntry(entry.getKey(), entry.getValue()))
+            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+            .toList();
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    admin.incrementalAlterConfigs(Map.of(resource, operations)).all().get();
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              var config =
+                  admin.describeConfigs(List.of(resource)).all().get().values().iterator().next();
+              return settings.entrySet().stream()
+                  .allMatch(entry -> entry.getValue().equals(config.get(entry.getKey()).value()));
+            });
+  }
+
+  /** An {@code endOffset} of -1 is the high watermark. */
+  static void deleteRecords(String topic, int partition, long endOffset) throws Exception {
+    admin
+        .deleteRecords(
+            Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(endOffset)))
+        .all()
+        .get();
+  }
+
+  static void sendSignal(JavaProcess target, String signal) throws Exception {
+    String command = "kill -%s %d".formatted(signal, target.process().pid());
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+
+  /**
+   * Commits the events 0 to {@code eventCount - 1} under the import's producer id, without Kafka.
+   */
+  void produceEvents(int eventCount, ByteString cursor) throws Exception {
+    EventColumnsBuilder events = new EventColumnsBuilder();
+    for (int eventId = 0; eventId < eventCount; eventId++) {
+      events.addEvent(Event.createUnlabelled("stream-0", eventId, 0, 0));
+    }
+    try (Producer client =
+        Producer.open(
+            ClientConfigs.create(cluster.getCluster().getConfig()), "kafka-" + inputTopic)) {
+      client.send(events.takeColumns(), cursor).get();
+    }
+  }
+
+  void sendEvent(int partition, long eventId) {
+    producer.send(createRecord(partition, eventId));
+  }
+
+  ProducerRecord<String, String> createRecord(int partition, long eventId) {
+    String value =
+        "{\"event_id\": %s, \"label\": %s, \"x\": %s, \"y\": null}"
+            .formatted(eventId, eventId % 2, Math.sin((double) eventId));
+    return new ProducerRecord<>(inputTopic, partition, "stream-" + partition, value);
+  }
+
+  Object[] listImportArguments(String... options) {
+    return listArguments("import", inputTopic, options);
+  }
+
+  Object[] listExportArguments(String... options) {
+    return Stream.concat(
+            Stream.of(listArguments("export", outputTopic, options)),
+            Stream.of("--subscription", outputTopic))
+        .toArray();
+  }
+
+  static Object[] listArguments(String direction, String topic, String... options) {
+    return Stream.concat(
+            Stream.of(
+                "kafka",
+                direction,
+                cluster.getConfigOption(),
+                "--bootstrap-server=" + broker.address(),
+                "--topic=" + topic),
+            Stream.of(options))
+        .toArray();
+  }
+
+  /** Finishes the export, and returns every committed record of the output topic. */
+  List<JsonNode> exportRemainingResults() throws Exception {
+    runSuccessfully(listExportArguments("--count=" + cluster.countEvents()));
+    return readValues(
+        Stream.of(0, 1, 2).map(index -> new TopicPartition(outputTopic, index)).toList());
+  }
+
+  static List<JsonNode> readValues(List<TopicPartition> partitions) throws IOException {
+    List<String> values = new ArrayList<>();
+    try (KafkaConsumer<String, String> uncommitted = createConsumer("read_uncommitted");
+        KafkaConsumer<String, String> consumer = createConsumer("read_committed")) {
+      Map<TopicPartition, Long> endOffsets = uncommitted.endOffsets(partitions);
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      while (endOffsets.entrySet().stream()
+          .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+        consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+      }
+    }
+    return new ObjectMapper()
+        .readerFor(JsonNode.class)
+        .<JsonNode>readValues(String.join("\n", values))
+        .readAll();
+  }
+
+  static KafkaConsumer<String, String> createConsumer(String isolationLevel) {
+    return new KafkaConsumer<>(
+        Map.of("bootstrap.servers", broker.address(), "isolation.level", isolationLevel),
+        new StringDeserializer(),
+        new StringDeserializer());
+  }
+
+  static List<Long> listEventIds(List<JsonNode> results) {
+    return results.stream().map(result -> result.get("event_id").asLong()).toList();
+  }
+}

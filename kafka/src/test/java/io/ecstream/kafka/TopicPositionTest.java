@@ -1,0 +1,64 @@
+package io.ecstream.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.client.Producer;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+class TopicPositionTest {
+  private static final Uuid TOPIC_ID = new Uuid(1, 2);
+  private static final String TOPIC_ID_HEX = "00000000000000010000000000000002";
+
+  private final TopicPosition position = new TopicPosition(TOPIC_ID);
+
+  @Test
+  void migratesACursorOfFormat2() {
+    assertThat(
+            position.loadCursor(
+                ByteString.fromHex("02" + TOPIC_ID_HEX + "0000000000000007" + "000000000000012c")))
+        .isTrue();
+    position.setNextOffset(0, new OffsetAndMetadata(8, Optional.of(0), ""));
+
+    assertThat(position.getNextOffset(1)).isEqualTo(new OffsetAndMetadata(300));
+    assertThat(position.toCursor())
+        .isEqualTo(ByteString.fromHex("04" + TOPIC_ID_HEX + "0801" + "ac0200"));
+  }
+
+  @Test
+  void rejectsTheCursorOfAnotherInput() {
+    assertThat(position.loadCursor(ByteString.fromHex("01" + TOPIC_ID_HEX + "00".repeat(24))))
+        .isFalse();
+    assertThat(position.loadCursor(new TopicPosition(new Uuid(1, 3)).toCursor())).isFalse();
+    assertThat(position.loadCursor(ByteString.EMPTY)).isFalse();
+  }
+
+  @Test
+  void fitsTheMostPartitionsIntoACursor() {
+    OffsetAndMetadata next = new OffsetAndMetadata((1L << 42) - 1, Optional.of(16_382), "");
+    fillPartitions(next);
+    TopicPosition loaded = new TopicPosition(TOPIC_ID);
+
+    assertThat(position.toCursor().size()).isLessThanOrEqualTo(Producer.MAX_CURSOR_BYTES);
+    assertThat(loaded.loadCursor(position.toCursor())).isTrue();
+    assertThat(loaded.getNextOffset(499)).isEqualTo(next);
+  }
+
+  @Test
+  void failsIfTheCursorDoesNotFit() {
+    fillPartitions(new OffsetAndMetadata(Long.MAX_VALUE, Optional.of(1), ""));
+
+    assertThatThrownBy(position::toCursor).hasMessageContaining("exceed a cursor of 4096 bytes");
+  }
+
+  private void fillPartitions(OffsetAndMetadata next) {
+    for (int partition = 0; partition < TopicPosition.MAX_PARTITION_COUNT; partition++) {
+      position.addPartition(0);
+      position.setNextOffset(partition, next);
+    }
+  }
+}

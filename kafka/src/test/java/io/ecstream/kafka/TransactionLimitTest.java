@@ -1,0 +1,42 @@
+package io.ecstream.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransactionLimitTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration COMMIT_LATENCY = Duration.ofMillis(20);
+
+  private final TransactionLimit limit = new TransactionLimit(TIMEOUT);
+
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 100_000, 1_000_000})
+  void keepsTransactionsWithinTheTimeoutUnderAQuota(long bytesPerSecond) {
+    // A broker starts to throttle after the quota of its window of 11 s.
+    long burstBytes = 11 * bytesPerSecond;
+    for (int index = 0; index < 30; index++) {
+      long byteCount = limit.getMaxBytes();
+      long throttledBytes = Math.max(0, byteCount - burstBytes);
+      burstBytes -= byteCount - throttledBytes;
+      Duration elapsed = COMMIT_LATENCY.plusMillis(1000 * throttledBytes / bytesPerSecond);
+      assertThat(elapsed).isLessThan(TIMEOUT.dividedBy(2));
+      limit.recordTransaction(byteCount, elapsed.toNanos());
+    }
+
+    assertThat(limit.getMaxBytes()).isGreaterThan(bytesPerSecond);
+  }
+
+  @Test
+  void ignoresASmallFastTransaction() {
+    limit.recordTransaction(limit.getMaxBytes(), COMMIT_LATENCY.toNanos());
+    long expectedBytes = limit.getMaxBytes();
+
+    limit.recordTransaction(100, COMMIT_LATENCY.toNanos());
+
+    assertThat(limit.getMaxBytes()).isEqualTo(expectedBytes);
+  }
+}
