@@ -180,7 +180,8 @@ class ProduceSession:
     def _handle_fencing(self, response: ProduceResponse) -> None:
         if not response.HasField("committed_sequence"):
             raise self._create_unknown_outcome(
-                "other instances opened the producer id and this one's final sequence is forgotten"
+                "the producer id was deleted, or opened so often that the final sequence of this "
+                "instance is no longer recorded"
             )
         self._complete_requests(response.committed_sequence)
         if self._requests:

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ecstream._nodes import Nodes, RejectionError, create_token
+from ecstream._numbers import convert_to_float64
 from ecstream.config import ClientConfig
 from ecstream.errors import UnknownSubscriptionError
 from ecstream.v1 import ecstream_pb2 as messages
@@ -72,7 +73,7 @@ class AdminClient:
         """Replaces the model, resets the optimizer, and returns the first offset that it scores."""
         request = messages.ImportModelRequest(
             coefficients=messages.Coefficients(
-                weights=np.asarray(weights, np.float64).ravel().tolist(), intercept=intercept
+                weights=convert_to_float64(weights).ravel().tolist(), intercept=intercept
             ),
             import_token=create_token(),
         )

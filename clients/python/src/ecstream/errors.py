@@ -4,6 +4,14 @@
 class ClientError(Exception):
     """A failure that retrying did not or cannot resolve."""
 
+    def __reduce__(self) -> tuple[object, ...]:
+        # The default passes `args` to __init__, whose parameters differ in subclasses.
+        return _restore_error, (type(self), self.args), vars(self)
+
+
+def _restore_error(error_type: type[ClientError], args: tuple[object, ...]) -> ClientError:
+    return error_type.__new__(error_type, *args)
+
 
 class InvalidEventError(ValueError):
     """Events that the job cannot accept. Nothing of the call was sent."""

@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
+from ecstream._numbers import convert_to_float64
 from ecstream.errors import InvalidEventError
 from ecstream.v1.ecstream_pb2 import EventColumns, JobDescription
 
@@ -17,12 +18,14 @@ _MAX_SAMPLE_WEIGHT = 1e6
 class Events:
     """Events in columns. Arrays that already are float64 or int64 are not copied.
 
+    NaN, None, NA, NaT and masked elements are missing values.
+
     Args:
         streams: the stream name of each event, or one name for all.
         event_ids: an int64 for each event.
-        features: a row for each event, in the job's feature order; NaN means missing.
-        labels: NaN means no label. Default: none is labelled.
-        sample_weights: 0 to 1e6. Default: 1.
+        features: a row for each event, in the job's feature order.
+        labels: missing means no label. Default: none is labelled.
+        sample_weights: 0 to 1e6; missing means 1. Default: 1.
     """
 
     def __init__(
@@ -43,6 +46,8 @@ class Events:
             if sample_weights is None
             else _convert_numbers("sample_weights", sample_weights, len(self))
         )
+        if (is_missing := np.isnan(self._sample_weights)).any():
+            self._sample_weights = np.where(is_missing, 1.0, self._sample_weights)
         self._stream_names, self._stream_lengths = _encode_streams(streams, len(self))
         self._stream_positions = np.concatenate(([0], np.cumsum(self._stream_lengths)))
 
@@ -55,13 +60,15 @@ class Events:
         if missing_names:
             raise InvalidEventError(f"the frame lacks the columns {missing_names}")
         streams = frame["stream"]
+        if pd.api.types.is_integer_dtype(streams) and not streams.hasnans:
+            streams = streams.astype(str)
         converted_columns = {
             name: _convert_column(frame, name)
             for name in feature_names
             if frame[name].dtype != np.float64
         }
         return cls(
-            (streams.astype(str) if pd.api.types.is_integer_dtype(streams) else streams).tolist(),
+            streams.tolist(),
             frame["event_id"].to_numpy(),
             frame[list(feature_names)].assign(**converted_columns).to_numpy(),
             *(
@@ -135,6 +142,8 @@ class Events:
 
 
 def _convert_event_ids(event_ids: ArrayLike) -> NDArray[np.int64]:
+    if isinstance(event_ids, np.ma.MaskedArray) and np.ma.is_masked(event_ids):
+        raise InvalidEventError("event_ids has a masked element; every event needs an id")
     array = np.asarray(event_ids)
     if array.ndim != 1 or (array.size > 0 and not np.can_cast(array.dtype, np.int64)):
         raise InvalidEventError(
@@ -147,10 +156,7 @@ def _convert_event_ids(event_ids: ArrayLike) -> NDArray[np.int64]:
 def _convert_numbers(
     name: str, values: ArrayLike, event_count: int, dimension_count: int = 1
 ) -> NDArray[np.float64]:
-    try:
-        array = np.asarray(values, dtype="<f8")
-    except (TypeError, ValueError) as error:
-        raise InvalidEventError(f"{name} must be numbers: {error}") from error
+    array = _convert_values(name, values)
     if array.ndim != dimension_count or len(array) != event_count:
         raise InvalidEventError(
             f"{name} has shape {array.shape}, expected {dimension_count} dimensions "
@@ -160,10 +166,14 @@ def _convert_numbers(
 
 
 def _convert_column(frame: pd.DataFrame, name: str) -> NDArray[np.float64]:
+    return _convert_values(f"column {name!r}", frame[name])
+
+
+def _convert_values(description: str, values: ArrayLike) -> NDArray[np.float64]:
     try:
-        return frame[name].to_numpy(dtype=np.float64, na_value=np.nan)
-    except (TypeError, ValueError) as error:
-        raise InvalidEventError(f"column {name!r} must hold numbers: {error}") from error
+        return convert_to_float64(values)
+    except (TypeError, ValueError, OverflowError) as error:
+        raise InvalidEventError(f"{description} must hold numbers: {error}") from error
 
 
 def _encode_streams(
