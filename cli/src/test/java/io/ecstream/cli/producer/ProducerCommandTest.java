@@ -1,0 +1,111 @@
+package io.ecstream.cli.producer;
+
+import static io.ecstream.cli.CommandResult.runCommand;
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.ecstream.cli.SmallCluster;
+import io.ecstream.client.Event;
+import io.ecstream.client.Producer;
+import io.ecstream.client.UnknownOutcomeException;
+import io.ecstream.launcher.ClientConfigs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class ProducerCommandTest {
+  private static SmallCluster cluster;
+  private static String config;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) throws Exception {
+    cluster = new SmallCluster(clusterDirectory);
+    config = cluster.getConfigOption();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void refusesAFileWhoseDefaultIdWasDeleted(@TempDir Path directory) throws Exception {
+    Path input = writeTwoEvents(directory);
+    runSuccessfully("produce", config, input);
+    long eventCount = cluster.countEvents();
+
+    runSuccessfully("producer", "delete", config, "--prefix=csv-");
+
+    assertThat(runForFailure("produce", config, input)).contains("was deleted", "--allow-reuse");
+    assertThat(cluster.countEvents()).isEqualTo(eventCount);
+  }
+
+  @Test
+  void sendsAFileAgainOnlyAfterReuseIsAllowed(@TempDir Path directory) throws Exception {
+    Object[] produce = {"produce", config, "--producer-id=named", writeTwoEvents(directory)};
+    runSuccessfully(produce);
+    long eventCount = cluster.countEvents();
+    assertThat(runSuccessfully("producer", "list", config).output()).containsPattern("named +2 ");
+
+    runSuccessfully("producer", "delete", config, "named");
+    assertThat(runForFailure(produce)).contains("'named' was deleted");
+    runSuccessfully("producer", "delete", config, "--allow-reuse", "named");
+    runSuccessfully(produce);
+
+    assertThat(cluster.countEvents()).isEqualTo(eventCount + 2);
+  }
+
+  @Test
+  void stopsARunningInstanceOfADeletedId() throws Exception {
+    Event event = new Event("stream", 1, Double.NaN, 1, new double[2]);
+    try (Producer producer = openProducer("running")) {
+      producer.send(event).get();
+      long eventCount = cluster.countEvents();
+      runSuccessfully("producer", "delete", config, "--allow-reuse", "running");
+
+      CompletableFuture<Long> commit = producer.send(event);
+
+      assertThatThrownBy(producer::flush)
+          .isInstanceOf(UnknownOutcomeException.class)
+          .hasMessageContaining("was deleted");
+      assertThatThrownBy(commit::get).hasCauseInstanceOf(UnknownOutcomeException.class);
+      assertThat(cluster.countEvents()).isEqualTo(eventCount);
+    }
+  }
+
+  @Test
+  void deletesOnlyTheSelectedIds() throws Exception {
+    for (String producerId : List.of("day-1-a", "day-1-b", "day-2")) {
+      openProducer(producerId).close();
+    }
+
+    assertThat(runCommand("producer", "delete", config).exitCode()).isEqualTo(2);
+    assertThat(runCommand("producer", "delete", config, "--prefix", "").exitCode()).isEqualTo(2);
+    assertThat(runForFailure("producer", "delete", config, "day-2", "day-3"))
+        .contains("'day-3' does not exist");
+    runSuccessfully("producer", "delete", config, "--prefix=day-1");
+
+    String json = runSuccessfully("producer", "list", config, "--prefix=day-", "--json").output();
+    assertThat(new ObjectMapper().readTree(json).findValuesAsText("id")).containsExactly("day-2");
+  }
+
+  private static Producer openProducer(String producerId) throws InterruptedException {
+    return Producer.open(ClientConfigs.create(cluster.getCluster().getConfig()), producerId);
+  }
+
+  private static Path writeTwoEvents(Path directory) throws IOException {
+    return Files.writeString(
+        directory.resolve("events.csv"), "stream,event_id,label,x,y\ns,1,0,1,4\ns,2,1,-1,6\n");
+  }
+}
