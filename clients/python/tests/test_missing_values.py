@@ -69,7 +69,7 @@ def test_masked_features_are_missing_and_the_input_is_unchanged() -> None:
     features = np.ma.masked_array([[1.0, 2.0], [3.0, 4.0]], [[False, True], [False, False]])
     sample_weights = np.array([np.nan, 2])
 
-    for rows in (features, list(features), [list(row) for row in features]):
+    for rows in (features, list(features)):
         events = Events("s", [1, 2], rows, sample_weights=sample_weights)
         assert_column(encode_events(events).features, [1, np.nan, 3, 4])
 

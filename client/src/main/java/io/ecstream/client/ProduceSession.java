@@ -180,7 +180,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
       stop(new ProducerFencedException(producerId, response.getCommittedSequence()));
     } else {
       stopWithUnknownOutcome(
-          "other instances opened the producer id and its final sequence is no longer recorded");
+          "the producer id was deleted, or opened so often that the final sequence of this instance is no longer recorded");
     }
   }
 

@@ -9,8 +9,8 @@ import io.grpc.Status;
  * carries its limits, so a release may change {@link #createCurrent} without changing the effect of
  * stored proposals. See journal/metadata-limits.md.
  */
-public final class LimitSets {
-  public static final long MAX_PRODUCER_BYTES_AT_OPEN = 16 << 20;
+final class LimitSets {
+  static final long MAX_PRODUCER_BYTES_AT_OPEN = 16 << 20;
 
   private static final long MAX_PRODUCER_BYTES = 20 << 20;
   private static final int MAX_DELETED_PRODUCERS = 1_000_000;

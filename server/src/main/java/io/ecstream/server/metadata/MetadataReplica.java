@@ -52,6 +52,13 @@ public final class MetadataReplica {
     historyGuard = new HistoryGuard(historyLog);
     commandChannel = new CommandChannel(environment, config);
     lastContactNanos = environment.getNanoTime();
+    Gauge.builder(
+            "ecstream.producer.ids.usage.ratio",
+            () ->
+                (double) state.getProducers().getRegistry().getChargedBytes()
+                    / LimitSets.MAX_PRODUCER_BYTES_AT_OPEN)
+        .description("Size of the producer ids and cursors; a new id is refused at 1")
+        .register(environment.getMeterRegistry());
     Gauge.builder("ecstream.backlog.bytes", () -> state.getBacklogBytes())
         .description("Retained input and results")
         .register(environment.getMeterRegistry());

@@ -37,7 +37,7 @@ public final class ProducerRegistry {
     deletedIds.writeSnapshot(snapshot);
   }
 
-  public long getChargedBytes() {
+  long getChargedBytes() {
     return chargedBytes;
   }
 
@@ -94,8 +94,12 @@ public final class ProducerRegistry {
     chargedBytes += previous == null ? computeIdCharge(producerId) : -previous.getCursor().size();
   }
 
-  /** Returns the failure of opening {@code producerId}, which does not exist; empty if allowed. */
-  Optional<Outcome> findCreationFailure(String producerId, MetadataLimits limits) {
+  /**
+   * Returns the failure of an OpenProducer call for {@code producerId}, which does not exist.
+   *
+   * @param createsId false for a call that only reads the state, to which no limit applies
+   */
+  Optional<Outcome> findOpenFailure(String producerId, boolean createsId, MetadataLimits limits) {
     if (deletedIds.containsId(producerId)) {
       return Optional.of(
           new Outcome.Failed(
@@ -103,7 +107,8 @@ public final class ProducerRegistry {
                   "producer id '%s' was deleted with its committed sequence, so opening it could duplicate events; to send its input again from the start, use another id, or run `ecstream producer delete --allow-reuse` on this one"
                       .formatted(producerId))));
     }
-    if (chargedBytes + computeIdCharge(producerId) > limits.getMaxProducerBytesAtOpen()) {
+    if (createsId
+        && chargedBytes + computeIdCharge(producerId) > limits.getMaxProducerBytesAtOpen()) {
       return Optional.of(
           LimitSets.createRefusal(
               "cannot create producer id '%s': %s"

@@ -106,22 +106,32 @@ public final class ProducerTable {
   Outcome openProducer(OpenProducerRequest request, MetadataLimits limits) {
     String producerId = request.getProducerId();
     ProducerState producer = registry.getProducer(producerId);
-    boolean isNew = !registry.containsId(producerId);
-    if (isNew && (request.getExpectedEpoch() != 0 || request.hasCursorUpdate())) {
-      return new Outcome.Answered(OpenProducerResponse.getDefaultInstance());
+    if (!registry.containsId(producerId)) {
+      return openAbsentProducer(producer, request, limits);
     }
     if (request.hasCursorUpdate()) {
       return updateCursor(producer, request, limits);
     }
-    Optional<Outcome> failure =
-        isNew ? registry.findCreationFailure(producerId, limits) : Optional.empty();
+    if (producer.getOwnerToken() != request.getOwnerToken()
+        && producer.getEpoch() == request.getExpectedEpoch()) {
+      registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken()));
+    }
+    return createOpenResponse(request);
+  }
+
+  /** Clients see epoch 0 for an id that does not exist, whichever epoch {@code producer} has. */
+  private Outcome openAbsentProducer(
+      ProducerState producer, OpenProducerRequest request, MetadataLimits limits) {
+    String producerId = request.getProducerId();
+    boolean createsId = request.getExpectedEpoch() == 0 && !request.hasCursorUpdate();
+    Optional<Outcome> failure = registry.findOpenFailure(producerId, createsId, limits);
     if (failure.isPresent()) {
       return failure.get();
     }
-    if (producer.getOwnerToken() != request.getOwnerToken()
-        && (isNew || producer.getEpoch() == request.getExpectedEpoch())) {
-      registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken()));
+    if (!createsId) {
+      return new Outcome.Answered(OpenProducerResponse.getDefaultInstance());
     }
+    registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken()));
     return createOpenResponse(request);
   }
 

@@ -1,13 +1,10 @@
 package io.ecstream.server.metadata;
 
 import static io.ecstream.protocol.v1.ProduceResponse.Status.STATUS_COMMITTED;
-import static io.ecstream.protocol.v1.ProduceResponse.Status.STATUS_FENCED;
-import static io.ecstream.protocol.v1.ProduceResponse.Status.STATUS_INVALID;
 import static io.ecstream.protocol.v1.ProduceResponse.Status.STATUS_REFUSED;
 import static io.ecstream.server.metadata.MetadataDriver.assertFailure;
 import static io.ecstream.server.metadata.MetadataDriver.createRange;
 import static io.ecstream.server.metadata.MetadataDriver.getResponse;
-import static io.grpc.Status.Code.NOT_FOUND;
 import static io.grpc.Status.Code.OUT_OF_RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,15 +12,11 @@ import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.CursorUpdate;
-import io.ecstream.protocol.v1.DeleteProducerResponse;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
-import io.ecstream.protocol.v1.ListProducersRequest;
 import io.ecstream.protocol.v1.OpenProducerRequest;
-import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.protocol.v1.ProducerDescription;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.Command;
@@ -31,12 +24,9 @@ import io.ecstream.server.wire.OpenSession;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.ReportSinkProgress;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MetadataLimitsTest {
@@ -108,7 +98,8 @@ class MetadataLimitsTest {
         OpenProducerRequest.newBuilder()
             .setProducerId("idle")
             .setOwnerToken(1)
-            .setCursorUpdate(CursorUpdate.newBuilder().setCursor(ByteString.copyFrom(new byte[4096])));
+            .setCursorUpdate(
+                CursorUpdate.newBuilder().setCursor(ByteString.copyFrom(new byte[4096])));
     assertFailure(
         driver.applyCommand(Command.newBuilder().setOpenProducer(update)), OUT_OF_RANGE, "cursor");
     assertThat(driver.commitRanges(createRange("id-0", 1, 1, 4096)).getStatus())
@@ -192,7 +183,9 @@ class MetadataLimitsTest {
     return driver.applyCommand(
         Command.newBuilder()
             .setImportModel(
-                ImportModelRequest.newBuilder().setCoefficients(coefficients).setImportToken(token)));
+                ImportModelRequest.newBuilder()
+                    .setCoefficients(coefficients)
+                    .setImportToken(token)));
   }
 
   private Outcome createSubscription(String name) {
@@ -204,7 +197,9 @@ class MetadataLimitsTest {
   private void releaseAllBatches() {
     BatchOrder order = driver.state.getOrder();
     Checkpoint.Builder checkpoint =
-        Checkpoint.newBuilder().setNextBatch(order.getNextBatch()).setNextOffset(order.getNextOffset());
+        Checkpoint.newBuilder()
+            .setNextBatch(order.getNextBatch())
+            .setNextOffset(order.getNextOffset());
     driver.applyCommand(
         Command.newBuilder()
             .setReportSinkProgress(ReportSinkProgress.newBuilder().setCheckpoint(checkpoint)));

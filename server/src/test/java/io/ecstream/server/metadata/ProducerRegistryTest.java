@@ -3,7 +3,6 @@ package io.ecstream.server.metadata;
 import static io.ecstream.protocol.v1.ProduceResponse.Status.STATUS_COMMITTED;
 import static io.ecstream.protocol.v1.ProduceResponse.Status.STATUS_FENCED;
 import static io.ecstream.protocol.v1.ProduceResponse.Status.STATUS_INVALID;
-import static io.ecstream.protocol.v1.ProduceResponse.Status.STATUS_REFUSED;
 import static io.ecstream.server.metadata.MetadataDriver.assertFailure;
 import static io.ecstream.server.metadata.MetadataDriver.createRange;
 import static io.ecstream.server.metadata.MetadataDriver.getResponse;
@@ -11,31 +10,16 @@ import static io.grpc.Status.Code.NOT_FOUND;
 import static io.grpc.Status.Code.OUT_OF_RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import io.ecstream.protocol.v1.Coefficients;
-import io.ecstream.protocol.v1.CreateSubscriptionRequest;
-import io.ecstream.protocol.v1.CursorUpdate;
 import io.ecstream.protocol.v1.DeleteProducerResponse;
-import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
-import io.ecstream.protocol.v1.ImportModelRequest;
-import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.protocol.v1.ListProducersRequest;
-import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.protocol.v1.ProducerDescription;
-import io.ecstream.server.wire.Checkpoint;
-import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.Command;
-import io.ecstream.server.wire.OpenSession;
 import io.ecstream.server.wire.ProducerRange;
-import io.ecstream.server.wire.Proposal;
-import io.ecstream.server.wire.ReportSinkProgress;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -122,7 +106,8 @@ class ProducerRegistryTest {
 
   @Test
   void keepsEveryTombstoneAndRefusesMoreAtTheirLimit() {
-    driver.limits = LimitSets.createCurrent(8L << 30).toBuilder().setMaxDeletedProducers(50).build();
+    driver.limits =
+        LimitSets.createCurrent(8L << 30).toBuilder().setMaxDeletedProducers(50).build();
     List<String> producerIds = openProducers("file-", 50);
     producerIds.forEach(producerId -> driver.deleteProducer(producerId, false));
 
