@@ -26,6 +26,7 @@ public final class PeerMonitor {
   private final Map<String, Silence> silences = new LinkedHashMap<>();
   private final Map<String, Long> penaltyEndNanos = new HashMap<>();
   private final Interval scanInterval = new Interval(4);
+  private final RunningClock clock = new RunningClock();
   private boolean isPingUrgent;
 
   public PeerMonitor(Network network) {
@@ -35,7 +36,8 @@ public final class PeerMonitor {
   /** Notes that {@code peerId} owes a reply. */
   public void expectReply(String peerId, long nowNanos) {
     if (!silences.containsKey(peerId)) {
-      silences.put(peerId, new Silence(nowNanos, new Interval(50), new Interval(8)));
+      silences.put(
+          peerId, new Silence(clock.getRunningNanos(nowNanos), new Interval(50), new Interval(8)));
     }
   }
 
@@ -53,7 +55,8 @@ public final class PeerMonitor {
   public boolean isAvailable(String peerId, long nowNanos) {
     Silence silence = silences.get(peerId);
     Long penaltyEnd = penaltyEndNanos.get(peerId);
-    return (silence == null || nowNanos - silence.startNanos() < SUSPICION_NANOS)
+    return (silence == null
+            || clock.getRunningNanos(nowNanos) - silence.startNanos() < SUSPICION_NANOS)
         && (penaltyEnd == null || nowNanos - penaltyEnd >= 0)
         && network.isConnected(peerId);
   }
@@ -64,13 +67,14 @@ public final class PeerMonitor {
   }
 
   public void poll(long nowNanos) {
+    long runningNanos = clock.advanceClock(nowNanos);
     if (!scanInterval.tryRestart(nowNanos)) {
       return;
     }
     silences.forEach(
         (peerId, silence) -> {
           Interval interval = isPingUrgent ? silence.urgentPingInterval() : silence.pingInterval();
-          if (nowNanos - silence.startNanos() >= FIRST_PING_NANOS
+          if (runningNanos - silence.startNanos() >= FIRST_PING_NANOS
               && interval.tryRestart(nowNanos)) {
             network.send(peerId, PING);
           }

@@ -9,6 +9,10 @@ final class Attempt {
   final List<String> processorIds;
   final List<BatchTask> tasks;
   final boolean sendsTrainingRows;
+
+  /** When the first task was first dispatched, by this attempt or an earlier one. */
+  final long firstStartNanos;
+
   boolean hasManifests;
   boolean hasReplies;
 
@@ -17,7 +21,9 @@ final class Attempt {
       String holderId,
       List<String> processorIds,
       List<BatchTask> tasks,
-      boolean sendsTrainingRows) {
+      boolean sendsTrainingRows,
+      long firstStartNanos) {
+    this.firstStartNanos = firstStartNanos;
     this.dispatchId = dispatchId;
     this.holderId = holderId;
     this.processorIds = processorIds;

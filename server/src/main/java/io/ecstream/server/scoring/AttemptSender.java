@@ -116,8 +116,15 @@ final class AttemptSender {
     boolean sendsTrainingRows = tasks.stream().anyMatch(task -> task.isTrainedAtSink);
     Dispatch.Builder dispatch =
         createDispatch().addAllProcessorIds(processorIds).setSendsTrainingRows(sendsTrainingRows);
+    Attempt previous = tasks.getFirst().attempt;
     Attempt attempt =
-        new Attempt(dispatch.getDispatchId(), holderId, processorIds, tasks, sendsTrainingRows);
+        new Attempt(
+            dispatch.getDispatchId(),
+            holderId,
+            processorIds,
+            tasks,
+            sendsTrainingRows,
+            previous == null ? nowNanos : previous.firstStartNanos);
     for (BatchTask task : tasks) {
       task.attempt = attempt;
       task.attemptCount++;

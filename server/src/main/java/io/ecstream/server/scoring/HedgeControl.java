@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedCollection;
 
 /**
@@ -28,6 +29,9 @@ final class HedgeControl {
   private static final int MAX_FOLLOWING_BYTES = 1500 << 10;
   private static final double ROUND_TRIP_GAIN = 1.0 / 16;
   private static final int ROUND_TRIPS_PER_DELAY = 8;
+  private static final int MIN_WAIT_ROUND_TRIPS = 3;
+  private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
+  private static final int MAX_MIN_WAIT_SHIFT = 5;
 
   private final PeerMonitor peers;
   private final AttemptSender sender;
@@ -35,8 +39,13 @@ final class HedgeControl {
   private final int dataPieceCount;
   private final long maxDelayNanos;
   private final Map<String, Long> deliveryNanosByHolder = new HashMap<>();
+  private final CongestionWindow window = new CongestionWindow();
   private double budgetBatches = MAX_BUDGET_BATCHES;
   private double roundTripNanos = 1e6;
+
+  /** The smoothed time from a dispatch to its manifest; {@code maxDelayNanos} until measured. */
+  private double manifestLatencyNanos;
+
   private long lastProgressNanos;
   private long lastCheckNanos;
 
@@ -51,6 +60,7 @@ final class HedgeControl {
     this.metrics = metrics;
     dataPieceCount = config.dataPieceCount();
     maxDelayNanos = config.settings().maxHedgeDelay().toNanos();
+    manifestLatencyNanos = (double) maxDelayNanos;
     lastProgressNanos = nowNanos;
     lastCheckNanos = nowNanos;
   }
@@ -60,8 +70,28 @@ final class HedgeControl {
     return roundTripNanos;
   }
 
+  /** Returns the number of micro-batches that may be in flight. */
+  int getBatchLimit() {
+    return window.getBatchLimit();
+  }
+
+  /** Call before the manifest is stored in {@code task}. */
+  void recordManifest(BatchTask task, long nowNanos) {
+    if (task.events == null) {
+      manifestLatencyNanos +=
+          ROUND_TRIP_GAIN * (measureWaitNanos(task, true, nowNanos) - manifestLatencyNanos);
+    }
+  }
+
+  /** If an earlier attempt has answered, the time since the hedge would hide the congestion. */
+  private static long measureWaitNanos(BatchTask task, boolean isManifest, long nowNanos) {
+    Attempt attempt = Objects.requireNonNull(task.attempt);
+    boolean isFromLatestAttempt = attempt.hasManifests && (isManifest || attempt.hasReplies);
+    return nowNanos - (isFromLatestAttempt ? task.waitStartNanos : attempt.firstStartNanos);
+  }
+
   void recordDecodable(BatchTask task, long nowNanos) {
-    roundTripNanos += ROUND_TRIP_GAIN * (nowNanos - task.waitStartNanos - roundTripNanos);
+    roundTripNanos += ROUND_TRIP_GAIN * (measureWaitNanos(task, false, nowNanos) - roundTripNanos);
     task.waitStartNanos = nowNanos;
     if (task.attempt != null) {
       deliveryNanosByHolder.put(task.attempt.holderId, nowNanos);
@@ -71,6 +101,7 @@ final class HedgeControl {
 
   void recordFinishedBatch(long nowNanos) {
     budgetBatches = Math.min(MAX_BUDGET_BATCHES, budgetBatches + BUDGET_PER_BATCH);
+    window.recordFinishedBatch(manifestLatencyNanos + roundTripNanos);
     lastProgressNanos = nowNanos;
   }
 
@@ -120,6 +151,21 @@ final class HedgeControl {
         (long) (ROUND_TRIPS_PER_DELAY * roundTripNanos), maxDelayNanos / 5, maxDelayNanos);
   }
 
+  /**
+   * Returns how long {@code task} waits before any hedge. That is 0 until round trips approach
+   * {@code maxDelayNanos} or hedges of the task have failed: under congestion every peer is
+   * suspected.
+   */
+  private long computeMinWaitNanos(BatchTask task) {
+    long congestionNanos =
+        (long) (MIN_WAIT_ROUND_TRIPS * (manifestLatencyNanos + roundTripNanos)) - maxDelayNanos;
+    int shift = Math.min(task.attemptCount - IMMEDIATE_ATTEMPT_COUNT, MAX_MIN_WAIT_SHIFT);
+    return Math.clamp(
+        congestionNanos,
+        shift < 0 ? 0 : maxDelayNanos << shift,
+        maxDelayNanos << MAX_MIN_WAIT_SHIFT);
+  }
+
   /** Checks the first waiting task of an attempt; the outcome applies to all of them. */
   private void checkTask(
       BatchTask task, Attempt attempt, boolean isOldest, boolean isOverdue, long nowNanos) {
@@ -131,6 +177,9 @@ final class HedgeControl {
       if (task.isModelSent && attempt.hasManifests) {
         expectMissingReplies(task, nowNanos);
       }
+    }
+    if (nowNanos - task.waitStartNanos < computeMinWaitNanos(task)) {
+      return;
     }
     if (isOldest
         && isOverdue
@@ -147,6 +196,7 @@ final class HedgeControl {
   private void hedgeTasks(List<BatchTask> tasks, long nowNanos) {
     int hedgedCount = sender.dispatchTasks(tasks, nowNanos);
     budgetBatches = Math.max(MIN_BUDGET_BATCHES, budgetBatches - hedgedCount);
+    window.recordHedges(hedgedCount);
     metrics.hedgedBatches().increment(hedgedCount);
   }
 
@@ -160,7 +210,7 @@ final class HedgeControl {
     for (BatchTask task : tasks) {
       if (task.attempt != null
           && task.lacksInput()
-          && nowNanos - task.waitStartNanos >= minWaitNanos) {
+          && nowNanos - task.waitStartNanos >= Math.max(minWaitNanos, computeMinWaitNanos(task))) {
         staleBytes += task.position.getRecord().getPayloadBytes();
         if (staleTasks.size() == MAX_FOLLOWING_BATCHES || staleBytes > MAX_FOLLOWING_BYTES) {
           break;

@@ -98,6 +98,7 @@ public final class ScoringPipeline {
       if (task.attempt != null && task.attempt.dispatchId == manifests.getDispatchId()) {
         task.attempt.hasManifests = true;
       }
+      hedgeControl.recordManifest(task, environment.getNanoTime());
       if (manifest.hasTrainingRows() && task.lacksGradient()) {
         task.trainingRows = manifest.getTrainingRows();
       }
@@ -167,7 +168,7 @@ public final class ScoringPipeline {
             MAX_WINDOW_BYTES,
             WINDOW_BYTES_PER_PROCESSOR * pool.getGroupCount() * code.getDataPieceCount());
     while (nextBatch < order.getNextBatch()
-        && window.size() < maxWindowBatches
+        && window.size() < Math.min(maxWindowBatches, hedgeControl.getBatchLimit())
         && windowBytes < maxWindowBytes) {
       BatchTask task = new BatchTask(order.getBatch(nextBatch), code.getPieceCount());
       window.put(nextBatch++, task);

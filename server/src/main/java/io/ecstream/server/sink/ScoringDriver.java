@@ -9,6 +9,7 @@ import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.PeerMonitor;
+import io.ecstream.server.runtime.RunningClock;
 import io.ecstream.server.scoring.ScoringPipeline;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.DriverHeartbeat;
@@ -21,21 +22,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Advances this sink's position, by driving the processors or by following the sink that does. Both
- * compute the same function, so two drivers at once only waste work and there is no election.
- *
- * <ul>
- *   <li>Standby to driving: no heartbeat of a driver for {@link #SILENCE_NANOS}, or committed
- *       micro-batches have waited {@link #TAKEOVER_NANOS} without progress of either sink. A
- *       checkpoint past this sink shows that the other serves the subscribers even if the link
- *       between the two is down, and prevents both for {@link #TAKEOVER_NANOS}.
- *   <li>Driving to standby: the other sink is ahead, or level and first. Both cannot hold at once.
- * </ul>
+ * Advances this sink's position, by driving the processors or by following the sink that does, as
+ * {@link DriverSelection} decides.
  */
 final class ScoringDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScoringDriver.class);
-  private static final long SILENCE_NANOS = 70_000_000;
-  private static final long TAKEOVER_NANOS = 300_000_000;
   private static final long STALL_NANOS = 200_000_000;
 
   private final Environment environment;
@@ -44,7 +35,8 @@ final class ScoringDriver {
   private final Learner learner;
   private final ResultStore store;
   private final String peerId;
-  private final boolean isFirstSink;
+  private final DriverSelection selection;
+  private final RunningClock clock = new RunningClock();
   private @Nullable ScoringPipeline pipeline;
 
   /** Every retained result between the cluster's checkpoint and this one is in the store. */
@@ -53,10 +45,7 @@ final class ScoringDriver {
   private Checkpoint peerPosition = Checkpoint.getDefaultInstance();
   private final Interval heartbeatInterval = new Interval(10);
   private boolean hasPolled;
-  private long peerHeartbeatNanos;
   private long ownProgressNanos;
-  private long peerProgressNanos;
-  private long overtakenNanos;
 
   ScoringDriver(
       Environment environment,
@@ -71,10 +60,10 @@ final class ScoringDriver {
     this.learner = learner;
     this.store = store;
     this.peerId = peerId;
-    isFirstSink = config.getNodeIds(NodeRole.SINK).getFirst().equals(environment.getNodeId());
+    selection =
+        new DriverSelection(
+            config.getNodeIds(NodeRole.SINK).getFirst().equals(environment.getNodeId()));
     ownProgressNanos = environment.getNanoTime();
-    peerProgressNanos = ownProgressNanos;
-    overtakenNanos = ownProgressNanos - TAKEOVER_NANOS;
     Gauge.builder("ecstream.sink.driving", () -> pipeline == null ? 0 : 1)
         .description("1 while this sink drives the processors")
         .register(environment.getMeterRegistry());
@@ -122,57 +111,56 @@ final class ScoringDriver {
       shipment.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
     }
     Checkpoint shipped = shipment.getCheckpoint();
-    if (shipped.getNextBatch() <= peerPosition.getNextBatch()) {
-      return;
-    }
-    peerPosition = shipped;
-    long lead = shipped.getNextBatch() - position.getNextBatch();
-    if (lead > 0 || (lead == 0 && !isFirstSink)) {
-      peerProgressNanos = nowNanos;
-      stopDriving();
+    if (shipped.getNextBatch() > peerPosition.getNextBatch()) {
+      peerPosition = shipped;
     }
   }
 
   void handleHeartbeat(DriverHeartbeat heartbeat, long nowNanos) {
-    peerHeartbeatNanos = nowNanos;
-    // A lead counts only in a shipment: this sink must compute results whose shipment was lost.
-    if (heartbeat.getNextBatch() == position.getNextBatch()
-        && !isFirstSink
-        && !isStalled(nowNanos)) {
-      stopDriving();
-    }
+    selection.handleHeartbeat(heartbeat, clock.getRunningNanos(nowNanos));
   }
 
   void poll(BatchOrder order, long nowNanos) {
-    if (!hasPolled) {
-      peerHeartbeatNanos = nowNanos;
-    }
+    long runningNanos = clock.advanceClock(nowNanos);
     adoptCheckpoints(order.getCheckpoint(), nowNanos);
     if (position.getNextBatch() >= order.getNextBatch() || !hasPolled) {
       ownProgressNanos = nowNanos;
     }
-    boolean isOverdue =
-        nowNanos - ownProgressNanos > TAKEOVER_NANOS
-            && nowNanos - peerProgressNanos > TAKEOVER_NANOS;
-    boolean isPeerSilent =
-        nowNanos - peerHeartbeatNanos > SILENCE_NANOS && nowNanos - overtakenNanos > TAKEOVER_NANOS;
-    if (pipeline == null && (isOverdue || isPeerSilent)) {
-      LOGGER.info("Driving the processors from micro-batch {}", position.getNextBatch());
-      pipeline = new ScoringPipeline(environment, config, peers, learner, position);
-    }
     hasPolled = true;
+    selection.poll(
+        new DriverSelection.Status(
+            position.getNextBatch(),
+            order.getCheckpoint().getNextBatch(),
+            order.getNextBatch(),
+            store.hasCapacity(),
+            environment.getNetwork().isConnected(peerId)),
+        runningNanos);
+    applySelection();
     if (pipeline != null) {
       pipeline
           .poll(order, store.hasCapacity(), nowNanos)
           .ifPresent(shipment -> emitResults(shipment, nowNanos));
-      if (heartbeatInterval.tryRestart(nowNanos)) {
-        DriverHeartbeat.Builder heartbeat =
-            DriverHeartbeat.newBuilder().setNextBatch(position.getNextBatch());
-        environment
-            .getNetwork()
-            .send(peerId, NodeMessage.newBuilder().setDriverHeartbeat(heartbeat).build());
-      }
     }
+    if (heartbeatInterval.tryRestart(nowNanos)) {
+      DriverHeartbeat heartbeat = selection.createHeartbeat(runningNanos);
+      environment
+          .getNetwork()
+          .send(peerId, NodeMessage.newBuilder().setDriverHeartbeat(heartbeat).build());
+    }
+  }
+
+  private void applySelection() {
+    if (selection.isDriving() && pipeline == null) {
+      LOGGER.info("Driving the processors from micro-batch {}", position.getNextBatch());
+      pipeline = createPipeline();
+    } else if (!selection.isDriving() && pipeline != null) {
+      LOGGER.info("Following {} from micro-batch {}", peerId, position.getNextBatch());
+      pipeline = null;
+    }
+  }
+
+  private ScoringPipeline createPipeline() {
+    return new ScoringPipeline(environment, config, peers, learner, position);
   }
 
   private void emitResults(ResultShipment shipment, long nowNanos) {
@@ -195,13 +183,15 @@ final class ScoringDriver {
             && completeOffset < position.getNextOffset();
     boolean isOvertaken = clusterCheckpoint.getNextBatch() > position.getNextBatch();
     if (isOvertaken && hasPolled) {
-      overtakenNanos = nowNanos;
+      selection.handleOvertakingCheckpoint(clock.getRunningNanos(nowNanos));
     }
     if (isOvertaken || hasRecomputableGap) {
       adoptPosition(clusterCheckpoint, nowNanos);
     }
     if (peerPosition.getNextBatch() > position.getNextBatch()
+        && selection.followsPeer(clock.getRunningNanos(nowNanos))
         && store.findGap(position.getNextOffset()) >= peerPosition.getNextOffset()) {
+      selection.yieldToPeer(clock.getRunningNanos(nowNanos));
       adoptPosition(peerPosition, nowNanos);
     }
   }
@@ -209,13 +199,8 @@ final class ScoringDriver {
   private void adoptPosition(Checkpoint checkpoint, long nowNanos) {
     position = checkpoint;
     ownProgressNanos = nowNanos;
-    stopDriving();
-  }
-
-  private void stopDriving() {
     if (pipeline != null) {
-      LOGGER.info("Following {} from micro-batch {}", peerId, position.getNextBatch());
-      pipeline = null;
+      pipeline = createPipeline();
     }
   }
 }

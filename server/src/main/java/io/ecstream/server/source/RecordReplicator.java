@@ -24,12 +24,6 @@ import org.jspecify.annotations.Nullable;
  * finish in the order in which they started.
  */
 final class RecordReplicator {
-  /** How long after this node's own sync a target may confirm nothing before it is replaced. */
-  private static final long SILENCE_NANOS = 50_000_000;
-
-  /** How long a target that confirms other records may take for one, before it counts as lost. */
-  private static final long LOSS_NANOS = 400_000_000;
-
   private static final long STALL_NANOS = 250_000_000;
   private static final long ABANDON_NANOS = 2_000_000_000;
 
@@ -41,6 +35,7 @@ final class RecordReplicator {
     boolean hasFailedLocally;
     @Nullable Target target;
     boolean isSendRefused;
+    int sendCount;
     long waitStartNanos;
     @Nullable String remoteHolderId;
 
@@ -65,6 +60,7 @@ final class RecordReplicator {
   private final HolderNode node;
   private final CopyTargets targets;
   private final LinkedHashMap<RecordId, PendingRecord> pendingRecords = new LinkedHashMap<>();
+  private final CopyTimeouts timeouts = new CopyTimeouts();
   private final Interval hedgeInterval = new Interval(2);
   private final Counter hedgeCounter;
   private final Timer syncTimer;
@@ -120,6 +116,9 @@ final class RecordReplicator {
       return;
     }
     if (outcome.getIsSynced()) {
+      boolean isLatestTarget = pending.target != null && pending.target.nodeId.equals(senderId);
+      timeouts.recordLatency(
+          nowNanos - (isLatestTarget ? pending.waitStartNanos : pending.startNanos));
       pending.remoteHolderId = senderId;
       pending.assignTarget(null);
     } else {
@@ -156,7 +155,7 @@ final class RecordReplicator {
     boolean isSyncedTwice = pending.isSyncedLocally && pending.remoteHolderId != null;
     if (!isSyncedTwice
         && !pending.hasFailedLocally
-        && nowNanos - pending.startNanos < ABANDON_NANOS) {
+        && Math.min(nowNanos - pending.startNanos, nowNanos - lastFinishNanos) < ABANDON_NANOS) {
       return false;
     }
     RecordReference.Builder reference =
@@ -186,9 +185,10 @@ final class RecordReplicator {
     if (target != null && environment.getNetwork().isConnected(target.nodeId)) {
       long waitNanos = pending.isSyncedLocally ? nowNanos - pending.waitStartNanos : 0;
       if (pending.isSendRefused
-          || Math.min(waitNanos, nowNanos - target.lastSyncNanos) >= SILENCE_NANOS) {
+          || Math.min(waitNanos, nowNanos - target.lastSyncNanos)
+              >= timeouts.getSilenceTimeoutNanos(pending.sendCount)) {
         targets.penalizeTarget(target.nodeId, nowNanos);
-      } else if (waitNanos < LOSS_NANOS) {
+      } else if (waitNanos < timeouts.getLossTimeoutNanos()) {
         return;
       }
       hedgeCounter.increment();
@@ -204,5 +204,6 @@ final class RecordReplicator {
         !environment
             .getNetwork()
             .send(target.nodeId, NodeMessage.newBuilder().setStoreRecord(pending.record).build());
+    pending.sendCount += pending.isSendRefused ? 0 : 1;
   }
 }

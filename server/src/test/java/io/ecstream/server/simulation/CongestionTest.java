@@ -51,7 +51,7 @@ final class CongestionTest {
     assertThat(hedgedCount).isLessThan(0.2 * dispatchedCount);
   }
 
-  private static double countBatches(SimulatedCluster cluster, String counterName) {
+  static double countBatches(SimulatedCluster cluster, String counterName) {
     return cluster.getNodes(NodeRole.SINK).stream()
         .map(sink -> sink.findInstance().orElseThrow().process().getMeterRegistry())
         .mapToDouble(
@@ -59,7 +59,7 @@ final class CongestionTest {
         .sum();
   }
 
-  private static Scenario createScenario() {
+  static Scenario createScenario() {
     Job job =
         new Job(
             IntStream.range(0, FEATURE_COUNT)

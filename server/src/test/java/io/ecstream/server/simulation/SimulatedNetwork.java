@@ -3,9 +3,11 @@ package io.ecstream.server.simulation;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
@@ -28,6 +30,14 @@ public final class SimulatedNetwork {
   private static final long MIN_LATENCY_NANOS = 30_000;
   private static final long MAX_LATENCY_NANOS = 400_000;
 
+  /** The kinds that are large in production; the simulation's micro-batches are small. */
+  private static final Set<NodeMessage.KindCase> BULK_KINDS =
+      EnumSet.of(
+          NodeMessage.KindCase.STORE_RECORD,
+          NodeMessage.KindCase.MANIFESTS,
+          NodeMessage.KindCase.RESULT_SHIPMENT,
+          NodeMessage.KindCase.FETCHED_RESULTS);
+
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Map<String, BiConsumer<String, NodeMessage>> receivers = new HashMap<>();
@@ -46,6 +56,7 @@ public final class SimulatedNetwork {
   /** The next send of each of these kinds fails. */
   private final List<NodeMessage.KindCase> refusedKinds = new ArrayList<>();
 
+  private final List<Bottleneck> bottlenecks = new ArrayList<>();
   private Conditions conditions = Conditions.HEALTHY;
 
   public SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
@@ -61,6 +72,17 @@ public final class SimulatedNetwork {
       public boolean send(String receiverId, NodeMessage message) {
         if (!isConnected(receiverId) || refusedKinds.remove(message.getKindCase())) {
           return false;
+        }
+        Bottleneck.Connection connection =
+            new Bottleneck.Connection(
+                senderId, receiverId, BULK_KINDS.contains(message.getKindCase()));
+        for (Bottleneck bottleneck : bottlenecks) {
+          if (bottleneck.carriesConnection(connection)) {
+            return bottleneck.offerMessage(
+                connection,
+                message.getSerializedSize(),
+                () -> transmitMessage(senderId, receiverId, message));
+          }
         }
         transmitMessage(senderId, receiverId, message);
         if (drawEvent(conditions.duplicationProbability())) {
@@ -97,6 +119,12 @@ public final class SimulatedNetwork {
   /** Limits how fast each node sends the messages of one kind. */
   void limitBandwidth(NodeMessage.KindCase kind, long bytesPerSecond) {
     bytesPerSecondByKind.put(kind, bytesPerSecond);
+  }
+
+  /** Returns the undo action. A message passes only the first bottleneck on its route. */
+  Runnable addBottleneck(Bottleneck bottleneck) {
+    bottlenecks.add(bottleneck);
+    return () -> bottlenecks.remove(bottleneck);
   }
 
   /** Blocks the directed links that {@code partition} accepts, and returns the undo action. */

@@ -44,6 +44,7 @@ public final class SimulatedProcess implements Environment {
   private boolean isPaused;
   private boolean isAlive = true;
   private int slowdownFactor = 1;
+  private long diskDelayNanos;
   private long maxQueueBytes = Scenario.UNREACHED_QUEUE_BYTES;
 
   public SimulatedProcess(
@@ -94,6 +95,11 @@ public final class SimulatedProcess implements Environment {
   /** {@code handler} receives the exception with which a disk task stops the node. */
   void setFailureHandler(Consumer<FatalNodeException> handler) {
     failureHandler = handler;
+  }
+
+  /** Adds {@code diskDelayNanos} to the duration of each disk task. */
+  void setDiskDelayNanos(long diskDelayNanos) {
+    this.diskDelayNanos = diskDelayNanos;
   }
 
   void setMaxQueueBytes(long maxQueueBytes) {
@@ -150,7 +156,7 @@ public final class SimulatedProcess implements Environment {
     Runnable diskTask = () -> completeLater(task.get(), completion, MAX_COMPUTE_NANOS);
     runningDiskTasks.add(diskTask);
     scheduler.schedule(
-        drawDuration(MAX_DISK_NANOS),
+        drawDuration(MAX_DISK_NANOS) + diskDelayNanos,
         () ->
             execute(
                 () -> {

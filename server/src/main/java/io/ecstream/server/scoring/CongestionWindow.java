@@ -1,0 +1,31 @@
+package io.ecstream.server.scoring;
+
+/**
+ * The number of micro-batches that may be in flight. It starts small, doubles with each round trip,
+ * and shrinks while more than one micro-batch in {@link #DECREASE_PER_HEDGE} is hedged. A backlog
+ * that was dispatched at once would fill queues until every timeout expired (journal/overload.md).
+ */
+final class CongestionWindow {
+  private static final int MIN_BATCH_COUNT = 32;
+  private static final int MAX_BATCH_COUNT = 1024;
+  private static final int DECREASE_PER_HEDGE = 10;
+
+  /** Above this round trip a larger window would only lengthen the queues. */
+  private static final long MAX_ROUND_TRIP_NANOS = 150_000_000;
+
+  private int batchLimit = MIN_BATCH_COUNT;
+
+  int getBatchLimit() {
+    return batchLimit;
+  }
+
+  void recordFinishedBatch(double roundTripNanos) {
+    if (roundTripNanos < MAX_ROUND_TRIP_NANOS) {
+      batchLimit = Math.min(MAX_BATCH_COUNT, batchLimit + 1);
+    }
+  }
+
+  void recordHedges(int hedgedCount) {
+    batchLimit = Math.max(MIN_BATCH_COUNT, batchLimit - DECREASE_PER_HEDGE * hedgedCount);
+  }
+}

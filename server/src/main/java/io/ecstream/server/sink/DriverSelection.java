@@ -1,0 +1,180 @@
+package io.ecstream.server.sink;
+
+import static io.ecstream.server.wire.DriverHeartbeat.State.STATE_DRIVING;
+import static io.ecstream.server.wire.DriverHeartbeat.State.STATE_HANDING_OVER;
+import static io.ecstream.server.wire.DriverHeartbeat.State.STATE_STANDBY;
+
+import io.ecstream.protocol.AdaptiveTimeout;
+import io.ecstream.server.wire.DriverHeartbeat;
+import io.ecstream.server.wire.DriverHeartbeat.State;
+
+/**
+ * Decides whether this sink drives the processors. Both sinks compute the same function, so two
+ * drivers at once only waste work and there is no election. Does no I/O.
+ *
+ * <ul>
+ *   <li>Standby to driving: the peer hands over; or its heartbeats as the driver are absent or
+ *       late, and no checkpoint has overtaken this sink; or neither sink has progressed for {@link
+ *       #PROGRESS_TIMEOUT_NANOS}, and the peer is idle or does not receive this sink's heartbeats.
+ *   <li>Driving to handing over: see {@link HandoverPolicy}.
+ *   <li>Driving to standby: the peer drives and is ahead, or level and first.
+ *   <li>Handing over to standby: the peer drives, or {@link #PROGRESS_TIMEOUT_NANOS} has passed.
+ * </ul>
+ *
+ * So while the sinks exchange heartbeats, an overload never makes both drive.
+ */
+final class DriverSelection {
+  private static final long MIN_HEARTBEAT_TIMEOUT_NANOS = 70_000_000;
+  private static final int MAX_HEARTBEAT_TIMEOUT_DOUBLINGS = 2;
+  private static final long HEARTBEAT_TIMEOUT_DECAY_NANOS = 5_000_000_000L;
+  private static final long PROGRESS_TIMEOUT_NANOS = 300_000_000;
+  private static final long MAX_HEARTBEAT_AGE_NANOS = 250_000_000;
+
+  /** A takeover that the peer ends within this time was needless. */
+  private static final long MIN_USEFUL_TAKEOVER_NANOS = 1_000_000_000;
+
+  private final boolean isFirstSink;
+  private final CommitTimeline commits = new CommitTimeline();
+  private final HandoverPolicy handoverPolicy = new HandoverPolicy(commits);
+  private final AdaptiveTimeout heartbeatTimeout =
+      new AdaptiveTimeout(
+          MIN_HEARTBEAT_TIMEOUT_NANOS,
+          MAX_HEARTBEAT_TIMEOUT_DOUBLINGS,
+          HEARTBEAT_TIMEOUT_DECAY_NANOS);
+  private State state = STATE_STANDBY;
+  private Status status = new Status(0, 0, 0, false, false);
+  private DriverHeartbeat peer = DriverHeartbeat.getDefaultInstance();
+  private long stateStartNanos;
+  private long peerHeartbeatNanos;
+  private long peerDrivingNanos;
+  private long progressNanos;
+  private long overtakenNanos = -PROGRESS_TIMEOUT_NANOS;
+
+  /**
+   * What this sink knows at a poll.
+   *
+   * @param nextBatch its first micro-batch without results
+   * @param checkpointBatch the first micro-batch after the cluster's checkpoint
+   */
+  record Status(
+      long nextBatch,
+      long checkpointBatch,
+      long committedEndBatch,
+      boolean hasCapacity,
+      boolean isPeerConnected) {}
+
+  /** All times are those of a clock that starts near 0 at the first {@link #poll}. */
+  DriverSelection(boolean isFirstSink) {
+    this.isFirstSink = isFirstSink;
+  }
+
+  boolean isDriving() {
+    return state == STATE_DRIVING;
+  }
+
+  /** A driver ignores the lead of a peer that it replaces, whose last results may still arrive. */
+  boolean followsPeer(long nowNanos) {
+    return !isDriving() || (peer.getState() == STATE_DRIVING && isPeerCurrent(nowNanos));
+  }
+
+  DriverHeartbeat createHeartbeat(long nowNanos) {
+    return DriverHeartbeat.newBuilder()
+        .setNextBatch(status.nextBatch())
+        .setState(state)
+        .setCommittedEndBatch(status.committedEndBatch())
+        .setHasCapacity(status.hasCapacity())
+        .setIsPeerCurrent(isPeerCurrent(nowNanos))
+        .setPeriodBatchCount(handoverPolicy.getPeriodBatchCount())
+        .build();
+  }
+
+  void handleHeartbeat(DriverHeartbeat heartbeat, long nowNanos) {
+    boolean hasAdvanced = heartbeat.getNextBatch() > peer.getNextBatch();
+    peer = heartbeat;
+    peerHeartbeatNanos = nowNanos;
+    if (heartbeat.getState() != STATE_DRIVING || !isPeerCurrent(nowNanos)) {
+      return;
+    }
+    peerDrivingNanos = nowNanos;
+    long lead = heartbeat.getNextBatch() - status.nextBatch();
+    if (hasAdvanced && lead >= 0) {
+      progressNanos = nowNanos;
+    }
+    // The lead of an idle peer does not count: this sink computes results whose shipment was lost.
+    boolean losesTie = lead == 0 && !isFirstSink && !isStalled(nowNanos);
+    if (hasAdvanced && (lead > 0 || losesTie)) {
+      yieldToPeer(nowNanos);
+    }
+    if (losesTie || state == STATE_HANDING_OVER) {
+      enterState(STATE_STANDBY, nowNanos);
+    }
+  }
+
+  /** Stops driving, because the peer has computed this sink's next results first. */
+  void yieldToPeer(long nowNanos) {
+    if (isDriving()) {
+      if (nowNanos - stateStartNanos < MIN_USEFUL_TAKEOVER_NANOS) {
+        heartbeatTimeout.recordExpiry(nowNanos);
+      }
+      enterState(STATE_STANDBY, nowNanos);
+    }
+  }
+
+  /** A checkpoint past this sink shows that the peer serves, even if their link is down. */
+  void handleOvertakingCheckpoint(long nowNanos) {
+    overtakenNanos = nowNanos;
+    if (isDriving() && (peer.getState() == STATE_DRIVING || !isPeerCurrent(nowNanos))) {
+      enterState(STATE_STANDBY, nowNanos);
+    }
+  }
+
+  void poll(Status newStatus, long nowNanos) {
+    if (newStatus.nextBatch() != status.nextBatch()
+        || newStatus.nextBatch() >= newStatus.committedEndBatch()) {
+      progressNanos = nowNanos;
+    }
+    status = newStatus;
+    commits.recordCommits(status.checkpointBatch(), status.committedEndBatch(), nowNanos);
+    if (state == STATE_STANDBY) {
+      boolean isHandover = peer.getState() == STATE_HANDING_OVER && isPeerCurrent(nowNanos);
+      if (isHandover || hasPeerTimedOut(nowNanos) || isPeerUnableToHandOver(nowNanos)) {
+        enterState(STATE_DRIVING, nowNanos);
+        handoverPolicy.startDriving(status, peer, nowNanos);
+      }
+    } else if (state == STATE_DRIVING) {
+      if (handoverPolicy.tryHandOver(status, peer, isPeerCurrent(nowNanos), nowNanos)) {
+        enterState(STATE_HANDING_OVER, nowNanos);
+      }
+    } else if (nowNanos - stateStartNanos > PROGRESS_TIMEOUT_NANOS) {
+      enterState(STATE_STANDBY, nowNanos);
+    }
+  }
+
+  private boolean hasPeerTimedOut(long nowNanos) {
+    long timeoutNanos =
+        status.isPeerConnected() && peer.getState() == STATE_DRIVING
+            ? heartbeatTimeout.getTimeout(nowNanos)
+            : MIN_HEARTBEAT_TIMEOUT_NANOS;
+    return nowNanos - peerDrivingNanos > timeoutNanos
+        && nowNanos - overtakenNanos > PROGRESS_TIMEOUT_NANOS;
+  }
+
+  private boolean isPeerUnableToHandOver(long nowNanos) {
+    return isStalled(nowNanos)
+        && (!peer.getIsPeerCurrent() || peer.getNextBatch() >= status.committedEndBatch());
+  }
+
+  private boolean isStalled(long nowNanos) {
+    return nowNanos - progressNanos > PROGRESS_TIMEOUT_NANOS;
+  }
+
+  private boolean isPeerCurrent(long nowNanos) {
+    return nowNanos - peerHeartbeatNanos < MAX_HEARTBEAT_AGE_NANOS
+        && commits.getAgeNanos(peer.getCommittedEndBatch(), nowNanos) < MAX_HEARTBEAT_AGE_NANOS;
+  }
+
+  private void enterState(State newState, long nowNanos) {
+    state = newState;
+    stateStartNanos = nowNanos;
+  }
+}

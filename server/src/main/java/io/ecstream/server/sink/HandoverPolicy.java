@@ -1,0 +1,105 @@
+package io.ecstream.server.sink;
+
+import io.ecstream.protocol.AdaptiveTimeout;
+import io.ecstream.server.sink.DriverSelection.Status;
+import io.ecstream.server.wire.DriverHeartbeat;
+
+/**
+ * Decides when a driving sink is too slow: its lag exceeds {@link #MAX_LAG_NANOS} and grows. The
+ * lag is the age of the oldest commit whose results are not delivered, to the peer or to every
+ * subscription.
+ *
+ * <p>Only a trial tells a slow sink from an overloaded cluster. So each handover doubles the time
+ * for which this sink drives before the next, unless it is less than half as fast as its
+ * predecessor.
+ */
+final class HandoverPolicy {
+  private static final long PERIOD_NANOS = 200_000_000;
+  private static final long MAX_LAG_NANOS = 200_000_000;
+
+  /** The peer continues from its own position, so it first repeats up to this much work. */
+  private static final long MAX_PEER_DEFICIT_NANOS = 600_000_000;
+
+  private static final int MAX_TENURE_DOUBLINGS = 7;
+  private static final long TENURE_DECAY_NANOS = 30_000_000_000L;
+
+  /** A driver that stops delivering hands over after this time, whatever its tenure, for P8. */
+  private static final long DELIVERY_TIMEOUT_NANOS = 600_000_000;
+
+  private final CommitTimeline commits;
+  private final AdaptiveTimeout minTenure =
+      new AdaptiveTimeout(2 * PERIOD_NANOS, MAX_TENURE_DOUBLINGS, TENURE_DECAY_NANOS);
+  private long tenureStartNanos;
+  private long periodStartNanos;
+  private long periodStartBatch;
+  private long periodStartLagNanos;
+  private long periodBatchCount;
+  private long predecessorBatchCount;
+  private long deliveryNanos;
+
+  HandoverPolicy(CommitTimeline commits) {
+    this.commits = commits;
+  }
+
+  long getPeriodBatchCount() {
+    return periodBatchCount;
+  }
+
+  void startDriving(Status status, DriverHeartbeat peer, long nowNanos) {
+    tenureStartNanos = nowNanos;
+    deliveryNanos = nowNanos;
+    predecessorBatchCount =
+        peer.getState() == DriverHeartbeat.State.STATE_HANDING_OVER
+            ? peer.getPeriodBatchCount()
+            : 0;
+    minTenure.recordExpiry(nowNanos);
+    startPeriod(findUndeliveredBatch(status, peer), nowNanos);
+  }
+
+  /** Returns whether this sink must hand over now. */
+  boolean tryHandOver(Status status, DriverHeartbeat peer, boolean isPeerCurrent, long nowNanos) {
+    if (nowNanos - periodStartNanos < PERIOD_NANOS) {
+      return false;
+    }
+    long undeliveredBatch = findUndeliveredBatch(status, peer);
+    boolean isLagGrowing =
+        commits.getAgeNanos(undeliveredBatch, nowNanos)
+            > Math.max(MAX_LAG_NANOS, periodStartLagNanos);
+    periodBatchCount = Math.max(0, undeliveredBatch - periodStartBatch);
+    deliveryNanos = periodBatchCount > 0 ? nowNanos : deliveryNanos;
+    startPeriod(undeliveredBatch, nowNanos);
+    if (isLagGrowing
+        && isPeerCurrent
+        && canPeerDrive(status, peer, nowNanos)
+        && isTrialDue(nowNanos)) {
+      // After a failed trial the predecessor drives for its whole tenure.
+      periodBatchCount = 2 * periodBatchCount < predecessorBatchCount ? 0 : periodBatchCount;
+      minTenure.recordExpiry(nowNanos);
+      return true;
+    }
+    return false;
+  }
+
+  private boolean canPeerDrive(Status status, DriverHeartbeat peer, long nowNanos) {
+    long deficitNanos =
+        commits.getAgeNanos(peer.getNextBatch(), nowNanos)
+            - commits.getAgeNanos(status.nextBatch(), nowNanos);
+    return peer.getHasCapacity() && deficitNanos < MAX_PEER_DEFICIT_NANOS;
+  }
+
+  private boolean isTrialDue(long nowNanos) {
+    return nowNanos - tenureStartNanos >= minTenure.getTimeout(nowNanos)
+        || (deliveryNanos > tenureStartNanos && nowNanos - deliveryNanos >= DELIVERY_TIMEOUT_NANOS)
+        || 2 * periodBatchCount < predecessorBatchCount;
+  }
+
+  private static long findUndeliveredBatch(Status status, DriverHeartbeat peer) {
+    return Math.min(status.nextBatch(), Math.max(peer.getNextBatch(), status.checkpointBatch()));
+  }
+
+  private void startPeriod(long undeliveredBatch, long nowNanos) {
+    periodStartNanos = nowNanos;
+    periodStartBatch = undeliveredBatch;
+    periodStartLagNanos = commits.getAgeNanos(undeliveredBatch, nowNanos);
+  }
+}

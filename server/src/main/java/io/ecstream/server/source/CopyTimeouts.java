@@ -1,0 +1,36 @@
+package io.ecstream.server.source;
+
+/**
+ * How long a record waits for the confirmation of its copy before it is sent again. The timeouts
+ * grow with the measured latency and with the record's sends, so that copies do not multiply on a
+ * saturated link or disk (journal/overload.md).
+ */
+final class CopyTimeouts {
+  private static final long MIN_SILENCE_TIMEOUT_NANOS = 50_000_000;
+  private static final long MIN_LOSS_TIMEOUT_NANOS = 400_000_000;
+  private static final long MAX_TIMEOUT_NANOS = 1_600_000_000;
+  private static final int LATENCY_MULTIPLE = 3;
+  private static final int LATENCY_GAIN_DIVISOR = 8;
+
+  /** Enough to pass over one failed source and one failed sink. */
+  private static final int MAX_FAST_SEND_COUNT = 3;
+
+  private long latencyNanos;
+
+  void recordLatency(long sampleNanos) {
+    latencyNanos += (sampleNanos - latencyNanos) / LATENCY_GAIN_DIVISOR;
+  }
+
+  /** Returns the timeout for a target that confirms nothing, after {@code sendCount} sends. */
+  long getSilenceTimeoutNanos(int sendCount) {
+    return sendCount < MAX_FAST_SEND_COUNT
+        ? Math.clamp(
+            LATENCY_MULTIPLE * latencyNanos, MIN_SILENCE_TIMEOUT_NANOS, MIN_LOSS_TIMEOUT_NANOS)
+        : getLossTimeoutNanos();
+  }
+
+  /** Returns the timeout for a target that confirms other records. */
+  long getLossTimeoutNanos() {
+    return Math.clamp(LATENCY_MULTIPLE * latencyNanos, MIN_LOSS_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+  }
+}

@@ -1,0 +1,91 @@
+package io.ecstream.server.simulation;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BiPredicate;
+
+/**
+ * A link, or the CPU of a host, that serves a limited number of bytes a second. Its connections get
+ * equal shares, and each delivers its messages in order.
+ */
+final class Bottleneck {
+  private static final int PACKET_BYTES = 500;
+
+  /** Sources and sinks have separate connections for bulk messages. */
+  record Connection(String senderId, String receiverId, boolean isBulk) {}
+
+  private record Delivery(long endByteIndex, Runnable task) {}
+
+  private static final class SendQueue {
+    final Queue<Delivery> deliveries = new ArrayDeque<>();
+    long offeredBytes;
+    long sentBytes;
+  }
+
+  private final Scheduler scheduler;
+  private final BiPredicate<String, String> route;
+  private final long bytesPerSecond;
+  private final long maxQueuedBytes;
+  private final LinkedHashMap<Connection, SendQueue> queues = new LinkedHashMap<>();
+
+  /**
+   * Creates an idle bottleneck.
+   *
+   * @param route accepts the senders and receivers whose traffic passes it
+   * @param maxQueuedBytes a connection refuses messages while it has queued this many bytes
+   */
+  Bottleneck(
+      Scheduler scheduler,
+      BiPredicate<String, String> route,
+      long bytesPerSecond,
+      long maxQueuedBytes) {
+    this.scheduler = scheduler;
+    this.route = route;
+    this.bytesPerSecond = bytesPerSecond;
+    this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  boolean carriesConnection(Connection connection) {
+    return !connection.senderId().equals(connection.receiverId())
+        && route.test(connection.senderId(), connection.receiverId());
+  }
+
+  /** Runs {@code delivery} once {@code byteCount} bytes have passed; false if the queue is full. */
+  boolean offerMessage(Connection connection, int byteCount, Runnable delivery) {
+    boolean wasIdle = queues.isEmpty();
+    SendQueue queue = queues.computeIfAbsent(connection, _ -> new SendQueue());
+    if (queue.offeredBytes - queue.sentBytes >= maxQueuedBytes) {
+      return false;
+    }
+    queue.offeredBytes += byteCount;
+    queue.deliveries.add(new Delivery(queue.offeredBytes, delivery));
+    if (wasIdle) {
+      startPacket();
+    }
+    return true;
+  }
+
+  private void startPacket() {
+    SendQueue queue = queues.firstEntry().getValue();
+    long byteCount = Math.min(PACKET_BYTES, queue.offeredBytes - queue.sentBytes);
+    scheduler.schedule(byteCount * 1_000_000_000 / bytesPerSecond, () -> finishPacket(byteCount));
+  }
+
+  private void finishPacket(long byteCount) {
+    Map.Entry<Connection, SendQueue> entry = queues.pollFirstEntry();
+    SendQueue queue = entry.getValue();
+    queue.sentBytes += byteCount;
+    while (!queue.deliveries.isEmpty()
+        && queue.deliveries.element().endByteIndex() <= queue.sentBytes) {
+      queue.deliveries.remove().task().run();
+    }
+    if (!queue.deliveries.isEmpty()) {
+      queues.put(entry.getKey(), queue);
+    }
+    if (!queues.isEmpty()) {
+      startPacket();
+    }
+  }
+}
