@@ -36,7 +36,7 @@ public final class CsvOptions {
           ? row.createException(column, e)
           : row.createException(
               column,
-              "is not a number; write two classes as 1 and 0, true and false, or yes and no");
+              "is not a number; write two classes as 1 and 0, true and false, or yes and no, and leave a missing label empty");
     }
   }
 }

@@ -62,8 +62,10 @@ final class DecimalMarkDetector {
     /** The mark of the first value that is a number under only one mark. */
     private @Nullable DecimalMark firstMark;
 
+    private int numberCount;
+    private int textCount;
     private boolean hasFraction;
-    private boolean hasNonQuantity;
+    private boolean hasZeroPaddedValue;
     private boolean hasShortInteger;
     private boolean hasAmbiguousTrailingZero;
 
@@ -72,18 +74,34 @@ final class DecimalMarkDetector {
     }
 
     void addValue(String text) {
+      if (text.isEmpty()) {
+        return;
+      }
+      if (NumberParser.isText(text)) {
+        textCount++;
+        return;
+      }
+      numberCount++;
+      hasZeroPaddedValue |= ZERO_PADDED_DAY_OR_TIME.matcher(text).matches();
+      if (firstMark == null || !hasFraction) {
+        classifyNumber(text);
+      }
+    }
+
+    private void classifyNumber(String text) {
       DecimalMark mark = DecimalMark.inferMark(text);
       boolean isAmbiguous = DecimalMark.isAmbiguous(text);
       firstMark = firstMark != null ? firstMark : mark;
       hasFraction |= isAmbiguous || (mark != null && !DAY_OR_ORDINAL.matcher(text).matches());
-      hasNonQuantity |= ZERO_PADDED_DAY_OR_TIME.matcher(text).matches();
       hasShortInteger |= SHORT_INTEGER.matcher(text).matches();
       hasAmbiguousTrailingZero |= isAmbiguous && text.endsWith("0");
     }
 
-    /** Days (14.03), times (08.15) and ordinals (2.) have a point under either decimal mark. */
+    /**
+     * Days (14.03), times (08.15), ordinals (2.) and text have a point under either decimal mark.
+     */
     boolean determinesMark() {
-      return firstMark != null && hasFraction && !hasNonQuantity;
+      return firstMark != null && hasFraction && !hasZeroPaddedValue && numberCount >= textCount;
     }
 
     /** A format that prints 980 without a fraction would print 1.25, and not 1.250. */

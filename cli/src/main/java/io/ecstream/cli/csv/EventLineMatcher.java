@@ -43,16 +43,7 @@ final class EventLineMatcher {
         Arrays.stream(delimiterPattern.split(unquotedLine, -1)).map(String::strip).toList();
     return fields.size() >= minFieldCount
         && EVENT_ID.matcher(fields.get(eventIdColumn)).matches()
-        && !isText(fields.get(labelColumn))
+        && !NumberParser.isText(fields.get(labelColumn))
         && fields.stream().filter(field -> !field.isEmpty()).count() > 2;
-  }
-
-  private static boolean isText(String field) {
-    try {
-      NumberParser.UNKNOWN_MARK.parseNumber(field.toCharArray(), 0, field.length());
-      return false;
-    } catch (InvalidNumberException e) {
-      return !e.isAmbiguous();
-    }
   }
 }

@@ -14,6 +14,16 @@ import org.jspecify.annotations.Nullable;
 record NumberParser(@Nullable DecimalMark mark, boolean allowsGroupedIntegers) {
   static final NumberParser UNKNOWN_MARK = new NumberParser(null, false);
 
+  /** Returns whether {@code field} is neither missing nor a number under any decimal mark. */
+  static boolean isText(String field) {
+    try {
+      UNKNOWN_MARK.parseNumber(field.toCharArray(), 0, field.length());
+      return false;
+    } catch (InvalidNumberException e) {
+      return !e.isAmbiguous();
+    }
+  }
+
   NumberParser[] repeatForColumns(CsvHeader header) {
     return Collections.nCopies(header.names().size(), this).toArray(NumberParser[]::new);
   }

@@ -205,6 +205,17 @@ class EventCsvReaderTest {
   }
 
   @Test
+  void reportsALastRowWithoutALineBreak() throws Exception {
+    for (String content : List.of(CLEAN, CLEAN.strip())) {
+      Path file = Files.writeString(directory.resolve("events.csv"), content);
+      try (EventCsvReader reader = EventCsvReader.open(file, options, job.build())) {
+        assertThat(reader.readEvents()).isNotNull();
+        assertThat(reader.getUnterminatedLine()).isEqualTo(content.endsWith("\n") ? 0 : 4);
+      }
+    }
+  }
+
+  @Test
   void readsMoreColumnsThanTheWidestJobHas() throws Exception {
     String content = "unused,".repeat(20_000) + HEADER + "0,".repeat(20_000) + "a,1,0,1,2\n";
 

@@ -124,6 +124,14 @@ class JobCommandTest {
   }
 
   @Test
+  void takesNoDecimalMarkFromATextColumn() throws IOException {
+    Path file =
+        writeCsv("stream;event_id;label;kg;gate\na;1;0;1.251;2.5\na;2;0;2.401;B\na;3;0;3.117;C");
+
+    assertThat(runForFailure("job", "init", file)).contains("'1.251' is ambiguous");
+  }
+
+  @Test
   void namesATotalsRow() throws IOException {
     assertThat(
             runForFailure(
