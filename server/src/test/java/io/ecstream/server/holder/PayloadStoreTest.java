@@ -1,0 +1,115 @@
+package io.ecstream.server.holder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.runtime.Checksums;
+import io.ecstream.server.storage.RecordLog;
+import io.ecstream.server.storage.RecordLog.StoredRecord;
+import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.RecordReference;
+import io.ecstream.server.wire.StoreRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The store recovers a record that was corrupted before the log computed its own checksum. */
+final class PayloadStoreTest {
+  private static final ByteString PAYLOAD = ByteString.copyFromUtf8("payload");
+  private static final RecordReference REFERENCE =
+      RecordReference.newBuilder()
+          .setId(RecordId.newBuilder().setSourceId("source-0"))
+          .setChecksum(Checksums.computeCrc32c(PAYLOAD))
+          .build();
+  private static final StoreRecord REPLACEMENT =
+      StoreRecord.newBuilder()
+          .setId(REFERENCE.getId())
+          .setChecksum(REFERENCE.getChecksum())
+          .setPayload(PAYLOAD)
+          .build();
+  private static final StoredRecord CORRUPTED_RECORD =
+      new FakeRecord(ByteString.copyFromUtf8("paylOad"));
+
+  private final FakeLog log = new FakeLog();
+  private final PayloadStore store = new PayloadStore(log, 1 << 20, _ -> {});
+
+  @Test
+  void neitherServesNorCountsAPayloadThatFailsTheChecksumOfItsSource() {
+    assertThat(loadPayload()).isEmpty();
+    assertThat(store.containsRecord(REFERENCE)).isFalse();
+  }
+
+  @Test
+  void releasesADamagedRecordOnlyAfterItsReplacementIsSynced() {
+    assertThat(loadPayload()).isEmpty();
+    List<Boolean> outcomes = new ArrayList<>();
+    store.storeRecord(REPLACEMENT, outcomes::add);
+    log.appendCompletions.remove().accept(Optional.empty());
+    assertThat(store.containsRecord(REFERENCE)).isFalse();
+
+    store.storeRecord(REPLACEMENT, outcomes::add);
+    assertThat(outcomes).containsExactly(false);
+    assertThat(log.releasedRecords).isEmpty();
+
+    log.appendCompletions.remove().accept(Optional.of(new FakeRecord(PAYLOAD)));
+    assertThat(outcomes).containsExactly(false, true);
+    assertThat(log.releasedRecords).containsExactly(CORRUPTED_RECORD);
+    assertThat(loadPayload()).contains(PAYLOAD);
+  }
+
+  private Optional<ByteString> loadPayload() {
+    List<Optional<ByteString>> payloads = new ArrayList<>();
+    store.loadPayload(REFERENCE, payloads::add);
+    return payloads.getFirst();
+  }
+
+  private record FakeRecord(ByteString value) implements StoredRecord {
+    @Override
+    public ByteString getKey() {
+      return REFERENCE.toByteString();
+    }
+
+    @Override
+    public int getValueBytes() {
+      return value.size();
+    }
+  }
+
+  private static final class FakeLog implements RecordLog {
+    final Queue<Consumer<Optional<StoredRecord>>> appendCompletions = new ArrayDeque<>();
+    final List<StoredRecord> releasedRecords = new ArrayList<>();
+
+    @Override
+    public List<StoredRecord> takeRecoveredRecords() {
+      return List.of(CORRUPTED_RECORD);
+    }
+
+    @Override
+    public void append(
+        ByteString key, ByteString value, Consumer<Optional<StoredRecord>> completion) {
+      appendCompletions.add(completion);
+    }
+
+    @Override
+    public void read(StoredRecord record, Consumer<Optional<ByteString>> completion) {
+      completion.accept(Optional.of(((FakeRecord) record).value()));
+    }
+
+    @Override
+    public void release(StoredRecord record) {
+      releasedRecords.add(record);
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void poll() {}
+  }
+}
