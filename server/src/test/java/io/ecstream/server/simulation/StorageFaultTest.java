@@ -2,16 +2,18 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.simulation.Scenario.Kind;
 import io.ecstream.server.sink.SinkRole;
-import io.ecstream.server.storage.Disk;
 import io.grpc.Status;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,8 +115,8 @@ final class StorageFaultTest {
   @Test
   void reportsResultsThatAreDamagedOnBothSinksUntilTheyAreSkipped() throws IOException {
     storeResults();
-    for (SimulatedNode sink : sinks) {
-      sink.getDisk().markSectorUnreadable("result-0.segment", Disk.BLOCK_BYTES);
+    for (SimulatedNode node : holders) {
+      damageFirstResults(node.getDisk());
     }
     List<Status> errors = sinks.stream().map(sink -> readResults(sink, 0)).toList();
     assertThat(errors).map(Status::getCode).containsOnly(Status.Code.DATA_LOSS);
@@ -156,6 +158,19 @@ final class StorageFaultTest {
     storePayload();
     startProcessors();
     waitUntil(() -> holders.stream().allMatch(node -> node.payloadTracker.isEmpty()));
+  }
+
+  /** Searches for the key, because a sink stores shipments in their order of arrival. */
+  private void damageFirstResults(SimulatedDisk disk) throws IOException {
+    long endOffset = ResultStore.getEndOffset(cluster.history.getExpectedResults().getBatchAt(0));
+    byte[] key = ByteBuffer.allocate(2 * Long.BYTES).putLong(0).putLong(endOffset).array();
+    for (String fileName : disk.listFiles()) {
+      byte[] content = disk.read(fileName, 0, (int) disk.getFileBytes(fileName)).toByteArray();
+      int position = Bytes.indexOf(content, key);
+      if (fileName.startsWith("result-") && position >= 0) {
+        disk.markSectorUnreadable(fileName, position);
+      }
+    }
   }
 
   private void startProcessors() {
