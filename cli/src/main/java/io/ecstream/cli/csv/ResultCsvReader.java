@@ -46,7 +46,7 @@ public final class ResultCsvReader implements Closeable {
                     row.getInteger(columns[0]),
                     row.getInteger(columns[1]),
                     row.getInteger(columns[2]),
-                    row.getText(columns[3]),
+                    FormulaEscaping.unescapeName(row.getText(columns[3])),
                     row.getInteger(columns[4]),
                     row.getNumber(columns[5]),
                     row.getNumber(columns[6]))));

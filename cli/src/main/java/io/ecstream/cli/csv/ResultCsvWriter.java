@@ -51,7 +51,7 @@ public final class ResultCsvWriter {
           Long.toString(batch.getFirstOffset() + row),
           batchNumber,
           modelVersion,
-          batch.getStream(row),
+          FormulaEscaping.escapeName(batch.getStream(row)),
           Long.toString(batch.getEventId(row)),
           formatLabel(batch.getLabel(row)),
           // Since Java 19, this is the shortest decimal that parses to the same bits.

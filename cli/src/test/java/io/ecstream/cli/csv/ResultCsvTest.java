@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResultCsvTest {
   @TempDir Path directory;
@@ -40,9 +42,28 @@ class ResultCsvTest {
             """);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"=1+1", "+A1", "-1+2", "@SUM(A1)", "\t=1", " =1", "'=1+1"})
+  void escapesAFormula(String name) throws IOException {
+    assertThat(writeRows(List.of(new Result(0, 0, 0, name, 1, 1, 0.5))))
+        .content()
+        .contains(",\"'" + name + "\",");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-5", "+49.5", "-", "'a", "'-5", "1=1", "_a"})
+  void leavesOtherNamesUnescaped(String name) throws IOException {
+    assertThat(writeRows(List.of(new Result(0, 0, 0, name, 1, 1, 0.5))))
+        .content()
+        .contains(",\"" + name + "\",");
+  }
+
   @Test
   void roundTripsEveryNameAndEveryBit() throws Exception {
-    List<String> names = List.of("", " a ", "a,b", "a\r\nb", "a\rb", "\"", "=1+1", "NA", "東京\0");
+    List<String> names =
+        List.of(
+            "", " a ", "a,b", "a\r\nb", "a\rb", "\"", "=1+1", "'=1+1", "''@a", "'a", "'", "'-5",
+            " =a", "NA", "東京\0");
     Random random = new Random(2);
     List<Result> rows = new ArrayList<>();
     for (int offset = 0; offset < 20_000; offset++) {
