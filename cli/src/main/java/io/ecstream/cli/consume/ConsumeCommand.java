@@ -9,10 +9,10 @@ import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Subscriber;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.Subscription;
-import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Write results as CSV as they arrive.",
       "Starts at the subscription's position. Killed and run again, it continues --output with no"
-          + " gap or repeat."
+          + " gap or repeat. To rotate that file, rename it."
     })
 public final class ConsumeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -50,16 +50,29 @@ public final class ConsumeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     ClientConfig config = ClientConfigs.create(configOption.readConfig());
     Subscription subscription = fetchSubscription(config);
-    if (outputFile == null || outputFile.toString().equals("-")) {
-      copyToStream(config, subscription, new StandardOutput());
-    } else if (Files.exists(outputFile) && !Files.isRegularFile(outputFile)) {
-      try (OutputStream device = Files.newOutputStream(outputFile)) {
-        copyToStream(config, subscription, device);
+    long position = subscription.getPosition();
+    if (position > 0) {
+      getErrors()
+          .printf("Subscription '%s' continues at offset %s.%n", subscription.getName(), position);
+    }
+    try (ProgressReporter progress = new ProgressReporter(getErrors(), "results written")) {
+      if (outputFile == null || outputFile.toString().equals("-")) {
+        try (PipeDescriptor pipe =
+            PipeDescriptor.isPipe(Path.of("/dev/stdout"))
+                ? PipeDescriptor.duplicateStandardOutput()
+                : null) {
+          copyToStream(config, subscription, new StandardOutput(), pipe, progress);
+        }
+      } else if (Files.exists(outputFile) && !Files.isRegularFile(outputFile)) {
+        try (OutputStream device = Files.newOutputStream(outputFile);
+            PipeDescriptor pipe =
+                PipeDescriptor.isPipe(outputFile) ? PipeDescriptor.openPipe(outputFile) : null) {
+          copyToStream(config, subscription, device, pipe, progress);
+        }
+      } else {
+        copyToFile(config, subscription, outputFile, progress);
       }
-    } else {
-      try (ResultFile file = ResultFile.open(outputFile, subscription)) {
-        copyResults(config, subscription, new ResultCsvWriter(file), file::syncFile);
-      }
+      progress.printSummary();
     }
     return 0;
   }
@@ -80,35 +93,54 @@ public final class ConsumeCommand implements Callable<Integer> {
     }
   }
 
-  private void copyToStream(ClientConfig config, Subscription subscription, OutputStream output)
+  private void copyToStream(
+      ClientConfig config,
+      Subscription subscription,
+      OutputStream stream,
+      @Nullable PipeDescriptor pipe,
+      ProgressReporter progress)
       throws IOException, InterruptedException, ExecutionException {
-    ResultCsvWriter writer = new ResultCsvWriter(output);
-    writer.writeHeader();
-    writer.flush();
-    copyResults(config, subscription, writer, () -> {});
+    ResultOutput output = pipe == null ? new StreamOutput(stream) : new PipeOutput(stream, pipe);
+    output.tryWriteRows(
+        ResultCsvWriter.HEADER_LINE.getBytes(StandardCharsets.UTF_8), subscription.getPosition());
+    try (Subscriber subscriber = openSubscriber(config, subscription)) {
+      new ResultCopier(subscriber, output).copyResults(getEndOffset(subscription), progress);
+    }
   }
 
-  private void copyResults(
-      ClientConfig config, Subscription subscription, ResultCsvWriter writer, Flushable outputSync)
+  /** Opens {@code path} again after each rotation. */
+  private void copyToFile(
+      ClientConfig config, Subscription initialSubscription, Path path, ProgressReporter progress)
       throws IOException, InterruptedException, ExecutionException {
-    PrintWriter errors = spec.commandLine().getErr();
-    long position = subscription.getPosition();
-    if (position > 0) {
-      errors.println(
-          "Subscription '"
-              + subscriptionOptions.getName()
-              + "' continues at offset "
-              + position
-              + ".");
+    long endOffset = getEndOffset(initialSubscription);
+    Subscription subscription = initialSubscription;
+    while (true) {
+      try (ResultFile file = ResultFile.open(path, subscription);
+          Subscriber subscriber = openSubscriber(config, subscription)) {
+        if (new ResultCopier(subscriber, file).copyResults(endOffset, progress) >= endOffset) {
+          return;
+        }
+      }
+      subscription = fetchSubscription(config);
+      getErrors()
+          .printf(
+              "%s was renamed, removed or modified; reopening it at offset %s.%n",
+              path, subscription.getPosition());
     }
-    long endOffset =
-        Math.min(
-            subscriptionOptions.getEndOffset(),
-            stopsAtEnd ? position + subscription.getLag() : Long.MAX_VALUE);
-    try (Subscriber subscriber = Subscriber.open(config, subscriptionOptions.getName(), position);
-        ProgressReporter progress = new ProgressReporter(errors, "results written")) {
-      new ResultCopier(subscriber, writer, outputSync).copyResults(endOffset, progress);
-      progress.printSummary();
-    }
+  }
+
+  private static Subscriber openSubscriber(ClientConfig config, Subscription subscription)
+      throws InterruptedException {
+    return Subscriber.open(config, subscription.getName(), subscription.getPosition());
+  }
+
+  private long getEndOffset(Subscription subscription) {
+    return Math.min(
+        subscriptionOptions.getEndOffset(),
+        stopsAtEnd ? subscription.getPosition() + subscription.getLag() : Long.MAX_VALUE);
+  }
+
+  private PrintWriter getErrors() {
+    return spec.commandLine().getErr();
   }
 }

@@ -5,45 +5,50 @@ import io.ecstream.cli.csv.ResultCsvWriter;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
 import io.ecstream.client.UnknownOutcomeException;
-import java.io.Flushable;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
-/** Writes a subscriber's results, and commits its position only after the output is synced. */
+/** Writes a subscriber's results, and commits only those whose delivery the output confirms. */
 final class ResultCopier {
   private static final Duration COMMIT_INTERVAL = Duration.ofMillis(100);
+  private static final int TARGET_WRITE_BYTES = 1 << 15;
 
   private final Subscriber subscriber;
-  private final ResultCsvWriter writer;
-  private final Flushable outputSync;
+  private final ResultOutput output;
+  private final Queue<ResultColumns> polledBatches = new ArrayDeque<>();
+  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private final ResultCsvWriter writer = new ResultCsvWriter(buffer);
   private long writtenOffset;
   private volatile long committedOffset;
 
-  /** {@code outputSync} makes flushed rows durable; it is called while later rows are written. */
-  ResultCopier(Subscriber subscriber, ResultCsvWriter writer, Flushable outputSync) {
+  ResultCopier(Subscriber subscriber, ResultOutput output) {
     this.subscriber = subscriber;
-    this.writer = writer;
-    this.outputSync = outputSync;
+    this.output = output;
     this.writtenOffset = subscriber.getNextOffset();
     this.committedOffset = writtenOffset;
   }
 
-  /** Returns once the results below {@code endOffset} are written, synced and committed. */
-  void copyResults(long endOffset, ProgressReporter progress)
+  /**
+   * Copies the results below {@code endOffset}, and returns the committed position. That is below
+   * {@code endOffset} only if the output was rotated.
+   */
+  long copyResults(long endOffset, ProgressReporter progress)
       throws IOException, InterruptedException, ExecutionException {
     Future<?> commit = startCommit();
     long commitNanos = System.nanoTime();
     while (writtenOffset < endOffset) {
-      for (ResultColumns batch : subscriber.poll(COMMIT_INTERVAL)) {
-        int rowCount = Math.clamp(endOffset - writtenOffset, 0, batch.getRowCount());
-        writer.writeResults(batch, rowCount);
-        writtenOffset += rowCount;
-        progress.addCount(rowCount);
+      int rowCount = fillBuffer(endOffset - writtenOffset);
+      if (rowCount > 0 && !output.tryWriteRows(buffer.toByteArray(), writtenOffset + rowCount)) {
+        break;
       }
-      writer.flush();
+      writtenOffset += rowCount;
+      progress.addCount(rowCount);
       if (commit.isDone() && System.nanoTime() - commitNanos >= COMMIT_INTERVAL.toNanos()) {
         commit.get();
         commit = startCommit();
@@ -51,20 +56,42 @@ final class ResultCopier {
       }
     }
     commit.get();
-    outputSync.flush();
+    long deliveredOffset;
+    while ((deliveredOffset = output.confirmDelivery()) < writtenOffset) {
+      tryCommit(deliveredOffset);
+    }
     subscriber.commit(writtenOffset);
+    return writtenOffset;
+  }
+
+  /** Replaces the buffer's content with up to {@code maxRowCount} rows, and returns their count. */
+  private int fillBuffer(long maxRowCount) throws IOException, InterruptedException {
+    if (polledBatches.isEmpty()) {
+      polledBatches.addAll(subscriber.poll(COMMIT_INTERVAL));
+    }
+    buffer.reset();
+    int rowCount = 0;
+    while (!polledBatches.isEmpty() && buffer.size() < TARGET_WRITE_BYTES) {
+      ResultColumns batch = polledBatches.remove();
+      int batchRowCount = Math.clamp(maxRowCount - rowCount, 0, batch.getRowCount());
+      writer.writeResults(batch, batchRowCount);
+      writer.flush();
+      rowCount += batchRowCount;
+    }
+    return rowCount;
   }
 
   private Future<?> startCommit() {
     long offset = writtenOffset;
-    FutureTask<Long> task = new FutureTask<>(() -> tryCommit(offset));
+    FutureTask<Long> task =
+        new FutureTask<>(
+            () -> offset > committedOffset ? tryCommit(output.confirmDelivery()) : offset);
     Thread.ofVirtual().start(task);
     return task;
   }
 
-  private long tryCommit(long offset) throws IOException, InterruptedException {
+  private long tryCommit(long offset) throws InterruptedException {
     if (offset > committedOffset) {
-      outputSync.flush();
       try {
         subscriber.commit(offset);
         committedOffset = offset;

@@ -1,10 +1,13 @@
 package io.ecstream.cli.consume;
 
+import io.ecstream.cli.csv.FormulaEscaping;
 import io.ecstream.cli.csv.ResultCsvWriter;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.files.FileIdentity;
+import io.ecstream.server.files.FileLostException;
 import io.ecstream.server.files.FileSync;
+import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -14,22 +17,31 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 
 /**
- * The file of {@code consume --output}, as a stream that starts at the subscription's position.
+ * The file of {@code consume --output}, written from the subscription's position.
  *
  * <p>A killed consumer leaves rows beyond that position. Since an offset always has the same bytes,
  * writes are compared with those rows instead of repeating them, which also detects the file of
  * another cluster. Nothing is modified until they have all matched.
+ *
+ * <p>The file is rotated once its path names another file or none, or another process has changed
+ * its size. It then accepts no more rows.
  */
-final class ResultFile extends OutputStream {
+final class ResultFile implements ResultOutput, Closeable {
   private final Path file;
   private final String subscriptionName;
   private final FileChannel channel;
+  private final FileIdentity identity;
   private long completeBytes;
+  private long expectedFileBytes;
+  private volatile long writtenOffset;
 
-  private ResultFile(Path file, String subscriptionName, FileChannel channel) {
+  private ResultFile(Path file, Subscription subscription, FileChannel channel) throws IOException {
     this.file = file;
-    this.subscriptionName = subscriptionName;
+    this.subscriptionName = subscription.getName();
     this.channel = channel;
+    this.identity = new FileIdentity(file);
+    this.expectedFileBytes = channel.size();
+    this.writtenOffset = subscription.getPosition();
   }
 
   /** Opens or creates {@code file}, and locks it. */
@@ -46,7 +58,7 @@ final class ResultFile extends OutputStream {
       if (channel.tryLock() == null) {
         throw new IOException("another process is writing to %s; stop it first".formatted(file));
       }
-      ResultFile resultFile = new ResultFile(file, subscription.getName(), channel);
+      ResultFile resultFile = new ResultFile(file, subscription, channel);
       resultFile.seekPosition(subscription.getPosition(), subscription.getLag());
       FileSync.syncPath(file.toRealPath().resolveSibling("."));
       return resultFile;
@@ -77,37 +89,33 @@ final class ResultFile extends OutputStream {
     channel.position(layout.committedBytes());
     dropTornTailIfVerified();
     if (completeBytes == 0) {
-      write(ResultCsvWriter.HEADER_LINE.getBytes(StandardCharsets.UTF_8));
+      appendBytes(StandardCharsets.UTF_8.encode(ResultCsvWriter.HEADER_LINE));
+      // Synced before any row, so that the header identifies the file after a power loss.
+      channel.force(false);
     }
   }
 
   @Override
-  public void write(int value) throws IOException {
-    write(new byte[] {(byte) value});
+  public boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException {
+    if (isRotated()) {
+      return false;
+    }
+    int matchedBytes = verifyExistingRows(rows);
+    appendBytes(ByteBuffer.wrap(rows, matchedBytes, rows.length - matchedBytes));
+    if (isHeaderErased()) {
+      // A truncation raced with this write, which left at most a hole followed by these rows.
+      channel.truncate(0);
+      return false;
+    }
+    writtenOffset = nextOffset;
+    return true;
   }
 
   @Override
-  public void write(byte[] bytes, int start, int length) throws IOException {
-    int overlap = Math.clamp(completeBytes - channel.position(), 0, length);
-    if (overlap > 0) {
-      byte[] existing = Channels.newInputStream(channel).readNBytes(overlap);
-      int mismatch = Arrays.mismatch(existing, 0, existing.length, bytes, start, start + overlap);
-      if (mismatch >= 0) {
-        throw createMismatchException(
-            "it differs from the cluster's results at byte %d"
-                .formatted(channel.position() - existing.length + mismatch));
-      }
-      dropTornTailIfVerified();
-    }
-    ByteBuffer remainder = ByteBuffer.wrap(bytes, start + overlap, length - overlap);
-    while (remainder.hasRemaining()) {
-      channel.write(remainder);
-    }
-  }
-
-  /** Makes every completed write durable. Another thread may be writing. */
-  void syncFile() throws IOException {
+  public long confirmDelivery() throws IOException {
+    long offset = writtenOffset;
     channel.force(false);
+    return offset;
   }
 
   @Override
@@ -115,9 +123,52 @@ final class ResultFile extends OutputStream {
     channel.close();
   }
 
+  private boolean isRotated() throws IOException {
+    try {
+      return identity.verifyPath().size() != expectedFileBytes;
+    } catch (FileLostException _) {
+      return true;
+    }
+  }
+
+  private boolean isHeaderErased() throws IOException {
+    ByteBuffer firstByte = ByteBuffer.allocate(1);
+    return channel.read(firstByte, 0) < 1 || firstByte.get(0) == 0;
+  }
+
+  /** Returns the length of the prefix of {@code rows} that the file already holds. */
+  private int verifyExistingRows(byte[] rows) throws IOException {
+    int index = 0;
+    while (index < rows.length && channel.position() < completeBytes) {
+      long startBytes = channel.position();
+      int overlap = Math.clamp(completeBytes - startBytes, 0, rows.length - index);
+      byte[] existing = Channels.newInputStream(channel).readNBytes(overlap);
+      int mismatch = Arrays.mismatch(existing, 0, existing.length, rows, index, index + overlap);
+      if (mismatch < 0) {
+        index += overlap;
+        dropTornTailIfVerified();
+      } else if (rows[index + mismatch] == FormulaEscaping.ESCAPE_CHARACTER) {
+        // Release 0.2.0 wrote the same row without the escape character.
+        index += mismatch + 1;
+        channel.position(startBytes + mismatch);
+      } else {
+        throw createMismatchException(
+            "it differs from the cluster's results at byte %d".formatted(startBytes + mismatch));
+      }
+    }
+    return index;
+  }
+
+  private void appendBytes(ByteBuffer bytes) throws IOException {
+    while (bytes.hasRemaining()) {
+      expectedFileBytes += channel.write(bytes);
+    }
+  }
+
   private void dropTornTailIfVerified() throws IOException {
     if (channel.position() == completeBytes) {
       channel.truncate(completeBytes);
+      expectedFileBytes = completeBytes;
     }
   }
 

@@ -26,7 +26,9 @@ record ResultFileLayout(
   static ResultFileLayout scanFile(InputStream content, long position) throws IOException {
     byte[] header = content.readNBytes(HEADER.length);
     int mismatch = Arrays.mismatch(header, HEADER);
-    if (mismatch == header.length || (mismatch == 0 && header[0] == 0 && hasOnlyZeros(content))) {
+    // A power loss before the header is synced can leave zeros of exactly its length.
+    boolean isZeroedHeader = Arrays.equals(header, new byte[HEADER.length]) && content.read() < 0;
+    if (mismatch == header.length || isZeroedHeader) {
       return new ResultFileLayout(position, position, 0, 0);
     }
     if (mismatch >= 0) {
@@ -40,11 +42,6 @@ record ResultFileLayout(
     }
     return new ResultFileLayout(
         scanner.firstOffset, scanner.nextOffset, scanner.committedBytes, scanner.completeBytes);
-  }
-
-  private static boolean hasOnlyZeros(InputStream content) throws IOException {
-    byte[] block = content.readNBytes(512);
-    return Arrays.equals(block, new byte[block.length]);
   }
 
   private static final class RowScanner {

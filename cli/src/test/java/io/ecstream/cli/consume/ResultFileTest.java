@@ -17,7 +17,7 @@ class ResultFileTest {
   private static final List<String> ROWS =
       List.of(
           "0,0,0,a,10,1,0.5\n",
-          "1,0,0,\"b\n2,0,0,c,12,,0.5\n\"\"\",11,,0.5\n",
+          "1,0,0,\"'=b\n2,0,0,c,12,,0.5\n\"\"\",11,,0.5\n",
           "2,1,1,c\0,12,0,0.25\n",
           "3,1,1,d,13,0,0.125\n");
 
@@ -39,7 +39,21 @@ class ResultFileTest {
     String damaged = joinRows(1) + "1,0,0,\"" + "\0".repeat(30) + ",0.25\n" + ROWS.get(3);
 
     assertThat(continueFile(damaged, 1)).isEqualTo(joinRows(4));
-    assertThat(continueFile("\0".repeat(4096), 0)).isEqualTo(joinRows(4));
+    assertThat(continueFile("\0".repeat(joinRows(0).length()), 0)).isEqualTo(joinRows(4));
+    assertThat(continueFile(joinRows(0) + "\0".repeat(4096), 0)).isEqualTo(joinRows(4));
+  }
+
+  @Test
+  void refusesAFileThatStartsWithZeros() {
+    assertRefusal("\0".repeat(4096), 0, "not the header");
+    assertRefusal("\0".repeat(32_768) + "CD001", 0, "not the header");
+    assertRefusal("\0".repeat(4096) + ROWS.get(3), 4, "not the header");
+  }
+
+  @Test
+  void acceptsAnUncommittedRowWithAnUnescapedFormula() throws IOException {
+    assertThat(continueFile(joinRows(2).replace("'=", "="), 0))
+        .isEqualTo(joinRows(4).replace("'=", "="));
   }
 
   @Test
@@ -78,7 +92,8 @@ class ResultFileTest {
             .setLag(ROWS.size() - position)
             .build();
     try (ResultFile output = ResultFile.open(file, subscription)) {
-      output.write(String.join("", ROWS.subList(position, ROWS.size())).getBytes(UTF_8));
+      byte[] rows = String.join("", ROWS.subList(position, ROWS.size())).getBytes(UTF_8);
+      assertThat(output.tryWriteRows(rows, ROWS.size())).isTrue();
     }
     return Files.readString(file);
   }

@@ -1,0 +1,59 @@
+package io.ecstream.cli.consume;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** A pipe. A row is delivered once the reader has read it and has kept the pipe open. */
+final class PipeOutput implements ResultOutput {
+  private record Write(long endBytes, long nextOffset) {}
+
+  /** A reader that closes this soon after a read, as head does, may have discarded its buffer. */
+  private static final int CLOSE_TIMEOUT_MILLIS = 100;
+
+  private final OutputStream stream;
+  private final PipeDescriptor pipe;
+  private final Queue<Write> unconfirmedWrites = new ConcurrentLinkedQueue<>();
+  private volatile long writtenBytes;
+  private long deliveredOffset;
+
+  /** {@code stream} must write to {@code pipe} without a buffer. */
+  PipeOutput(OutputStream stream, PipeDescriptor pipe) {
+    this.stream = stream;
+    this.pipe = pipe;
+  }
+
+  @Override
+  public boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException {
+    try {
+      stream.write(rows);
+    } catch (IOException e) {
+      throw createClosedException(e);
+    }
+    long endBytes = writtenBytes + rows.length;
+    unconfirmedWrites.add(new Write(endBytes, nextOffset));
+    writtenBytes = endBytes;
+    return true;
+  }
+
+  @Override
+  public long confirmDelivery() throws IOException {
+    // writtenBytes is read first, so a concurrent write can only lower readBytes.
+    long readBytes = writtenBytes - pipe.countUnreadBytes();
+    if (pipe.awaitReaderClose(CLOSE_TIMEOUT_MILLIS)) {
+      throw createClosedException(null);
+    }
+    while (!unconfirmedWrites.isEmpty() && unconfirmedWrites.element().endBytes() <= readBytes) {
+      deliveredOffset = unconfirmedWrites.remove().nextOffset();
+    }
+    return deliveredOffset;
+  }
+
+  private static IOException createClosedException(@Nullable IOException cause) {
+    return new IOException(
+        "the reader closed the output pipe; the next run repeats the rows after the last commit",
+        cause);
+  }
+}

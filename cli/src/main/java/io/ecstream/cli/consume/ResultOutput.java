@@ -1,0 +1,16 @@
+package io.ecstream.cli.consume;
+
+import java.io.IOException;
+
+/** The destination of {@code consume}. One thread writes while another confirms. */
+interface ResultOutput {
+  /**
+   * Writes {@code rows}, which are whole lines and end before the result {@code nextOffset}.
+   *
+   * @return false if they were not written, because the output was rotated and must be reopened
+   */
+  boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException;
+
+  /** Returns the offset below which every row is delivered, and may be committed. May block. */
+  long confirmDelivery() throws IOException;
+}

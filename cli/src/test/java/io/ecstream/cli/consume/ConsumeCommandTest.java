@@ -1,0 +1,154 @@
+package io.ecstream.cli.consume;
+
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.Main;
+import io.ecstream.cli.SmallCluster;
+import io.ecstream.cli.csv.ResultCsvWriter;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rotates or closes the output of a running consume, against one real cluster. */
+@Timeout(300)
+class ConsumeCommandTest {
+  enum Rotation {
+    COPY_AND_TRUNCATE,
+    COPY_AND_REMOVE,
+    RENAME,
+    RENAME_AND_CREATE
+  }
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int ROW_COUNT = 100;
+
+  private static SmallCluster cluster;
+  private static String config;
+
+  @TempDir Path directory;
+  private long firstOffset;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) throws Exception {
+    cluster = new SmallCluster(clusterDirectory);
+    config = cluster.getConfigOption();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void discardResults() throws InterruptedException {
+    runSuccessfully("consume", config, "--until-end", "--output=/dev/null");
+    firstOffset = cluster.countEvents();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void continuesInANewFileAfterARotation(Rotation rotation) throws Exception {
+    Path file = directory.resolve("results.csv");
+    Path archive = directory.resolve("results.csv.1");
+    try (var _ =
+        JavaProcess.startCommand(directory.resolve("log"), "consume", config, "--output", file)) {
+      produceEvents();
+      awaitCommit();
+      rotateFile(rotation, file, archive);
+      produceEvents();
+      awaitCommit();
+    }
+    runSuccessfully("consume", config, "--output", file, "--until-end");
+
+    assertRows(Files.readString(archive), firstOffset);
+    assertRows(Files.readString(file), firstOffset + ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsOnlyTheRowsThatThePipeReaderTook(boolean isNamedPipe) throws Exception {
+    String output = isNamedPipe ? directory.resolve("pipe").toString() : "-";
+    if (isNamedPipe) {
+      assertThat(new ProcessBuilder("mkfifo", output).start().waitFor()).isZero();
+    }
+    produceEvents();
+
+    try (JavaProcess consume = startConsume(output)) {
+      try (InputStream pipe = openPipe(consume, output)) {
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> pipe.available() > ResultCsvWriter.HEADER_LINE.length());
+      }
+      assertThat(consume.process().waitFor()).isOne();
+    }
+    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
+
+    try (JavaProcess consume = startConsume(output);
+        InputStream pipe = openPipe(consume, output)) {
+      assertRows(new String(pipe.readAllBytes(), UTF_8), firstOffset);
+      assertThat(consume.process().waitFor()).isZero();
+    }
+    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset + ROW_COUNT);
+  }
+
+  private static void rotateFile(Rotation rotation, Path file, Path archive) throws IOException {
+    switch (rotation) {
+      case COPY_AND_TRUNCATE, COPY_AND_REMOVE -> Files.copy(file, archive);
+      case RENAME, RENAME_AND_CREATE -> Files.move(file, archive);
+    }
+    switch (rotation) {
+      case COPY_AND_TRUNCATE, RENAME_AND_CREATE -> Files.writeString(file, "");
+      case COPY_AND_REMOVE, RENAME -> Files.deleteIfExists(file);
+    }
+  }
+
+  private static JavaProcess startConsume(String output) throws IOException {
+    List<String> arguments = List.of("consume", config, "--until-end", "--output", output);
+    return new JavaProcess(
+        JavaProcess.createProcessBuilder(
+                List.of("-XX:TieredStopAtLevel=1"), Main.class.getName(), arguments)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start());
+  }
+
+  private static InputStream openPipe(JavaProcess consume, String output) throws IOException {
+    return output.equals("-") ? consume.process().getInputStream() : new FileInputStream(output);
+  }
+
+  private void produceEvents() throws IOException, InterruptedException {
+    long firstId = cluster.countEvents();
+    String content =
+        LongStream.range(firstId, firstId + ROW_COUNT)
+            .mapToObj(id -> "a," + id + ",1,1,5\n")
+            .collect(joining("", "stream,event_id,label,x,y\n", ""));
+    runSuccessfully("produce", config, Files.writeString(directory.resolve("events.csv"), content));
+  }
+
+  private static void awaitCommit() {
+    await().atMost(TIMEOUT).until(() -> cluster.getPosition("default") == cluster.countEvents());
+  }
+
+  private static void assertRows(String content, long startOffset) {
+    assertThat(content).startsWith(ResultCsvWriter.HEADER_LINE);
+    assertThat(content.lines().skip(1).map(line -> Long.valueOf(line.split(",", -1)[0])))
+        .isEqualTo(LongStream.range(startOffset, startOffset + ROW_COUNT).boxed().toList());
+  }
+}
