@@ -120,8 +120,11 @@ class DataCommandsTest {
     Path first = writeFile("first.csv", head + "different,2,1,0,0\n");
     Path second = writeFile("second.csv", head + "different,3,1,0,0\n");
 
-    for (Path file : List.of(first, second, first, second)) {
-      runSuccessfully("produce", config, file);
+    runSuccessfully("produce", config, first);
+    assertThat(runForFailure("produce", config, second)).contains("event number 3");
+    for (int runCount = 0; runCount < 2; runCount++) {
+      runSuccessfully("produce", config, "--producer-id=second", second);
+      runSuccessfully("produce", config, first);
     }
     assertThat(runForFailure("produce", config, writeFile("shorter.csv", head)))
         .contains("does not start with the 3 events", "--producer-id");

@@ -1,94 +1,108 @@
 package io.ecstream.cli.produce;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
-import java.nio.ByteBuffer;
-import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Takes events from a CSV, and describes those taken so far as a producer cursor, big-endian:
- *
- * <pre>
- * int8      format version, 1
- * byte[16]  hash of the first event
- * int64     event count
- * byte[16]  hash of that many events
- * </pre>
- */
+/** Takes events from a CSV, and compares those taken so far with an {@link InputCursor}. */
 final class InputPosition {
-  /** How an input relates to the events that a producer id has committed. */
-  enum PrefixMatch {
-    EQUAL,
-    DIFFERENT,
-    /** The input has the same first event but fewer events, so the hashes cannot be compared. */
-    SHORTER
-  }
-
-  private static final ByteString FORMAT_VERSION = ByteString.copyFrom(new byte[] {1});
-
   private final EventCsvReader reader;
   private final PrefixDigest digest = new PrefixDigest();
-  private final ByteString firstEventHash;
+  private EventChecksums checksums = EventChecksums.EMPTY;
+  private ByteString firstEventHash = ByteString.EMPTY;
   private @Nullable EventColumns untakenEvents;
 
-  /** {@code firstEvents} is the result of the first read from {@code reader}. */
-  InputPosition(EventCsvReader reader, EventColumns firstEvents) {
+  InputPosition(EventCsvReader reader) {
     this.reader = reader;
-    this.untakenEvents = firstEvents;
-    PrefixDigest firstEventDigest = new PrefixDigest();
-    firstEventDigest.addEvents(Columns.sliceEvents(firstEvents, 0, 1));
-    this.firstEventHash = firstEventDigest.computeHash();
-  }
-
-  /** Depends on the first event alone, so it survives appended rows and a corrected later line. */
-  String getDefaultProducerId() {
-    return "csv-" + HexFormat.of().formatHex(firstEventHash.toByteArray());
   }
 
   long getEventCount() {
     return digest.getEventCount();
   }
 
-  /** Returns the next 1 to {@code maxEventCount} events, or null at the end of the input. */
-  @Nullable EventColumns takeEvents(long maxEventCount) throws InterruptedException {
-    EventColumns available = untakenEvents != null ? untakenEvents : reader.readEvents();
-    if (available == null) {
-      return null;
+  /** Returns the next 1 to {@code maxEventCount} events without taking them; none at the end. */
+  List<EventColumns> peekEvents(int maxEventCount) throws InterruptedException {
+    return IntStream.range(0, Math.min(maxEventCount, loadEvents()))
+        .mapToObj(row -> Columns.sliceEvents(Objects.requireNonNull(untakenEvents), row, 1))
+        .toList();
+  }
+
+  /** Reads events unless some are untaken, and returns how many are; 0 at the end of the input. */
+  int loadEvents() throws InterruptedException {
+    if (untakenEvents == null) {
+      untakenEvents = reader.readEvents();
     }
-    int availableCount = Columns.countEvents(available);
-    int count = (int) Math.min(maxEventCount, availableCount);
+    return untakenEvents == null ? 0 : Columns.countEvents(untakenEvents);
+  }
+
+  /**
+   * Like {@link #loadEvents}, but does not count a last row without a line break.
+   *
+   * @throws CsvException if that row is the next one
+   */
+  int loadTerminatedEvents() throws InterruptedException {
+    int eventCount = loadEvents();
+    if (eventCount == 0 || reader.getUnterminatedLine() == 0) {
+      return eventCount;
+    }
+    if (eventCount == 1) {
+      throw new CsvException(
+          reader.getInputName(),
+          reader.getUnterminatedLine(),
+          "the last line has no line break, so it may be partly written; if it is complete, add the line break or pass --accept-unterminated-line");
+    }
+    return eventCount - 1;
+  }
+
+  /** Takes {@code eventCount} of the loaded events. */
+  EventColumns takeEvents(int eventCount) {
+    EventColumns available = Objects.requireNonNull(untakenEvents);
+    int remainingCount = Columns.countEvents(available) - eventCount;
     untakenEvents =
-        count < availableCount
-            ? Columns.sliceEvents(available, count, availableCount - count)
-            : null;
-    EventColumns events = Columns.sliceEvents(available, 0, count);
+        remainingCount > 0 ? Columns.sliceEvents(available, eventCount, remainingCount) : null;
+    EventColumns events = Columns.sliceEvents(available, 0, eventCount);
+    if (getEventCount() == 0) {
+      firstEventHash = PrefixDigest.hashEvents(Columns.sliceEvents(events, 0, 1));
+    }
+    checksums = checksums.addEvents(events, getEventCount());
     digest.addEvents(events);
     return events;
   }
 
-  ByteString createCursor() {
-    return getCursorPrefix()
-        .concat(ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, getEventCount())))
-        .concat(digest.computeHash());
-  }
-
-  /** Takes the first {@code eventCount} events, unless the very first contradicts the cursor. */
-  PrefixMatch skipPrefix(long eventCount, ByteString cursor) throws InterruptedException {
-    if (!cursor.startsWith(getCursorPrefix())) {
-      return PrefixMatch.DIFFERENT;
-    }
-    while (getEventCount() < eventCount) {
-      if (takeEvents(eventCount - getEventCount()) == null) {
-        return PrefixMatch.SHORTER;
+  /** Takes the events before {@code eventIndex}; returns false if the input ends before that. */
+  boolean skipToIndex(long eventIndex) throws InterruptedException {
+    while (getEventCount() < eventIndex) {
+      int loadedCount = loadEvents();
+      if (loadedCount == 0) {
+        return false;
       }
+      takeEvents((int) Math.min(loadedCount, eventIndex - getEventCount()));
     }
-    return cursor.equals(createCursor()) ? PrefixMatch.EQUAL : PrefixMatch.DIFFERENT;
+    return true;
   }
 
-  private ByteString getCursorPrefix() {
-    return FORMAT_VERSION.concat(firstEventHash);
+  ByteString createCursor() {
+    return InputCursor.encodeCursor(firstEventHash, digest, checksums);
+  }
+
+  /** Returns whether {@code cursor} describes exactly the taken events. */
+  boolean matchesCursor(ByteString cursor) {
+    InputCursor parsed = InputCursor.parseCursor(cursor);
+    return parsed == null ? getEventCount() == 0 : parsed.prefixHash().equals(digest.computeHash());
+  }
+
+  /** Returns the index of the only taken event that differs from {@code cursor}, if it is known. */
+  OptionalLong findChangedIndex(ByteString cursor) {
+    InputCursor parsed = InputCursor.parseCursor(cursor);
+    return parsed == null || parsed.checksums() == null
+        ? OptionalLong.empty()
+        : checksums.findChangedIndex(parsed.checksums(), getEventCount());
   }
 }

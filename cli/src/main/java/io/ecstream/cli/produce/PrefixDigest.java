@@ -15,12 +15,19 @@ import java.util.stream.Stream;
  * request boundaries nor on the spelling of the CSV.
  */
 final class PrefixDigest {
-  private static final int HASH_BYTES = 16;
+  static final int HASH_BYTES = 16;
+
   private static final int COLUMN_COUNT = 6;
 
   private final List<MessageDigest> columnDigests =
       Stream.generate(PrefixDigest::createDigest).limit(COLUMN_COUNT).toList();
   private long eventCount;
+
+  static ByteString hashEvents(EventColumns events) {
+    PrefixDigest digest = new PrefixDigest();
+    digest.addEvents(events);
+    return digest.computeHash();
+  }
 
   void addEvents(EventColumns events) {
     List<ByteBuffer> columns =

@@ -19,12 +19,13 @@ import picocli.CommandLine.Spec;
     description = {
       "Send the events of a CSV, exactly once.",
       "Retries refusals and failovers, and exits 0 once every event is acknowledged. Run again on"
-          + " the same input, it resumes after the committed events."
+          + " the same input, it resumes after the committed events, and fails if one of them has changed."
     })
 public final class ProduceCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConfigOption configOption;
   @Mixin private CsvOptions csvOptions;
+  @Mixin private SendOptions sendOptions;
 
   @Option(names = "--rate", paramLabel = "N", description = "Events per second. Default: no limit.")
   private double eventsPerSecond = Double.POSITIVE_INFINITY;
@@ -45,7 +46,11 @@ public final class ProduceCommand implements Callable<Integer> {
           spec.commandLine(), "--rate must be positive, found " + eventsPerSecond);
     }
     new CsvSender(
-            configOption.readConfig(), csvOptions, eventsPerSecond, spec.commandLine().getErr())
+            configOption.readConfig(),
+            csvOptions,
+            sendOptions,
+            eventsPerSecond,
+            spec.commandLine().getErr())
         .sendFile(inputFile, producerId);
     return 0;
   }

@@ -1,0 +1,65 @@
+package io.ecstream.cli.produce;
+
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.EventColumns;
+import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+
+/**
+ * Two sums of 32-bit event checksums, which locate a single changed event for an error message. If
+ * the checksum of event i changes by d, then {@code sum} changes by d and {@code weightedSum} by
+ * i*d.
+ *
+ * @param weightedSum the sum of each checksum times its event's index
+ */
+record EventChecksums(long sum, long weightedSum) {
+  static final EventChecksums EMPTY = new EventChecksums(0, 0);
+
+  private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  /** Returns these sums extended by {@code events}, whose first has index {@code firstIndex}. */
+  EventChecksums addEvents(EventColumns events, long firstIndex) {
+    int eventCount = Columns.countEvents(events);
+    ByteBuffer streamLengths = Columns.viewColumn(events.getStreamLengths());
+    ByteBuffer streamNames = Columns.viewColumn(events.getStreamNames());
+    ByteBuffer eventIds = Columns.viewColumn(events.getEventIds());
+    ByteBuffer labels = Columns.viewColumn(events.getLabels());
+    ByteBuffer weights = Columns.viewColumn(events.getSampleWeights());
+    ByteBuffer features = Columns.viewColumn(events.getFeatures());
+    int featureCount = features.remaining() / Double.BYTES / eventCount;
+    long newSum = sum;
+    long newWeightedSum = weightedSum;
+    for (int row = 0; row < eventCount; row++) {
+      long state = 1;
+      for (int remaining = streamLengths.getChar(); remaining > 0; remaining--) {
+        state = mixValue(state, streamNames.get());
+      }
+      state = mixValue(state, eventIds.getLong());
+      state = mixValue(state, labels.getLong());
+      state =
+          mixValue(state, weights.hasRemaining() ? weights.getLong() : Double.doubleToLongBits(1));
+      for (int index = 0; index < featureCount; index++) {
+        state = mixValue(state, features.getLong());
+      }
+      long checksum = (state * MULTIPLIER) >>> 32;
+      newSum += checksum;
+      newWeightedSum += (firstIndex + row) * checksum;
+    }
+    return new EventChecksums(newSum, newWeightedSum);
+  }
+
+  /** Returns the index of the event that differs, if only one of {@code eventCount} does. */
+  OptionalLong findChangedIndex(EventChecksums other, long eventCount) {
+    long difference = sum - other.sum;
+    long weightedDifference = weightedSum - other.weightedSum;
+    if (difference == 0 || weightedDifference % difference != 0) {
+      return OptionalLong.empty();
+    }
+    long index = weightedDifference / difference;
+    return index >= 0 && index < eventCount ? OptionalLong.of(index) : OptionalLong.empty();
+  }
+
+  private static long mixValue(long state, long value) {
+    return Long.rotateLeft((state ^ value) * MULTIPLIER, 29);
+  }
+}

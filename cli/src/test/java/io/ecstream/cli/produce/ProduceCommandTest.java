@@ -1,0 +1,185 @@
+package io.ecstream.cli.produce;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.SmallCluster;
+import io.ecstream.client.Event;
+import io.ecstream.client.EventColumnsBuilder;
+import io.ecstream.client.Producer;
+import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.EventColumns;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sends inputs that change between runs to one real cluster. */
+@Timeout(300)
+class ProduceCommandTest {
+  private static final String HEADER = "stream,event_id,label,x,y\n";
+
+  private static SmallCluster cluster;
+  private static String config;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) throws Exception {
+    cluster = new SmallCluster(clusterDirectory);
+    config = cluster.getConfigOption();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @AfterEach
+  void discardResults() {
+    runSuccessfully("consume", config, "--until-end");
+  }
+
+  @Test
+  void withholdsALastLineUntilItIsTerminated() throws IOException {
+    String rows = "growing,1,0,1,5\ngrowing,2,1,1,5\ngrowing,3,1,1,7";
+
+    assertThat(runForFailure("produce", config, writeInput(rows)))
+        .contains("line 4: the last line has no line break", "The first 2 events are committed");
+    assertThat(consumeEventIds()).containsExactly(1L, 2L);
+
+    runSuccessfully("produce", config, writeInput(rows + ".5\ngrowing,4,0,1,5\n"));
+    assertThat(consumeEventIds()).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void sendsAnUnterminatedLineOnceOnRequest() throws IOException {
+    Path input = writeInput("complete,1,0,1,5");
+
+    assertThat(runForFailure("produce", config, input)).contains("--accept-unterminated-line");
+    runSuccessfully("produce", config, "--accept-unterminated-line", input);
+    runSuccessfully("produce", config, input);
+
+    assertThat(consumeEventIds()).containsExactly(1L);
+  }
+
+  @Test
+  void namesTheCommittedEventThatChanged() throws IOException {
+    String rows = "changed,10,0,1,5\nchanged,20,,2,6\nchanged,30,1,1,5\n";
+    runSuccessfully("produce", config, "--rate=100", writeInput(rows));
+
+    for (String fields : List.of("20,1,2,6", "20,,-2,6", "20,,2,-6")) {
+      assertThat(runForFailure("produce", config, writeInput(rows.replace("20,,2,6", fields))))
+          .contains("event number 2 (stream 'changed', event_id 20) differs");
+    }
+    assertThat(consumeEventIds()).containsExactly(10L, 20L, 30L);
+  }
+
+  @Test
+  void recognizesAnInputWhoseLabelsWereCorrectedFromTheFirstRow() throws IOException {
+    runSuccessfully("produce", config, writeInput("labels,1,0,1,5\nlabels,2,0,1,5\n"));
+    Path corrected = writeInput("labels,1,,1,5\nlabels,2,,1,5\nlabels,3,0,1,5\n");
+
+    assertThat(runForFailure("produce", config, corrected))
+        .contains("at least one differs", "--skip-committed");
+    runSuccessfully("produce", config, "--skip-committed", corrected);
+    runSuccessfully("produce", config, corrected);
+
+    assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void recognizesAnInputWhoseFirstRowWasChangedRemovedOrInserted() throws IOException {
+    String laterRows = "first,2,0,1,5\nfirst,3,0,1,5\n";
+    runSuccessfully("produce", config, writeInput("first,1,0,1,5\n" + laterRows));
+
+    for (String rows : List.of("first,1,0,9,5\n", "", "first,0,0,1,5\nfirst,1,0,1,5\n")) {
+      assertThat(runForFailure("produce", config, writeInput(rows + laterRows)))
+          .contains("does not start with the 3 events");
+    }
+    assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void doesNotFenceTheProducerOfAnotherInputWithTheSameFirstRow() throws Exception {
+    long expectedCount = cluster.countEvents() + 2;
+    String rows = "running,1,0,1,5\nrunning,2,0,1,5\n";
+    try (JavaProcess produce =
+        JavaProcess.startCommand(directory.resolve("log"), "produce", config, "-")) {
+      try (Writer input = produce.process().outputWriter(UTF_8)) {
+        input.write(HEADER + rows);
+        input.flush();
+        await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() == expectedCount);
+
+        runForFailure("produce", config, writeInput("running,1,0,1,5\nrunning,8,0,1,5\n"));
+        runSuccessfully("produce", config, writeInput(rows));
+        input.write("running,3,0,1,5\n");
+      }
+      assertThat(produce.process().waitFor()).isZero();
+    }
+
+    assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void resumesVersion1CursorsUnderSuffixedIds() throws Exception {
+    commitWithVersion1Cursor("", 1, 2, 3);
+    commitWithVersion1Cursor("-2", 1, 4);
+
+    runSuccessfully("produce", config, writeInput("old,1,1,1,5\nold,4,1,1,5\nold,5,1,1,5\n"));
+    runSuccessfully("produce", config, writeInput("old,1,1,1,5\nold,2,1,1,5\nold,3,1,1,5\n"));
+    runForFailure("produce", config, writeInput("old,1,,1,5\nold,2,1,1,5\nold,3,1,1,5\n"));
+
+    assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L, 1L, 4L, 5L);
+  }
+
+  private static void commitWithVersion1Cursor(String idSuffix, long... eventIds) throws Exception {
+    EventColumnsBuilder builder = new EventColumnsBuilder();
+    for (long eventId : eventIds) {
+      builder.addEvent(new Event("old", eventId, 1, 1, new double[] {1, 5}));
+    }
+    EventColumns events = builder.takeColumns();
+    String firstHash = formatHash(Columns.sliceEvents(events, 0, 1));
+    String cursor = "01%s%016x%s".formatted(firstHash, eventIds.length, formatHash(events));
+    try (Producer producer =
+        Producer.open(
+            ClientConfigs.create(cluster.getCluster().getConfig()),
+            "csv-" + firstHash + idSuffix)) {
+      producer.send(events, ByteString.fromHex(cursor)).get();
+    }
+  }
+
+  private static String formatHash(EventColumns events) {
+    PrefixDigest digest = new PrefixDigest();
+    digest.addEvents(events);
+    return HexFormat.of().formatHex(digest.computeHash().toByteArray());
+  }
+
+  private static List<Long> consumeEventIds() {
+    return runSuccessfully("consume", config, "--until-end")
+        .output()
+        .lines()
+        .skip(1)
+        .map(line -> Long.valueOf(line.split(",", -1)[4]))
+        .toList();
+  }
+
+  private Path writeInput(String rows) throws IOException {
+    return Files.writeString(directory.resolve("events.csv"), HEADER + rows);
+  }
+}

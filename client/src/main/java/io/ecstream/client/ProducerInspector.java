@@ -1,0 +1,49 @@
+package io.ecstream.client;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.v1.GetJobRequest;
+import io.ecstream.protocol.v1.IngestGrpc;
+import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.protocol.v1.OpenProducerRequest;
+import io.ecstream.protocol.v1.OpenProducerResponse;
+
+/** Reads the state of producer ids without creating them or fencing an instance. Thread-safe. */
+public final class ProducerInspector implements AutoCloseable {
+  /** What {@code producerId} has committed; sequence 0 and an empty cursor if it is unused. */
+  public record CommittedState(String producerId, long committedSequence, ByteString cursor) {}
+
+  /** The largest uint64. With this expected_epoch, OpenProducer only reports the state. */
+  private static final long UNREACHABLE_EPOCH = -1;
+
+  private final NodeChannels channels;
+  private final UnaryCaller caller;
+
+  public ProducerInspector(ClientConfig config) {
+    this.channels = new NodeChannels("source", config.sourceAddresses(), config);
+    this.caller = new UnaryCaller(channels, config.timeout(), 0);
+  }
+
+  public JobDescription fetchJob() throws InterruptedException {
+    return caller.callMethod(IngestGrpc.getGetJobMethod(), GetJobRequest.getDefaultInstance());
+  }
+
+  /**
+   * A running instance can commit more afterwards, so resume only from an open {@link Producer}.
+   */
+  public CommittedState fetchState(String producerId) throws InterruptedException {
+    OpenProducerResponse response =
+        caller.callMethod(
+            IngestGrpc.getOpenProducerMethod(),
+            OpenProducerRequest.newBuilder()
+                .setProducerId(producerId)
+                .setOwnerToken(UnaryCaller.createToken())
+                .setExpectedEpoch(UNREACHABLE_EPOCH)
+                .build());
+    return new CommittedState(producerId, response.getCommittedSequence(), response.getCursor());
+  }
+
+  @Override
+  public void close() {
+    channels.close();
+  }
+}

@@ -1,0 +1,39 @@
+# Files that change under produce and consume
+
+## Problem
+
+In 0.2.0, `produce` took a file with a changed committed row for another file: 3,000 rows became 5,000
+events, with exit code 0. It committed 715.5 as 7 from a partly written line. `consume` committed rows
+into a truncated or unlinked file, and into a pipe that nobody read.
+
+## Recognizing an input
+
+| Identity | Assessment |
+| --- | --- |
+| Path or inode | Lost by a copy, compression or a pipe; reused by the next day's export |
+| The first event (0.2.0) | A corrected first row gives a new id, and everything is sent again |
+| Its stream and `event_id` | Files whose ids restart at 1 collide, and parallel runs fence each other |
+| A hash of every committed row | Exact, but the metadata grows with the events |
+| The first event without label and weight, and an alias for the second (chosen) | Costs a second producer id per input. Misses an input whose first two rows both differ beyond their labels, such as a sliding window |
+
+Content cannot distinguish a changed file from another file with the same first row, so both fail, and
+the user chooses. The comparison precedes opening the id, because opening fences. `OpenProducer` with an
+unreachable `expected_epoch` already returns the state, so no call was added.
+
+Two 8-byte sums in the cursor locate one changed event exactly. Prefix hashes at intervals would also
+bound several changes, but only to a range, and would enlarge the cursor of every request.
+
+## A last line without a line break
+
+RFC 4180 allows it, but its bytes equal those of a partly written line. Waiting for the file to grow
+misses a slow writer and a copy. Withholding the line with exit code 0 silently drops the last event of
+a complete file. So `produce` withholds it and exits 1: a committed cut value cannot be undone.
+
+## Output
+
+Each write of whole rows is preceded by a `stat` of the path, and followed by a read of the first byte,
+which detects a truncation between the two. Rows that arrive between another program's copy and its
+truncation cannot be saved; a rename has no such interval.
+
+For a pipe, `FIONREAD` gives the unread bytes. That alone is insufficient: `head` reads a block and
+discards most of it. So a row counts only if the reader has the pipe open 100 ms after reading it.
