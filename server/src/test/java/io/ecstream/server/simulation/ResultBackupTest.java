@@ -2,8 +2,11 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.storage.Disk;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +65,35 @@ final class ResultBackupTest {
     sink.start();
 
     run.consumeAllResults();
+  }
+
+  @Test
+  void restoresTheResultsThatFollowAGapInTheLastCopy() throws IOException {
+    ScriptedRun run = retainResults(1, ScriptedRun.createNodes(2));
+    run.destroyNode(run.cluster.getNode("sink-0"));
+    run.finishInput();
+    waitForAllResults(run, "source-0");
+    SimulatedNode source = run.cluster.getNode("source-0");
+    source.crash();
+    source.markDamaged();
+    for (String fileName : source.getDisk().listFiles()) {
+      if (fileName.startsWith("result")) {
+        // Damages the first record after the header block.
+        source.getDisk().flipBit(fileName, Disk.BLOCK_BYTES * Byte.SIZE);
+      }
+    }
+    run.destroyNode(run.cluster.getNode("sink-1"));
+
+    run.cluster.getAllNodes().forEach(SimulatedNode::start);
+
+    List<Long> offsets = listRetainedOffsets(run);
+    List<Long> intactOffsets = offsets.stream().filter(source.resultTracker::isHeld).toList();
+    assertThat(intactOffsets).isNotEmpty().hasSizeLessThan(offsets.size());
+    for (SimulatedNode sink : run.cluster.getNodes(NodeRole.SINK)) {
+      run.waitUntil(
+          "the intact results on " + sink,
+          () -> intactOffsets.stream().allMatch(sink.resultTracker::isHeld));
+    }
   }
 
   @ParameterizedTest
@@ -129,13 +161,17 @@ final class ResultBackupTest {
 
   /** Waits until {@code nodeId} has synced the retained result of every event committed so far. */
   private static void waitForAllResults(ScriptedRun run, String nodeId) {
-    long retainedOffset = run.cluster.history.getState().getSubscriptions().getRetainedOffset();
-    List<Long> offsets =
-        run.cluster.history.getExpectedResults().getResultsFrom(retainedOffset).stream()
-            .map(batch -> batch.getFirstOffset())
-            .toList();
+    List<Long> offsets = listRetainedOffsets(run);
     run.waitUntil(
         "the results on " + nodeId,
         () -> offsets.stream().allMatch(run.cluster.getNode(nodeId).resultTracker::isHeld));
+  }
+
+  /** Returns the first offset of each micro-batch whose results are retained. */
+  private static List<Long> listRetainedOffsets(ScriptedRun run) {
+    long retainedOffset = run.cluster.history.getState().getSubscriptions().getRetainedOffset();
+    return run.cluster.history.getExpectedResults().getResultsFrom(retainedOffset).stream()
+        .map(ResultBatch::getFirstOffset)
+        .toList();
   }
 }
