@@ -29,6 +29,7 @@ final class MetadataFollower {
   /** The count that the node could have reached since the preceding stall check. */
   private long dueCount;
 
+  private long repeatCount;
   private boolean hasState;
 
   MetadataFollower(
@@ -42,22 +43,30 @@ final class MetadataFollower {
     this.snapshotSupplier = snapshotSupplier;
   }
 
-  /** Sends at least one message in answer. */
+  /**
+   * Sends at least one message in answer. It repeats nothing until the node has received a message
+   * that followed the last repeat; on a slow link, repeats would otherwise cause further stalls.
+   */
   void answerRequest(FollowMetadata request, long nowNanos) {
     long appliedCount = request.getAppliedCount();
     lastRequestNanos = nowNanos;
     hasState = !request.getNeedsSnapshot();
-    boolean isStalled = hasState && detectStall(appliedCount, nowNanos);
+    boolean mayRepeat = request.getReceivedRepeatCount() == repeatCount;
+    boolean isStalled = hasState && detectStall(appliedCount, nowNanos) && mayRepeat;
     sentCount = isStalled ? appliedCount : Math.max(sentCount, appliedCount);
 
     boolean needsSnapshot =
         hasState
             ? isStalled && appliedCount < tail.getStartCount()
             : appliedCount <= tail.getEndCount();
-    if (needsSnapshot && snapshotInterval.tryRestart(nowNanos)) {
+    boolean sendsSnapshot = needsSnapshot && mayRepeat && snapshotInterval.tryRestart(nowNanos);
+    if (sendsSnapshot) {
       sendSnapshot();
     } else if (!pushEntries(nowNanos)) {
       sendEntries(tail.readEntries(appliedCount, 0));
+    }
+    if (sendsSnapshot || isStalled) {
+      repeatCount++;
     }
   }
 
@@ -95,6 +104,10 @@ final class MetadataFollower {
   }
 
   private boolean sendEntries(MetadataEntries entries) {
-    return network.send(nodeId, NodeMessage.newBuilder().setMetadataEntries(entries).build());
+    return network.send(
+        nodeId,
+        NodeMessage.newBuilder()
+            .setMetadataEntries(entries.toBuilder().setRepeatCount(repeatCount))
+            .build());
   }
 }

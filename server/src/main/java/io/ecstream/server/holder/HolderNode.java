@@ -57,7 +57,7 @@ public final class HolderNode {
     peers.recordMessage(senderId);
     liveness.recordMessage(senderId, environment.getNanoTime());
     switch (message.getKindCase()) {
-      case METADATA_ENTRIES -> replica.handleEntries(message.getMetadataEntries());
+      case METADATA_ENTRIES -> replica.handleEntries(senderId, message.getMetadataEntries());
       case METADATA_SNAPSHOT -> replica.handleSnapshot(message.getMetadataSnapshot());
       case STORE_RECORD -> holder.handleStoreRecord(senderId, message.getStoreRecord());
       case FETCH_RECORD -> holder.handleFetchRecord(senderId, message.getFetchRecord().getId());

@@ -12,7 +12,9 @@ import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.Gauge;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -41,6 +43,7 @@ public final class MetadataReplica {
   private final Queue<MetadataEntries> earlyEntries =
       new PriorityQueue<>(Comparator.comparingLong(MetadataEntries::getAppliedCount));
 
+  private final Map<String, Long> repeatCountsByController = new HashMap<>();
   private MetadataState state = new MetadataState();
   private boolean hasSnapshot;
   private long lastContactNanos;
@@ -92,7 +95,8 @@ public final class MetadataReplica {
     commandChannel.submitCommand(command.build(), completion);
   }
 
-  public void handleEntries(MetadataEntries entries) {
+  public void handleEntries(String controllerId, MetadataEntries entries) {
+    repeatCountsByController.put(controllerId, entries.getRepeatCount());
     if (!hasSnapshot) {
       return;
     }
@@ -141,14 +145,14 @@ public final class MetadataReplica {
 
   private void followControllers(long nowNanos) {
     long appliedCount = hasSnapshot ? state.getAppliedCount() : historyGuard.getRecordedCount();
-    NodeMessage message =
-        NodeMessage.newBuilder()
-            .setFollowMetadata(
-                FollowMetadata.newBuilder()
-                    .setAppliedCount(appliedCount)
-                    .setNeedsSnapshot(!hasSnapshot))
-            .build();
-    controllerIds.forEach(controllerId -> environment.getNetwork().send(controllerId, message));
+    FollowMetadata.Builder request =
+        FollowMetadata.newBuilder().setAppliedCount(appliedCount).setNeedsSnapshot(!hasSnapshot);
+    for (String controllerId : controllerIds) {
+      request.setReceivedRepeatCount(repeatCountsByController.getOrDefault(controllerId, 0L));
+      environment
+          .getNetwork()
+          .send(controllerId, NodeMessage.newBuilder().setFollowMetadata(request).build());
+    }
     if (nowNanos - lastContactNanos > SILENCE_WARNING_NANOS
         && warningInterval.tryRestart(nowNanos)) {
       LOGGER.warn(

@@ -53,7 +53,8 @@ class ControllerRoleTest {
     assertThat(network.takeMessages(SOURCE_ID))
         .singleElement()
         .extracting(NodeMessage::getMetadataEntries)
-        .isEqualTo(MetadataEntries.newBuilder().addAllProposals(proposals).build());
+        .isEqualTo(
+            MetadataEntries.newBuilder().addAllProposals(proposals).setRepeatCount(1).build());
   }
 
   @Test
@@ -71,6 +72,9 @@ class ControllerRoleTest {
         .isEqualTo(position.build());
     assertThat(sendFollowRequest(1, false).getFirst().getMetadataEntries())
         .isEqualTo(position.addProposals(lostProposal).build());
+    assertThat(sendFollowRequest(1, false).getFirst().getMetadataEntries())
+        .as("the answer while the repeat is in flight")
+        .isEqualTo(position.clearProposals().setRepeatCount(1).build());
   }
 
   @Test
