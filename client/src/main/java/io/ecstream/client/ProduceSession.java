@@ -5,21 +5,23 @@ import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.grpc.Status;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drives a producer's requests to their commit: it chooses the source, and resends after a refusal
- * or a failover. Runs on the I/O thread; journal/client-failover.md gives the reasons.
+ * Drives a producer's requests to their commit: it sends to the source that {@link SourceSelector}
+ * chooses, and resends after a refusal or a failover. Runs on the I/O thread;
+ * journal/client-failover.md gives the reasons.
  *
  * <ul>
  *   <li>Refusal: wait until the call has answered everything, back off, then probe with the first
  *       uncommitted request.
  *   <li>The source failed, is silent or unhealthy, or commits nothing: resend to a usable source.
  *       If there is none, stay.
- *   <li>The preferred source has been usable for a while: stop sending, and move back once nothing
- *       is in flight, so that nothing is sent twice.
+ *   <li>The source is slow, or the preferred one has been usable for a while: stop sending, and
+ *       move once nothing is in flight, so that nothing is sent twice.
  * </ul>
  */
 final class ProduceSession implements SourceStream.Listener, SendWindow.Listener {
@@ -29,15 +31,13 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
   private static final int MAX_STALL_DOUBLINGS = 5;
   private static final long MIN_REFUSAL_BACKOFF_MILLIS = 10;
   private static final long MAX_REFUSAL_BACKOFF_MILLIS = 100;
-  private static final long RETURN_DELAY_MILLIS = 3_000;
 
   private final NodeChannels channels;
   private final String producerId;
   private final SendWindow window;
   private final RequestPipeline pipeline;
   private final List<SourceStream> streams;
-  private final SourceStream preferredStream;
-  private SourceStream activeStream;
+  private final SourceSelector selector;
   private int unansweredCount;
   private boolean isRefused;
   private long refusalBackoffMillis;
@@ -67,8 +67,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
         IntStream.range(0, channels.getNodeCount())
             .mapToObj(index -> new SourceStream(channels, index, this))
             .toList();
-    this.preferredStream = streams.get(preferredIndex);
-    this.activeStream = preferredStream;
+    this.selector = new SourceSelector(streams, preferredIndex);
   }
 
   SendWindow getWindow() {
@@ -129,7 +128,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
 
   @Override
   public void onResponse(SourceStream stream, ProduceResponse response) {
-    if (!stream.equals(activeStream)) {
+    if (!stream.equals(selector.getActiveStream())) {
       return;
     }
     unansweredCount--;
@@ -144,7 +143,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
 
   @Override
   public void onClosed(SourceStream stream, Status closeStatus) {
-    if (!stream.equals(activeStream)) {
+    if (!stream.equals(selector.getActiveStream())) {
       return;
     }
     status = status.withProblem(stream.describeProblem());
@@ -197,6 +196,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
   }
 
   private void handleRefusal(ProduceResponse response) {
+    selector.clearLag();
     // The later refusals of a call only follow from its first.
     status = status.withRefusal(isRefused ? status.problem() : "refused: " + response.getMessage());
     if (!isRefused) {
@@ -215,26 +215,20 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
         STALL_TIMEOUT_MILLIS << Math.min(failoverCountSinceCommit, MAX_STALL_DOUBLINGS);
     boolean isStalled =
         !pipeline.isEmpty() && channels.getClockMillis() - lastProgressMillis >= stallTimeoutMillis;
-    if (!isStalled && (activeStream.isUsable() || activeStream.isStarting())) {
-      return;
-    }
-    // The last candidate is the active source itself: a new call recovers a lost response.
-    for (int step = 1; step <= streams.size(); step++) {
-      SourceStream candidate = streams.get((activeStream.getNodeIndex() + step) % streams.size());
-      if (candidate.isUsable()
-          || (candidate.isResponsive() && !activeStream.isResponsive() && isStalled)) {
-        failOver(candidate);
-        return;
-      }
-    }
-    if (isStalled && refusalBackoffMillis == 0) {
-      status = status.withProblem(activeStream.describeProblem());
+    selector.checkLag(
+        status.committedSequence(), pipeline.getEndSequence(), channels.getClockMillis());
+    Optional<SourceStream> target =
+        selector.findFailoverTarget(isStalled, channels.getClockMillis());
+    if (target.isPresent()) {
+      failOver(target.get());
+    } else if (isStalled && refusalBackoffMillis == 0) {
+      status = status.withProblem(selector.getActiveStream().describeProblem());
     }
   }
 
   private void failOver(SourceStream target) {
     if (refusalBackoffMillis == 0) {
-      String problem = activeStream.describeProblem();
+      String problem = selector.getActiveStream().describeProblem();
       LOGGER.info(
           "Producer '{}' resends to {} after {}",
           producerId,
@@ -245,8 +239,9 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
     if (!pipeline.isEmpty() && failoverCountSinceCommit++ > 0) {
       pipeline.startProbing();
     }
-    activeStream.cancelCall();
-    activeStream = target;
+    SourceStream previousStream = selector.getActiveStream();
+    selector.selectStream(target, channels.getClockMillis());
+    previousStream.cancelCall();
     lastProgressMillis = channels.getClockMillis();
     restartCall();
   }
@@ -264,16 +259,16 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
       }
       restartCall();
     }
-    if (!activeStream.equals(preferredStream)
-        && preferredStream.getUsableMillis() >= RETURN_DELAY_MILLIS) {
+    Optional<SourceStream> target = selector.findMoveTarget(channels.getClockMillis());
+    if (target.isPresent()) {
       if (unansweredCount > 0) {
         return;
       }
-      activeStream = preferredStream;
+      selector.selectStream(target.get(), channels.getClockMillis());
       restartCall();
     }
-    while (pipeline.canSend() && activeStream.isWritable()) {
-      activeStream.sendRequest(pipeline.takeNextMessage());
+    while (pipeline.canSend() && selector.getActiveStream().isWritable()) {
+      selector.getActiveStream().sendRequest(pipeline.takeNextMessage());
       unansweredCount++;
     }
   }

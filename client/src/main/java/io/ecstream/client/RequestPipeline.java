@@ -21,6 +21,7 @@ final class RequestPipeline {
   private final Deque<PendingRequest> sentRequests = new ArrayDeque<>();
   private final Deque<PendingRequest> unsentRequests = new ArrayDeque<>();
   private long sentBytes;
+  private long endSequence;
   private int sentRequestLimit = MAX_SENT_REQUESTS;
 
   RequestPipeline(long maxSentBytes) {
@@ -29,6 +30,12 @@ final class RequestPipeline {
 
   void addRequests(List<PendingRequest> requests) {
     unsentRequests.addAll(requests);
+    requests.forEach(request -> endSequence = request.getEndSequence());
+  }
+
+  /** Returns the sequence that follows the last request that was added. */
+  long getEndSequence() {
+    return endSequence;
   }
 
   boolean isEmpty() {

@@ -60,11 +60,13 @@ final class SourceStream {
     return hasResponded && getSilenceMillis() < NodeChannels.SILENCE_TIMEOUT_MILLIS;
   }
 
-  /** Returns whether the call is new and has had too little time to respond. */
-  boolean isStarting() {
-    return call != null
-        && !hasResponded
-        && getSilenceMillis() < NodeChannels.SILENCE_TIMEOUT_MILLIS;
+  boolean isOpen() {
+    return call != null;
+  }
+
+  /** Returns whether the call is new or silent, for less than {@code timeoutMillis}. */
+  boolean isResponsePending(long timeoutMillis) {
+    return isOpen() && !isResponsive() && getSilenceMillis() < timeoutMillis;
   }
 
   long getUsableMillis() {

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.AdaptiveTimeout;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one Subscribe call open, and moves it to another sink at the same offset when it fails, is
- * silent or reports that it is unhealthy. Runs on the I/O thread.
+ * silent, lags or reports that it is unhealthy. Runs on the I/O thread.
  *
  * <p>The next response is requested only while the queue is not full, so gRPC flow control holds
  * back the sink. Silence counts only while a response is requested.
@@ -27,11 +28,14 @@ final class SubscribeSession {
   private static final long REOPEN_DELAY_MILLIS = 20;
   private static final int MAX_SILENCE_DOUBLINGS = 3;
   private static final long BACKOFF_RESET_MILLIS = 3_000;
+  private static final long MIN_LAG_TIMEOUT_MILLIS = 400;
 
   private final NodeChannels channels;
   private final ResultQueue queue;
   private final SubscribeRequest.Builder request;
   private final CompletableFuture<Long> firstOffset = new CompletableFuture<>();
+  private final AdaptiveTimeout lagTimeout = new AdaptiveTimeout(MIN_LAG_TIMEOUT_MILLIS, 3, 10_000);
+  private final LagMeter lagMeter = new LagMeter();
   private @Nullable ClientCall<SubscribeRequest, SubscribeResponse> call;
   private int nodeIndex;
   private boolean isAwaitingResponse;
@@ -136,6 +140,7 @@ final class SubscribeSession {
     var newCall =
         channels.createCall(nodeIndex, ResultsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
     call = newCall;
+    lagMeter.clearTarget();
     openedMillis = channels.getClockMillis();
     newCall.start(new CallListener(newCall), new Metadata());
     newCall.sendMessage(request.build());
@@ -155,6 +160,7 @@ final class SubscribeSession {
     isAwaitingResponse = false;
     if (response.getIsHealthy() || response.getBatchesCount() > 0) {
       acceptResponse(response);
+      checkLag(response);
     } else if (channels.getClockMillis() - openedMillis >= NodeChannels.SILENCE_TIMEOUT_MILLIS
         && hasAlternative()) {
       switchSink("reports that it cannot make progress");
@@ -162,6 +168,23 @@ final class SubscribeSession {
       problem = channels.describeNode(nodeIndex) + ": reports that it cannot make progress";
     }
     requestResponse();
+  }
+
+  /**
+   * Leaves a sink that delivers more slowly than events commit, unless the application is the
+   * cause.
+   */
+  private void checkLag(SubscribeResponse response) {
+    long nowMillis = channels.getClockMillis();
+    if (queue.isFull() || isStopped) {
+      lagMeter.clearTarget();
+    } else if (lagMeter.measureLagMillis(
+                request.getFirstOffset(), response.getEndOffset(), nowMillis)
+            >= lagTimeout.getTimeout(nowMillis)
+        && hasAlternative()) {
+      lagTimeout.recordExpiry(nowMillis);
+      switchSink("results lag behind the commits");
+    }
   }
 
   private void acceptResponse(SubscribeResponse response) {

@@ -34,6 +34,10 @@ final class FakeSink extends FakeNode {
   final AtomicLong sentEventCount = new AtomicLong();
   volatile CompletableFuture<Boolean> subscribeGate = CompletableFuture.completedFuture(true);
   volatile long endOffset;
+
+  /** Committed events whose results this sink lacks. */
+  volatile long pendingEventCount;
+
   volatile long position;
   volatile long retainedOffset;
   volatile long skippedOffset = -1;
@@ -69,7 +73,7 @@ final class FakeSink extends FakeNode {
       ResultBatch batch = createBatch(offset.get());
       sentEventCount.addAndGet(Columns.countEvents(batch.getEvents()));
       offset.addAndGet(Columns.countEvents(batch.getEvents()));
-      response.addBatches(batch);
+      response.addBatches(batch).setEndOffset(endOffset + pendingEventCount);
     }
     if (responses.isReady()) {
       responses.onNext(response.setNextOffset(offset.get()).build());

@@ -10,6 +10,8 @@ import io.ecstream.protocol.v1.ProduceResponse;
 import io.grpc.BindableService;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves Ingest from a {@link FakeOrder}, with switchable faults. */
@@ -26,6 +28,9 @@ final class FakeSource extends FakeNode {
 
   /** Requests are committed, but not answered. */
   volatile boolean losesResponses;
+
+  /** Each call handles one request per heartbeat. */
+  volatile boolean isSlow;
 
   private final FakeOrder order;
 
@@ -87,16 +92,24 @@ final class FakeSource extends FakeNode {
 
     @Override
     public StreamObserver<ProduceRequest> produce(StreamObserver<ProduceResponse> responses) {
+      Queue<ProduceRequest> delayedRequests = new ConcurrentLinkedQueue<>();
       repeatDuringCall(
           responses,
           25,
-          () ->
-              sendResponse(
-                  responses, ProduceResponse.newBuilder().setIsHealthy(isHealthy).build()));
+          () -> {
+            sendResponse(responses, ProduceResponse.newBuilder().setIsHealthy(isHealthy).build());
+            if (!delayedRequests.isEmpty()) {
+              handleRequest(delayedRequests.remove(), responses);
+            }
+          });
       return new StreamObserver<>() {
         @Override
         public void onNext(ProduceRequest request) {
-          handleRequest(request, responses);
+          if (isSlow) {
+            delayedRequests.add(request);
+          } else {
+            handleRequest(request, responses);
+          }
         }
 
         @Override

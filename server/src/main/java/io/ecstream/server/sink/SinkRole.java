@@ -126,7 +126,12 @@ public final class SinkRole implements Role {
       store.poll(state.getSubscriptions().getRetainedOffset(), nowNanos);
       driver.poll(state.getOrder(), nowNanos);
       Checkpoint position = driver.getPosition();
-      feeds.poll(state.getSubscriptions(), canProduceResults(), position.getNextOffset(), nowNanos);
+      feeds.poll(
+          state.getSubscriptions(),
+          canProduceResults(),
+          position.getNextOffset(),
+          state.getOrder().getNextOffset(),
+          nowNanos);
       requests.answerExports(position);
       repair.poll(driver.getComputedOffset(), nowNanos);
       reporter.poll(position, store, nowNanos);

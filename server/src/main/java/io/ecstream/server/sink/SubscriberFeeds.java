@@ -18,6 +18,7 @@ final class SubscriberFeeds {
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval = new Interval(20);
     long nextOffset;
+    long endOffset;
     boolean isReading;
 
     Feed(String subscription, long nextOffset, ResponseStream<SubscribeResponse> stream) {
@@ -42,7 +43,11 @@ final class SubscriberFeeds {
 
   /** A feed at a gap below {@code computedOffset} reports this sink as unhealthy. */
   void poll(
-      SubscriptionTable subscriptions, boolean isHealthy, long computedOffset, long nowNanos) {
+      SubscriptionTable subscriptions,
+      boolean isHealthy,
+      long computedOffset,
+      long endOffset,
+      long nowNanos) {
     feeds.removeIf(feed -> feed.stream.isClosed());
     for (Feed feed : feeds) {
       if (subscriptions.findPosition(feed.subscription).isEmpty()) {
@@ -53,6 +58,7 @@ final class SubscriberFeeds {
                 "offset %d is released: every subscription has consumed up to offset %d"
                     .formatted(feed.nextOffset, subscriptions.getRetainedOffset())));
       } else {
+        feed.endOffset = endOffset;
         sendResults(feed, nowNanos);
         lostResults.findError(feed.nextOffset).ifPresent(feed.stream::close);
         if (feed.stream.isReady() && feed.heartbeatInterval.tryRestart(nowNanos)) {
@@ -85,6 +91,6 @@ final class SubscriberFeeds {
       response.setBatches(0, Columns.sliceResults(batches.getFirst(), feed.nextOffset));
     }
     feed.nextOffset = ResultStore.getEndOffset(batches.getLast());
-    feed.stream.send(response.setNextOffset(feed.nextOffset).build());
+    feed.stream.send(response.setNextOffset(feed.nextOffset).setEndOffset(feed.endOffset).build());
   }
 }
