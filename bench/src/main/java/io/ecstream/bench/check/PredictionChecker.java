@@ -49,7 +49,7 @@ final class PredictionChecker {
 
   private void checkAttributes(ResultBatch batch, long[] eventIds, BitSet wrongRows) {
     EventColumns expected =
-        EventGenerator.generateAttributes(workload, row -> eventIds[row], eventIds.length);
+        EventGenerator.generateEvents(workload, eventIds).toBuilder().clearFeatures().build();
     if (expected.equals(batch.getEvents())) {
       return;
     }

@@ -38,7 +38,7 @@ final class ReferenceChain {
     ByteBuffer labels = LittleEndian.allocateBytes(eventIds.length * Double.BYTES);
     int labelledCount = 0;
     for (long eventId : eventIds) {
-      double label = workload.getLabel(eventId);
+      double label = workload.getLabel(workload.getRowIndex(eventId));
       if (!Double.isNaN(label)) {
         labels.putDouble(label);
         labelledIds[labelledCount++] = eventId;

@@ -93,7 +93,8 @@ public record Benchmark(LoadSpec load, Consumer<String> progress) {
       Job job, LoadTarget target, ResourceMonitor resources, TimedTask faultTask)
       throws ExecutionException, InterruptedException {
     LoadRun run =
-        new LoadRun(load, new Workload(job, load.seed(), load.labelShare()), target, progress);
+        new LoadRun(
+            load, new Workload(job, load.data(), load.seed(), load.labelShare()), target, progress);
     RunClock clock = run.startClock();
     try (TaskGroup faults = new TaskGroup();
         TaskGroup sampling = new TaskGroup()) {

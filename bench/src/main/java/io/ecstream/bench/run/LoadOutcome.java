@@ -51,6 +51,7 @@ record LoadOutcome(
     report.putFigure("max_ack_gap_ms", producers.getTimeline().getMaxGapMillis(0, Long.MAX_VALUE));
     report.putFigure("offered_events_per_second", Math.round(spec.eventsPerSecond()));
     report.putFigure("duration_seconds", spec.duration().toMillis() / 1e3);
+    report.putFigure("data", spec.data().getName());
     report.putFigure("label_share", spec.labelShare());
     report.putFigure("producer_count", spec.producerCount());
     report.putFigure("request_events", spec.requestEvents());

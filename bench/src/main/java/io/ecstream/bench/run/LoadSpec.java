@@ -1,5 +1,6 @@
 package io.ecstream.bench.run;
 
+import io.ecstream.bench.workload.Dataset;
 import io.ecstream.bench.workload.SendSchedule;
 import java.time.Duration;
 
@@ -11,6 +12,7 @@ import java.time.Duration;
  * @param sendInterval the time between requests that are not full
  */
 public record LoadSpec(
+    Dataset data,
     double eventsPerSecond,
     Duration warmUp,
     Duration duration,

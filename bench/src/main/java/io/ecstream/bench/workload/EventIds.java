@@ -21,6 +21,17 @@ public final class EventIds {
     return eventId & ((1L << SEQUENCE_BITS) - 1);
   }
 
+  /**
+   * Returns the index, at most {@code limit}, at which the consecutive ids from {@code start} end.
+   */
+  public static int findConsecutiveEnd(long[] eventIds, int start, int limit) {
+    int end = start + 1;
+    while (end < limit && eventIds[end] == eventIds[end - 1] + 1) {
+      end++;
+    }
+    return end;
+  }
+
   public static long[] readEventIds(ResultBatch batch) {
     long[] eventIds = new long[Columns.countEvents(batch.getEvents())];
     Columns.viewColumn(batch.getEvents().getEventIds()).asLongBuffer().get(eventIds);

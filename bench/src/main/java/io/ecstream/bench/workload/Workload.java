@@ -1,138 +1,124 @@
 package io.ecstream.bench.workload;
 
-import io.ecstream.core.model.Feature;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Job;
-import java.util.List;
+import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.EventColumns;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /**
- * Synthetic events as a pure function of a seed and an event id, so that a checker can regenerate
- * any row instead of storing it. Thread-safe.
+ * Events as a pure function of a seed and an event id, so that a checker stores nothing about the
+ * events that were sent. Thread-safe.
  *
- * <p>A standardized row is {@code c * A[a..] + B[b..]}, where A and B are seeded Gaussian tables.
- * The window indexes a and b and the factor c are disjoint bit fields of a bijective hash of the
- * event id, so no two events have the same row. That costs one multiply-add per feature, and the
- * margin of the hidden model that draws the labels is two table look-ups.
+ * <p>The rows come from a pool that is built once. Each producer cycles through it from its own
+ * start index, so the columns of a request are views of the pool. The pool's row count is prime, so
+ * request boundaries differ in every cycle.
  */
 public final class Workload {
-  private static final int WINDOW_BITS = 13;
-  private static final int WINDOW_COUNT = 1 << WINDOW_BITS;
-  private static final int FACTOR_BITS = Long.SIZE - 2 * WINDOW_BITS;
-  private static final int NOISE_BITS = 12;
-  private static final double HIDDEN_INTERCEPT = -1;
+  private static final int TARGET_POOL_ROWS = 350_000;
+  private static final int TARGET_POOL_BYTES = 96 << 20;
+
+  /** Multiples of the golden ratio keep the start indexes apart for any number of producers. */
+  private static final double PRODUCER_STRIDE = 0.6180339887498949;
 
   private final Job job;
-  private final double labelShare;
-  private final long rowKey;
-  private final long attributeKey;
-  private final double[] offsets;
-  private final double[] scales;
-  private final double[] firstTable;
-  private final double[] secondTable;
-  private final double[] firstMargins;
-  private final double[] secondMargins;
-  private final double[] logisticNoise = new double[1 << NOISE_BITS];
-  private final ZipfStreams streams = new ZipfStreams();
+  private final int rowBytes;
+  private final int rowCount;
+  private final ByteString streamLengths;
+  private final ByteString streamNames;
+  private final int[] streamNameOffsets;
+  private final ByteBuffer labels;
+  private final ByteString features;
 
-  /** Creates events whose features have the offsets and scales of {@code job}. */
+  /** Creates Gaussian events whose features have the offsets and scales of {@code job}. */
   public Workload(Job job, long seed, double labelShare) {
+    this(job, SyntheticData.GAUSSIAN, seed, labelShare);
+  }
+
+  /** A dataset that is smaller than the pool is repeated whole, with other labels retained. */
+  public Workload(Job job, Dataset data, long seed, double labelShare) {
     this.job = job;
-    this.labelShare = labelShare;
-    int featureCount = job.getFeatureCount();
-    SplittableRandom random = new SplittableRandom(seed);
-    rowKey = random.nextLong();
-    attributeKey = random.nextLong();
-    offsets = job.features().stream().mapToDouble(Feature::offset).toArray();
-    scales = job.features().stream().mapToDouble(Feature::scale).toArray();
-    firstTable = drawGaussians(random, WINDOW_COUNT + featureCount, Math.sqrt(0.5));
-    secondTable = drawGaussians(random, WINDOW_COUNT + featureCount, Math.sqrt(0.5));
-    double[] hiddenWeights = drawGaussians(random, featureCount, 2 / Math.sqrt(featureCount));
-    firstMargins = computeWindowMargins(firstTable, hiddenWeights);
-    secondMargins = computeWindowMargins(secondTable, hiddenWeights);
-    for (int index = 0; index < logisticNoise.length; index++) {
-      double quantile = (index + 0.5) / logisticNoise.length;
-      logisticNoise[index] = StrictMath.log(quantile / (1 - quantile));
+    rowBytes = job.getFeatureCount() * Double.BYTES;
+    int targetRowCount = Math.min(TARGET_POOL_ROWS, TARGET_POOL_BYTES / rowBytes);
+    int maxRowCount = BigInteger.valueOf(targetRowCount).nextProbablePrime().intValueExact();
+    EventColumns rows = data.createRows(job, seed, maxRowCount);
+    int datasetRowCount = rows.getFeatures().size() / rowBytes;
+    int repeatCount = maxRowCount / datasetRowCount;
+    rowCount = datasetRowCount * repeatCount;
+    streamLengths = wrapColumn(repeatColumn(rows.getStreamLengths(), repeatCount));
+    streamNames = wrapColumn(repeatColumn(rows.getStreamNames(), repeatCount));
+    features = wrapColumn(repeatColumn(rows.getFeatures(), repeatCount));
+    labels = repeatColumn(rows.getLabels(), repeatCount);
+    sampleLabels(labels, labelShare, new SplittableRandom(seed).split());
+    streamNameOffsets = new int[rowCount + 1];
+    ByteBuffer lengths = Columns.viewColumn(streamLengths);
+    for (int row = 0; row < rowCount; row++) {
+      streamNameOffsets[row + 1] = streamNameOffsets[row] + lengths.getChar();
     }
   }
 
-  /** Returns the main job: default settings, and features with differing offsets and scales. */
+  /** Returns the main job for Gaussian events. */
   public static Job createJob(int featureCount) {
-    List<Feature> features =
-        IntStream.range(0, featureCount)
-            .mapToObj(index -> new Feature("f" + index, 1.7 * (index % 11), 3.1 + index % 7))
-            .toList();
-    return Job.withDefaults(features);
+    return SyntheticData.GAUSSIAN.createJob(featureCount);
   }
 
   public Job getJob() {
     return job;
   }
 
-  /** Returns the UTF-8 stream name. The caller must not modify it. */
-  public byte[] getStreamName(long eventId) {
-    return streams.getName(
-        (int) mixBits(eventId ^ attributeKey) & (ZipfStreams.QUANTILE_COUNT - 1));
+  /** Returns the number of rows in the pool. */
+  public int getRowCount() {
+    return rowCount;
   }
 
-  /** Returns 0, 1, or NaN for an event without a label. */
-  public double getLabel(long eventId) {
-    long attributeHash = mixBits(eventId ^ attributeKey);
-    if ((attributeHash >>> 32) * 0x1p-32 >= labelShare) {
-      return Double.NaN;
+  /** Returns the index in the pool of the row of {@code eventId}. */
+  public int getRowIndex(long eventId) {
+    long startIndex = (long) (EventIds.getProducer(eventId) * PRODUCER_STRIDE * rowCount);
+    return (int) ((startIndex + EventIds.getSequence(eventId)) % rowCount);
+  }
+
+  /** Returns NaN for a row without a label. */
+  public double getLabel(int rowIndex) {
+    return labels.getDouble(rowIndex * Double.BYTES);
+  }
+
+  /** Returns views of the rows from {@code startIndex} to {@code endIndex}, without event ids. */
+  public EventColumns.Builder viewRows(int startIndex, int endIndex) {
+    return EventColumns.newBuilder()
+        .setStreamLengths(
+            streamLengths.substring(startIndex * Character.BYTES, endIndex * Character.BYTES))
+        .setStreamNames(
+            streamNames.substring(streamNameOffsets[startIndex], streamNameOffsets[endIndex]))
+        .setLabels(wrapColumn(labels).substring(startIndex * Double.BYTES, endIndex * Double.BYTES))
+        .setFeatures(features.substring(startIndex * rowBytes, endIndex * rowBytes));
+  }
+
+  static ByteString wrapColumn(ByteBuffer column) {
+    return UnsafeByteOperations.unsafeWrap(column.array(), column.arrayOffset(), column.limit());
+  }
+
+  private static ByteBuffer repeatColumn(ByteString column, int repeatCount) {
+    ByteBuffer repeated = LittleEndian.allocateBytes(column.size() * repeatCount);
+    for (int index = 0; index < repeatCount; index++) {
+      column.copyTo(repeated);
     }
-    long rowHash = mixBits(eventId ^ rowKey);
-    double margin =
-        getFactor(rowHash) * firstMargins[getFirstWindow(rowHash)]
-            + secondMargins[getSecondWindow(rowHash)]
-            + HIDDEN_INTERCEPT;
-    return margin > logisticNoise[(int) attributeHash >>> (Integer.SIZE - NOISE_BITS)] ? 1 : 0;
+    return repeated.flip();
   }
 
-  /** Writes the raw feature values to {@code row}, which has one element per feature. */
-  public void fillRow(long eventId, double[] row) {
-    long rowHash = mixBits(eventId ^ rowKey);
-    double factor = getFactor(rowHash);
-    int firstWindow = getFirstWindow(rowHash);
-    int secondWindow = getSecondWindow(rowHash);
-    for (int feature = 0; feature < row.length; feature++) {
-      double standardized =
-          factor * firstTable[firstWindow + feature] + secondTable[secondWindow + feature];
-      row[feature] = offsets[feature] + scales[feature] * standardized;
-    }
-  }
-
-  private static int getFirstWindow(long rowHash) {
-    return (int) rowHash & (WINDOW_COUNT - 1);
-  }
-
-  private static int getSecondWindow(long rowHash) {
-    return (int) (rowHash >>> WINDOW_BITS) & (WINDOW_COUNT - 1);
-  }
-
-  /** Returns a value in [0.75, 1.25). */
-  private static double getFactor(long rowHash) {
-    return 0.75 + (rowHash >>> (2 * WINDOW_BITS)) * (0.5 / (1L << FACTOR_BITS));
-  }
-
-  /** A bijection: the 64-bit finalizer of MurmurHash3. */
-  private static long mixBits(long value) {
-    long hash = (value ^ (value >>> 33)) * 0xff51afd7ed558ccdL;
-    hash = (hash ^ (hash >>> 33)) * 0xc4ceb9fe1a85ec53L;
-    return hash ^ (hash >>> 33);
-  }
-
-  private static double[] drawGaussians(SplittableRandom random, int count, double deviation) {
-    return IntStream.range(0, count).mapToDouble(_ -> random.nextGaussian(0, deviation)).toArray();
-  }
-
-  private static double[] computeWindowMargins(double[] table, double[] weights) {
-    double[] margins = new double[WINDOW_COUNT];
-    for (int window = 0; window < WINDOW_COUNT; window++) {
-      for (int feature = 0; feature < weights.length; feature++) {
-        margins[window] += weights[feature] * table[window + feature];
+  /** Removes random labels until about {@code labelShare} of the rows have one. */
+  private static void sampleLabels(ByteBuffer labels, double labelShare, SplittableRandom random) {
+    double[] values = LittleEndian.decodeDoubles(labels);
+    long labelledCount = Arrays.stream(values).filter(Double::isFinite).count();
+    double retainedShare = labelShare * values.length / labelledCount;
+    for (int row = 0; row < values.length; row++) {
+      if (random.nextDouble() >= retainedShare) {
+        labels.putDouble(row * Double.BYTES, Double.NaN);
       }
     }
-    return margins;
   }
 }

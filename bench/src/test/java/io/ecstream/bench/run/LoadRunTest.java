@@ -6,6 +6,7 @@ import io.ecstream.bench.check.StartState;
 import io.ecstream.bench.load.LoadTarget;
 import io.ecstream.bench.load.LoadTarget.Acknowledgement;
 import io.ecstream.bench.load.SingleProcessTarget;
+import io.ecstream.bench.workload.SyntheticData;
 import io.ecstream.bench.workload.Workload;
 import io.ecstream.core.model.Job;
 import io.ecstream.protocol.v1.EventColumns;
@@ -21,7 +22,15 @@ class LoadRunTest {
   private static final Job JOB = Workload.createJob(5);
   private static final LoadSpec LOAD =
       new LoadSpec(
-          1000, Duration.ZERO, Duration.ofSeconds(1), 1, 7, 1, 500, LoadSpec.DEFAULT_SEND_INTERVAL);
+          SyntheticData.GAUSSIAN,
+          1000,
+          Duration.ZERO,
+          Duration.ofSeconds(1),
+          1,
+          7,
+          1,
+          500,
+          LoadSpec.DEFAULT_SEND_INTERVAL);
 
   @Test
   void stalledSenderCountsAsLatencyOfEveryEventThatWasDue() throws Exception {

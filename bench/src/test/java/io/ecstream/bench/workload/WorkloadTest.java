@@ -3,15 +3,17 @@ package io.ecstream.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.protobuf.ByteString;
+import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
-import java.nio.charset.StandardCharsets;
+import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.EventColumns;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorkloadTest {
@@ -25,42 +27,83 @@ class WorkloadTest {
   }
 
   @Test
-  void rowsDoNotRepeatAndUseTheirWholeMantissa() {
-    Workload workload = new Workload(JOB, 1, 0);
-    Set<List<Double>> rows = new HashSet<>();
-    double[] row = new double[4];
-    int oddMantissaCount = 0;
-    for (int index = 0; index < 200_000; index++) {
-      workload.fillRow(EventIds.createEventId(index % 4, index / 4), row);
-      rows.add(Arrays.stream(row).boxed().toList());
-      oddMantissaCount += (int) (Double.doubleToRawLongBits(row[0]) & 1);
+  void eventsDoNotDependOnRequestBoundariesAtTheEndOfThePool() {
+    Workload workload = new Workload(JOB, 1, 0.5);
+    long firstEventId = workload.getRowCount() - 30;
+    EventColumns events = EventGenerator.generateEvents(workload, firstEventId, 100);
+    for (int index = 0; index < 100; index++) {
+      assertThat(Columns.sliceEvents(events, index, 1))
+          .isEqualTo(EventGenerator.generateEvents(workload, firstEventId + index, 1));
     }
-    assertThat(rows.size()).isEqualTo(200_000);
-    assertThat(oddMantissaCount).isBetween(90_000, 110_000);
   }
 
   @Test
-  void streamsFollowZipfsLaw() {
+  void gaussianValuesOfProducersDifferAndUseTheirWholeMantissa() {
+    Workload workload = new Workload(Workload.createJob(1), 1, 0);
+    long[] valueBits =
+        IntStream.range(0, 4)
+            .mapToObj(
+                producer ->
+                    EventGenerator.generateEvents(
+                        workload, EventIds.createEventId(producer, 0), 50_000))
+            .flatMapToDouble(events -> Arrays.stream(decodeColumn(events.getFeatures())))
+            .mapToLong(Double::doubleToRawLongBits)
+            .distinct()
+            .toArray();
+    assertThat(valueBits.length).isEqualTo(200_000);
+    assertThat(Arrays.stream(valueBits).map(bits -> bits & 1).sum()).isBetween(90_000L, 110_000L);
+  }
+
+  @Test
+  void freightJobStandardizesRowsWithMissingValuesAndNegativeZeros() {
+    Job job = SyntheticData.FREIGHT.createJob(40);
+    double[] values = decodeColumn(SyntheticData.FREIGHT.createRows(job, 1, 20_000).getFeatures());
+    assertThat(Arrays.stream(values).filter(Double::isNaN).count()).isPositive();
+    assertThat(Arrays.stream(values).filter(value -> Double.compare(value, -0.0) == 0).count())
+        .isPositive();
+    for (Feature feature : job.features()) {
+      int column = job.features().indexOf(feature);
+      double meanSquare =
+          IntStream.range(0, 20_000)
+              .mapToDouble(row -> (values[row * 40 + column] - feature.offset()) / feature.scale())
+              .filter(value -> !Double.isNaN(value))
+              .map(value -> value * value)
+              .average()
+              .orElseThrow();
+      assertThat(meanSquare).as(feature.name()).isBetween(0.4, 2.5);
+    }
+  }
+
+  @Test
+  void streamsFollowZipfsLawAndHave12To20Bytes() {
     Workload workload = new Workload(JOB, 1, 0);
     Map<String, Long> counts =
-        LongStream.range(0, 3_000_000)
-            .mapToObj(
-                eventId -> new String(workload.getStreamName(eventId), StandardCharsets.UTF_8))
+        IntStream.range(0, workload.getRowCount())
+            .mapToObj(row -> workload.viewRows(row, row + 1).getStreamNames().toStringUtf8())
             .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
-    assertThat(counts.size()).isEqualTo(10_000);
-    assertThat(counts.get("lane-0")).isCloseTo(306_500, within(3000L));
-    assertThat(counts.get("lane-9")).isCloseTo(30_650, within(1000L));
+    assertThat(counts.keySet())
+        .hasSize(10_000)
+        .allMatch(name -> name.length() >= 12 && name.length() <= 20);
+    List<Double> shares =
+        counts.values().stream()
+            .map(count -> (double) count / workload.getRowCount())
+            .sorted()
+            .toList()
+            .reversed();
+    assertThat(shares.get(0)).isCloseTo(0.1022, within(1e-4));
+    assertThat(shares.get(9)).isCloseTo(0.01022, within(1e-4));
   }
 
   @Test
   void labelsHaveTheRequestedShareAndBothValues() {
-    Workload workload = new Workload(JOB, 1, 0.02);
+    EventColumns events = EventGenerator.generateEvents(new Workload(JOB, 1, 0.02), 0, 500_000);
     double[] labels =
-        LongStream.range(0, 500_000)
-            .mapToDouble(workload::getLabel)
-            .filter(label -> !Double.isNaN(label))
-            .toArray();
+        Arrays.stream(decodeColumn(events.getLabels())).filter(Double::isFinite).toArray();
     assertThat(labels.length).isCloseTo(10_000, within(400));
     assertThat(Arrays.stream(labels).distinct().toArray()).containsExactlyInAnyOrder(0, 1);
+  }
+
+  private static double[] decodeColumn(ByteString column) {
+    return LittleEndian.decodeDoubles(Columns.viewColumn(column));
   }
 }

@@ -4,7 +4,7 @@ import io.ecstream.bench.run.BenchReport;
 import io.ecstream.bench.run.Benchmark;
 import io.ecstream.bench.run.FaultSpec;
 import io.ecstream.bench.run.LoadSpec;
-import io.ecstream.bench.workload.Workload;
+import io.ecstream.cli.StandardOutput;
 import io.ecstream.core.model.Job;
 import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.launcher.ClusterSpec;
@@ -12,6 +12,7 @@ import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.ClusterConfigFile;
+import io.ecstream.server.config.JobFile;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
   @Mixin private LoadOptions loadOptions;
+  @Mixin private DataOptions dataOptions;
   @Mixin private FaultOptions faultOptions;
   @Mixin private TemporaryClusterOptions clusterOptions;
 
@@ -53,6 +55,12 @@ public final class BenchCommand implements Callable<Integer> {
           "Use this running cluster and its job. Synthetic events train its model, so never name a"
               + " production cluster. Nothing else may produce meanwhile.")
   private @Nullable Path configFile;
+
+  @Option(
+      names = "--print-job",
+      description =
+          "Print the job file that fits the data, for a cluster to use with --config, and exit.")
+  boolean printsJob;
 
   @Option(
       names = "--subscription",
@@ -81,11 +89,14 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    if (isSingleProcess) {
+    if (printsJob) {
+      rejectOptions("--print-job", List.of("--config"));
+      StandardOutput.writeText(JobFile.format(dataOptions.createJob(clusterOptions.featureCount)));
+    } else if (isSingleProcess) {
       rejectOptions("--single-process", CLUSTER_OPTIONS);
       rejectOptions("--single-process", List.of("--config", "--fault-count", "--fault-node"));
-      Job job = Workload.createJob(clusterOptions.featureCount);
-      LoadSpec load = loadOptions.createSpec(job, clusterOptions.sourceCount);
+      Job job = dataOptions.createJob(clusterOptions.featureCount);
+      LoadSpec load = createLoad(job, clusterOptions.sourceCount);
       printReport(new Benchmark(load, this::printProgress).measureSingleProcess(job));
     } else if (configFile != null) {
       rejectOptions("--config", CLUSTER_OPTIONS);
@@ -98,8 +109,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void measureNewCluster() throws IOException, InterruptedException, ExecutionException {
-    ClusterSpec clusterSpec = clusterOptions.createSpec();
-    LoadSpec load = loadOptions.createSpec(clusterSpec.job(), clusterSpec.sourceCount());
+    ClusterSpec clusterSpec =
+        clusterOptions.createSpec(dataOptions.createJob(clusterOptions.featureCount));
+    LoadSpec load = createLoad(clusterSpec.job(), clusterSpec.sourceCount());
     FaultSpec fault =
         faultOptions.createSpec(
             FaultSpec.Kind.KILL, clusterSpec.code().parityPieceCount(), load.duration());
@@ -124,7 +136,7 @@ public final class BenchCommand implements Callable<Integer> {
   private BenchReport measureRunningCluster(Path file)
       throws IOException, InterruptedException, ExecutionException {
     ClusterConfig config = ClusterConfigFile.read(file);
-    LoadSpec load = loadOptions.createSpec(config.job(), config.getNodes(NodeRole.SOURCE).size());
+    LoadSpec load = createLoad(config.job(), config.getNodes(NodeRole.SOURCE).size());
     Benchmark benchmark = new Benchmark(load, this::printProgress);
     Path absoluteFile = file.toAbsolutePath().normalize();
     Path directory = Objects.requireNonNull(absoluteFile.getParent());
@@ -140,6 +152,10 @@ public final class BenchCommand implements Callable<Integer> {
           "faults need a cluster that 'ecstream cluster start' runs on this machine; omit them");
     }
     return benchmark.measureRemoteCluster(config, subscription);
+  }
+
+  private LoadSpec createLoad(Job job, int sourceCount) {
+    return loadOptions.createSpec(dataOptions.selectDataset(job), job, sourceCount);
   }
 
   private void printReport(BenchReport report) throws IOException {

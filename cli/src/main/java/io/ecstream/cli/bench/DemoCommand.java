@@ -4,7 +4,7 @@ import io.ecstream.bench.run.BenchReport;
 import io.ecstream.bench.run.Benchmark;
 import io.ecstream.bench.run.FaultSpec;
 import io.ecstream.bench.run.LoadSpec;
-import io.ecstream.bench.workload.Workload;
+import io.ecstream.bench.workload.SyntheticData;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
@@ -55,10 +55,11 @@ public final class DemoCommand implements Callable<Integer> {
     System.setProperty("org.slf4j.simpleLogger.log.io.ecstream.client", "warn");
     CodeParameters code = CodeParameters.DEFAULT;
     ClusterSpec clusterSpec =
-        new ClusterSpec(Workload.createJob(FEATURE_COUNT), code.getGroupSize(), code);
+        new ClusterSpec(SyntheticData.FREIGHT.createJob(FEATURE_COUNT), code.getGroupSize(), code);
     Duration duration = LoadOptions.toDuration(durationSeconds);
     LoadSpec load =
         new LoadSpec(
+            SyntheticData.FREIGHT,
             eventsPerSecond,
             WARM_UP,
             duration,

@@ -1,6 +1,7 @@
 package io.ecstream.cli.bench;
 
 import io.ecstream.bench.run.LoadSpec;
+import io.ecstream.bench.workload.Dataset;
 import io.ecstream.core.model.Job;
 import java.time.Duration;
 import java.util.Objects;
@@ -59,7 +60,7 @@ final class LoadOptions {
     return Duration.ofMillis(Math.round(seconds * 1000));
   }
 
-  LoadSpec createSpec(Job job, int sourceCount) {
+  LoadSpec createSpec(Dataset data, Job job, int sourceCount) {
     int maxEvents = job.getBatchEventLimit();
     if (requestEvents != null && requestEvents > maxEvents) {
       throw new IllegalArgumentException(
@@ -67,6 +68,7 @@ final class LoadOptions {
               .formatted(requestEvents, maxEvents));
     }
     return new LoadSpec(
+        data,
         eventsPerSecond,
         toDuration(Objects.requireNonNullElse(warmUpSeconds, 10 + eventsPerSecond / 100_000.0)),
         toDuration(durationSeconds),

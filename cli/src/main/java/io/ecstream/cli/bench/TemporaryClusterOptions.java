@@ -1,6 +1,7 @@
 package io.ecstream.cli.bench;
 
 import io.ecstream.bench.workload.Workload;
+import io.ecstream.core.model.Job;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import java.nio.file.Path;
@@ -53,8 +54,12 @@ final class TemporaryClusterOptions {
   boolean keepsLogs;
 
   ClusterSpec createSpec() {
+    return createSpec(Workload.createJob(featureCount));
+  }
+
+  ClusterSpec createSpec(Job job) {
     return new ClusterSpec(
-        Workload.createJob(featureCount),
+        job,
         Objects.requireNonNullElse(processorCount, 2 * code.getGroupSize()),
         code,
         sourceCount,
