@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -82,11 +83,13 @@ public final class KafkaClients {
   }
 
   static TopicDescription describeTopic(Admin admin, String topic) throws InterruptedException {
+    return awaitDescription(admin.describeTopics(List.of(topic)), topic);
+  }
+
+  static TopicDescription awaitDescription(DescribeTopicsResult request, String topic)
+      throws InterruptedException {
     try {
-      return awaitResult(admin.describeTopics(List.of(topic)).allTopicNames())
-          .values()
-          .iterator()
-          .next();
+      return awaitResult(request.allTopicNames()).values().iterator().next();
     } catch (UnknownTopicOrPartitionException e) {
       throw new UnknownTopicOrPartitionException(
           "Kafka topic '%s' does not exist; create it, or correct --topic".formatted(topic), e);

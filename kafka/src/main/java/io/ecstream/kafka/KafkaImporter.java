@@ -30,6 +30,9 @@ public final class KafkaImporter {
   private record DecodedRecord(
       ConsumerRecord<byte[], byte[]> source, @Nullable Event event, String fault) {}
 
+  private record DecodedPoll(
+      List<DecodedRecord> records, Map<TopicPartition, OffsetAndMetadata> nextOffsets) {}
+
   private final Producer producer;
   private final ImportOptions options;
   private final TopicPosition position;
@@ -91,23 +94,24 @@ public final class KafkaImporter {
   }
 
   private void addPolledRecords(TopicReader reader) throws InterruptedException {
-    ConsumerRecords<byte[], byte[]> records = reader.pollRecords();
-    for (DecodedRecord record : decodeRecords(records)) {
+    DecodedPoll poll = reader.pollRecords(this::decodeRecords);
+    for (DecodedRecord record : poll.records()) {
       reader.checkGap(record.source().partition(), record.source().offset());
       addRecord(record);
     }
     // These also pass transaction markers and aborted records.
-    for (Map.Entry<TopicPartition, OffsetAndMetadata> next : records.nextOffsets().entrySet()) {
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> next : poll.nextOffsets().entrySet()) {
       reader.checkGap(next.getKey().partition(), next.getValue().offset());
       position.setNextOffset(next.getKey().partition(), next.getValue());
     }
   }
 
   /** Parsing JSON is most of the work, so it uses every core. The order is kept. */
-  private List<DecodedRecord> decodeRecords(ConsumerRecords<byte[], byte[]> records) {
+  private DecodedPoll decodeRecords(ConsumerRecords<byte[], byte[]> records) {
     List<ConsumerRecord<byte[], byte[]>> list = new ArrayList<>(records.count());
     records.forEach(list::add);
-    return list.parallelStream().map(this::decodeRecord).toList();
+    return new DecodedPoll(
+        list.parallelStream().map(this::decodeRecord).toList(), records.nextOffsets());
   }
 
   private DecodedRecord decodeRecord(ConsumerRecord<byte[], byte[]> record) {

@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -86,24 +88,29 @@ final class TopicReader {
   }
 
   /**
-   * Returns further records. The caller advances the position past them before the next call, and
-   * calls {@link #checkGap} before each step.
+   * Returns further records, converted by {@code decoder}. The caller advances the position past
+   * them before the next call, and calls {@link #checkGap} before each step.
    */
-  ConsumerRecords<byte[], byte[]> pollRecords() throws InterruptedException {
+  <T> T pollRecords(Function<ConsumerRecords<byte[], byte[]>, T> decoder)
+      throws InterruptedException {
     if (System.nanoTime() - discoveryNanos > DISCOVERY_INTERVAL.toNanos()) {
       cleanupPolicy = null;
       assignPartitions();
     }
     try {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-      if (!records.nextOffsets().isEmpty()) {
-        // The consumer follows the name to a new topic, and its records carry no topic id.
-        describeSameTopic();
+      if (records.nextOffsets().isEmpty()) {
+        return decoder.apply(records);
       }
-      return records;
+      // The consumer follows the name to a new topic, and its records carry no topic id. So the id
+      // is requested after each poll, while the records are decoded.
+      DescribeTopicsResult request = requestDescription();
+      T decoded = decoder.apply(records);
+      awaitSameTopic(request);
+      return decoded;
     } catch (OffsetOutOfRangeException e) {
       handleMissingOffsets(e);
-      return ConsumerRecords.empty();
+      return decoder.apply(ConsumerRecords.empty());
     }
   }
 
@@ -125,9 +132,14 @@ final class TopicReader {
     }
   }
 
-  /** Describes the topic, and throws if its id is not that of the position. */
-  private TopicDescription describeSameTopic() throws InterruptedException {
-    TopicDescription topic = KafkaClients.describeTopic(admin, options.topic());
+  private DescribeTopicsResult requestDescription() {
+    return admin.describeTopics(List.of(options.topic()));
+  }
+
+  /** Throws if the described topic's id is not that of the position. */
+  private TopicDescription awaitSameTopic(DescribeTopicsResult request)
+      throws InterruptedException {
+    TopicDescription topic = KafkaClients.awaitDescription(request, options.topic());
     if (!topic.topicId().equals(position.getTopicId())) {
       throw new KafkaException(
           "topic '%s' was deleted and created again; import it under a new --producer-id"
@@ -139,7 +151,8 @@ final class TopicReader {
   /** Adds the partitions that are new to the consumer. */
   private void assignPartitions() throws InterruptedException {
     int partitionCount =
-        Math.max(describeSameTopic().partitions().size(), position.getPartitionCount());
+        Math.max(
+            awaitSameTopic(requestDescription()).partitions().size(), position.getPartitionCount());
     discoveryNanos = System.nanoTime();
     if (partitionCount > TopicPosition.MAX_PARTITION_COUNT) {
       throw new KafkaException(
@@ -180,7 +193,7 @@ final class TopicReader {
   }
 
   private void handleMissingOffsets(OffsetOutOfRangeException failure) throws InterruptedException {
-    describeSameTopic();
+    awaitSameTopic(requestDescription());
     failure
         .offsetOutOfRangePartitions()
         .forEach(

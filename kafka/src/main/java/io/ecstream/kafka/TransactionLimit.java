@@ -13,7 +13,7 @@ final class TransactionLimit {
   /**
    * Bounds the transaction during which the rate drops, as it does at the end of a quota's burst.
    */
-  private static final long MAX_BYTES = 4 << 20;
+  private static final long MAX_BYTES = 16 << 20;
 
   private final long targetNanos;
   private long maxBytes = MIN_BYTES;
