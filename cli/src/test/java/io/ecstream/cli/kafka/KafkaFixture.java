@@ -36,7 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInfo;
 
 /** The servers that {@link KafkaCommandTest} starts, and the topics of one test. */
-@SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
+// A lost record fails the assertions, and startServers sets the static fields.
+@SuppressWarnings({"FutureReturnValueIgnored", "NullAway.Init"})
 abstract class KafkaFixture {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
