@@ -7,6 +7,10 @@ package io.ecstream.server.source;
  */
 final class CopyTimeouts {
   private static final long MIN_SILENCE_TIMEOUT_NANOS = 50_000_000;
+
+  /** Two failed targets in sequence, plus a producer's failover, must take less than 1 s (P8). */
+  private static final long MAX_SILENCE_TIMEOUT_NANOS = 250_000_000;
+
   private static final long MIN_LOSS_TIMEOUT_NANOS = 400_000_000;
   private static final long MAX_TIMEOUT_NANOS = 1_600_000_000;
   private static final int LATENCY_MULTIPLE = 3;
@@ -25,7 +29,7 @@ final class CopyTimeouts {
   long getSilenceTimeoutNanos(int sendCount) {
     return sendCount < MAX_FAST_SEND_COUNT
         ? Math.clamp(
-            LATENCY_MULTIPLE * latencyNanos, MIN_SILENCE_TIMEOUT_NANOS, MIN_LOSS_TIMEOUT_NANOS)
+            LATENCY_MULTIPLE * latencyNanos, MIN_SILENCE_TIMEOUT_NANOS, MAX_SILENCE_TIMEOUT_NANOS)
         : getLossTimeoutNanos();
   }
 

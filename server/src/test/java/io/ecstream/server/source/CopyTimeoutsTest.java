@@ -1,0 +1,17 @@
+package io.ecstream.server.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CopyTimeoutsTest {
+  @Test
+  void skipsTwoFailedTargetsWithin500MillisAfterAnyMeasuredLatency() {
+    CopyTimeouts timeouts = new CopyTimeouts();
+
+    timeouts.recordLatency(60_000_000_000L);
+
+    assertThat(timeouts.getSilenceTimeoutNanos(1) + timeouts.getSilenceTimeoutNanos(2))
+        .isLessThanOrEqualTo(500_000_000);
+  }
+}
