@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,12 +19,21 @@ import java.util.function.Supplier;
 public final class ProcessMetrics {
   private static final String RESIDENT_MEMORY_KEY = "VmRSS:";
 
+  /** The first line of /proc/stat has the steal time in this field, in ticks of USER_HZ. */
+  private static final int STEAL_FIELD_INDEX = 8;
+
+  private static final double TICKS_PER_SECOND = 100;
+
   private ProcessMetrics() {}
 
   public static void registerMeters(MeterRegistry registry) {
     Runtime runtime = Runtime.getRuntime();
     FunctionCounter.builder("process.cpu", runtime, _ -> readCpuSeconds())
         .description("User and system CPU time")
+        .baseUnit("seconds")
+        .register(registry);
+    FunctionCounter.builder("host.cpu.steal", runtime, _ -> readStealSeconds())
+        .description("CPU time that the hypervisor withheld from this machine")
         .baseUnit("seconds")
         .register(registry);
     registerByteGauge(
@@ -57,6 +67,16 @@ public final class ProcessMetrics {
         .totalCpuDuration()
         .map(duration -> duration.toNanos() / 1e9)
         .orElse(0.0);
+  }
+
+  /** Returns the sum over the machine's cores, or NaN on a system without {@code /proc}. */
+  public static double readStealSeconds() {
+    try (BufferedReader reader = Files.newBufferedReader(Path.of("/proc/stat"))) {
+      return Long.parseLong(reader.readLine().split(" +", -1)[STEAL_FIELD_INDEX])
+          / TICKS_PER_SECOND;
+    } catch (IOException e) {
+      return Double.NaN;
+    }
   }
 
   /** Returns NaN if the process has exited, and on a system without {@code /proc}. */

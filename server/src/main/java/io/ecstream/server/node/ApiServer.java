@@ -1,6 +1,7 @@
 package io.ecstream.server.node;
 
 import io.ecstream.server.api.ApiLimits;
+import io.ecstream.server.api.ApiTrafficMetrics;
 import io.ecstream.server.api.CallLimiter;
 import io.ecstream.server.api.ClusterIdInterceptor;
 import io.ecstream.server.config.HostPort;
@@ -12,6 +13,7 @@ import io.grpc.BindableService;
 import io.grpc.Server;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -38,6 +40,7 @@ final class ApiServer {
       String address,
       String clusterId,
       @Nullable TlsFiles tlsFiles,
+      MeterRegistry registry,
       List<BindableService> services) {
     HostPort hostPort = HostPort.parse(address);
     NettyServerBuilder builder =
@@ -47,6 +50,7 @@ final class ApiServer {
             .workerEventLoopGroup(group)
             .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
             .directExecutor()
+            .addStreamTracerFactory(new ApiTrafficMetrics(registry))
             .intercept(new CallLimiter(ApiLimits.BUDGET_BYTES))
             .intercept(new ClusterIdInterceptor(clusterId))
             .flowControlWindow(ApiLimits.FLOW_CONTROL_WINDOW_BYTES)

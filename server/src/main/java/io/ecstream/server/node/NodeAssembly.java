@@ -109,6 +109,7 @@ final class NodeAssembly {
         Objects.requireNonNull(node.apiAddress()),
         config.clusterId(),
         process.getTlsFiles(),
+        environment.getMeterRegistry(),
         services);
   }
 }

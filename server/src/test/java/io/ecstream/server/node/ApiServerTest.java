@@ -30,6 +30,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCalls;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,6 +61,7 @@ class ApiServerTest {
             address,
             "test",
             TlsFiles.locate(directory, "sink-0"),
+            new SimpleMeterRegistry(),
             List.of(
                 createEchoService(ResultsGrpc.SERVICE_NAME),
                 createEchoService(AdminGrpc.SERVICE_NAME)));
@@ -86,7 +88,13 @@ class ApiServerTest {
     String service = ResultsGrpc.SERVICE_NAME;
     EventLoopGroup group = EventLoops.createGroup("test", 1);
     Server server =
-        ApiServer.start(group, address, "test", null, List.of(createEchoService(service)));
+        ApiServer.start(
+            group,
+            address,
+            "test",
+            null,
+            new SimpleMeterRegistry(),
+            List.of(createEchoService(service)));
     ManagedChannel channel =
         Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).build();
     try {
