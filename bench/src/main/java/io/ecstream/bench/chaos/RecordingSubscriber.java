@@ -39,7 +39,6 @@ final class RecordingSubscriber implements AutoCloseable {
   /** Stops reading, and returns the history of what was checked until then. */
   ResultHistory stopReading() {
     tasks.close();
-    checker.close();
     return history;
   }
 

@@ -30,7 +30,7 @@ public enum Invariant {
   OUTPUT_HAS_NO_PAUSE("P5"),
   /** Output catches up without outside help. */
   OUTPUT_RESUMES("P5"),
-  /** A prediction has the bits of the uncoded run. */
+  /** A prediction has the bits of the uncoded run, and is within 1e-9 of the formula. */
   PREDICTIONS_ARE_EXACT("P6"),
   /** The backlog stays within its bound: sources refuse, and consumed results are released. */
   BACKLOG_IS_BOUNDED("P7"),

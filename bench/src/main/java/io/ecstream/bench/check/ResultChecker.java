@@ -1,56 +1,46 @@
 package io.ecstream.bench.check;
 
+import io.ecstream.bench.workload.EventGenerator;
 import io.ecstream.bench.workload.EventIds;
 import io.ecstream.bench.workload.Workload;
-import io.ecstream.core.model.Learner;
+import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Compares every result of a {@link Workload} with the uncoded run. The calling thread checks the
- * order and runs the update chain; a pool checks streams, labels and predictions. A result counts
- * as checked only once all of that is done.
+ * Checks the order, stream, label, model version and prediction of every result of a {@link
+ * Workload}. One thread checks; any thread may read the counts.
  */
-public final class ResultChecker implements AutoCloseable {
-  private static final int MAX_THREAD_COUNT = 4;
-  private static final int TASK_EVENT_COUNT = 8192;
-  private static final int MAX_QUEUED_TASKS = 256;
-
+public final class ResultChecker {
+  private final Workload workload;
   private final Violations violations;
-  private final ReferenceChain chain;
-  private final PredictionChecker predictionChecker;
-  private final ThreadPoolExecutor pool;
+  private final RowChecker rowChecker;
   private final int maxBatchEvents;
   private final long[] nextSequences;
   private final AtomicLong checkedCount = new AtomicLong();
   private final AtomicLong wrongCount = new AtomicLong();
-  private final List<Runnable> pendingChecks = new ArrayList<>();
-  private int pendingEventCount;
+  private long modelVersion;
   private long nextOffset;
   private long lastBatch = -1;
 
+  /** Compares predictions bit for bit. */
   public ResultChecker(
       Workload workload, int producerCount, StartState start, Violations violations) {
+    this(workload, ReferenceKind.EXACT, producerCount, start, violations);
+  }
+
+  public ResultChecker(
+      Workload workload,
+      ReferenceKind reference,
+      int producerCount,
+      StartState start,
+      Violations violations) {
+    this.workload = workload;
     this.violations = violations;
-    Learner learner = new Learner(workload.getJob());
-    chain = new ReferenceChain(workload, learner, start);
-    predictionChecker = new PredictionChecker(workload, learner, violations);
-    int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
-    pool =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_TASKS),
-            Thread.ofPlatform().daemon().name("prediction-checker-", 0).factory(),
-            new ThreadPoolExecutor.CallerRunsPolicy());
+    rowChecker = new RowChecker(reference.createReference(workload, start), violations);
+    modelVersion = start.modelVersion();
     maxBatchEvents = workload.getJob().getBatchEventLimit();
     nextSequences = new long[producerCount];
     nextOffset = start.nextOffset();
@@ -64,18 +54,14 @@ public final class ResultChecker implements AutoCloseable {
       wrongRows.set(0, eventIds.length);
     }
     checkSequences(batch, eventIds, wrongRows);
-    double[] coefficients = chain.getCoefficients();
-    chain.applyBatch(eventIds);
-    pendingChecks.add(
-        () -> {
-          predictionChecker.checkBatch(batch, eventIds, coefficients, wrongRows);
-          wrongCount.addAndGet(wrongRows.cardinality());
-          checkedCount.addAndGet(eventIds.length);
-        });
-    pendingEventCount += eventIds.length;
-    if (pendingEventCount >= TASK_EVENT_COUNT) {
-      submitPendingChecks();
+    EventColumns expectedEvents = EventGenerator.generateEvents(workload, eventIds);
+    rowChecker.checkAttributes(batch, expectedEvents, wrongRows);
+    rowChecker.checkPredictions(batch, eventIds, wrongRows);
+    if (Arrays.stream(eventIds).anyMatch(this::isLabelled)) {
+      modelVersion++;
     }
+    wrongCount.addAndGet(wrongRows.cardinality());
+    checkedCount.addAndGet(eventIds.length);
   }
 
   /** Checks that the results of {@code producer} so far cover its acknowledged and sent events. */
@@ -93,7 +79,7 @@ public final class ResultChecker implements AutoCloseable {
 
   /** Returns the version of the model that scores the next micro-batch. */
   public long getModelVersion() {
-    return chain.getModelVersion();
+    return modelVersion;
   }
 
   public long getCheckedCount() {
@@ -104,18 +90,8 @@ public final class ResultChecker implements AutoCloseable {
     return wrongCount.get();
   }
 
-  /** Waits for the checks of every micro-batch so far. */
-  @Override
-  public void close() {
-    submitPendingChecks();
-    pool.close();
-  }
-
-  private void submitPendingChecks() {
-    List<Runnable> checks = List.copyOf(pendingChecks);
-    pendingChecks.clear();
-    pendingEventCount = 0;
-    pool.execute(() -> checks.forEach(Runnable::run));
+  private boolean isLabelled(long eventId) {
+    return !Double.isNaN(workload.getLabel(workload.getRowIndex(eventId)));
   }
 
   private boolean checkHeader(ResultBatch batch, int eventCount) {
@@ -134,12 +110,12 @@ public final class ResultChecker implements AutoCloseable {
           "batch %d of %d events follows batch %d"
               .formatted(batch.getBatch(), eventCount, lastBatch));
     }
-    if (batch.getModelVersion() != chain.getModelVersion()) {
+    if (batch.getModelVersion() != modelVersion) {
       isValid = false;
       violations.addViolation(
           Invariant.MODEL_VERSION_IS_EXACT,
           "batch %d has model version %d, expected %d"
-              .formatted(batch.getBatch(), batch.getModelVersion(), chain.getModelVersion()));
+              .formatted(batch.getBatch(), batch.getModelVersion(), modelVersion));
     }
     nextOffset = batch.getFirstOffset() + eventCount;
     lastBatch = batch.getBatch();

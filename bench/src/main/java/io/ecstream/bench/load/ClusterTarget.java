@@ -31,9 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class ClusterTarget implements LoadTarget {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterTarget.class);
 
-  /** Shared by the producers: half a second of the highest rates. */
-  private static final long TOTAL_WINDOW_BYTES = 512L << 20;
-
   private final StartState startState;
   private final CommittingSubscriber subscriber;
   private final List<Producer> producers = new ArrayList<>();
@@ -58,8 +55,8 @@ public final class ClusterTarget implements LoadTarget {
       String idPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
       for (int index = 0; index < producerCount; index++) {
         ProducerOptions options =
-            new ProducerOptions(
-                TOTAL_WINDOW_BYTES / producerCount, index % clientConfig.sourceAddresses().size());
+            ProducerOptions.DEFAULTS.withPreferredSourceIndex(
+                index % clientConfig.sourceAddresses().size());
         target.producers.add(Producer.open(clientConfig, idPrefix + index, options));
       }
       return target;

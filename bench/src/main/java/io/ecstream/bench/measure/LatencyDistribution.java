@@ -1,5 +1,7 @@
 package io.ecstream.bench.measure;
 
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import org.HdrHistogram.Histogram;
 
 /** Latencies with three significant digits, some of which may be infinite. */
@@ -7,6 +9,7 @@ public final class LatencyDistribution {
   private static final long INFINITE_MICROS = 86_400_000_000L;
 
   private final Histogram histogram = new Histogram(INFINITE_MICROS, 3);
+  private final ByteBuffer encoding = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
 
   public void recordLatency(long latencyNanos, long eventCount) {
     histogram.recordValueWithCount(Math.max(0, latencyNanos / 1000), eventCount);
@@ -21,6 +24,16 @@ public final class LatencyDistribution {
 
   public void addAll(LatencyDistribution other) {
     histogram.add(other.histogram);
+  }
+
+  /** Returns the samples in a few kilobytes, for {@link #addEncodedSamples}. */
+  ByteString encodeSamples() {
+    histogram.encodeIntoByteBuffer(encoding.clear());
+    return ByteString.copyFrom(encoding.flip());
+  }
+
+  void addEncodedSamples(ByteString samples) {
+    histogram.add(Histogram.decodeFromByteBuffer(samples.asReadOnlyByteBuffer(), INFINITE_MICROS));
   }
 
   public void clear() {

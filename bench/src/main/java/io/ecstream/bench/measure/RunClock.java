@@ -13,6 +13,11 @@ public record RunClock(long originNanos) {
     return System.nanoTime() - originNanos;
   }
 
+  /** Returns the Unix time at which this clock is 0. */
+  public double getOriginEpochSeconds() {
+    return System.currentTimeMillis() / 1e3 - getNanos() / 1e9;
+  }
+
   public void sleepUntil(long timeNanos) throws InterruptedException {
     while (!Thread.interrupted()) {
       long remainingNanos = timeNanos - getNanos();

@@ -1,5 +1,6 @@
 package io.ecstream.bench.measure;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,12 +19,19 @@ public final class Timeline {
   private static final long INTERVAL_NANOS = 100_000_000;
 
   private record Interval(
-      long startNanos, long eventCount, double medianMillis, double maxMillis, long gapNanos) {}
+      long startNanos,
+      long eventCount,
+      double medianMillis,
+      double maxMillis,
+      long gapNanos,
+      long refusedCount,
+      ByteString encodedLatencies) {}
 
   private final List<Interval> intervals = new ArrayList<>();
   private final LatencyDistribution latencies = new LatencyDistribution();
   private long intervalStartNanos;
   private long intervalGapNanos;
+  private long intervalRefusedCount;
   private long lastArrivalNanos;
 
   public Timeline(long startNanos) {
@@ -49,6 +57,11 @@ public final class Timeline {
     latencies.recordLatency(latencyNanos, eventCount);
   }
 
+  /** Records that {@code eventCount} events of the last arrival had been refused before. */
+  public void recordRefusal(long eventCount) {
+    intervalRefusedCount += eventCount;
+  }
+
   /** Makes the current interval readable. Call it after the last arrival. */
   public synchronized void completeInterval() {
     intervals.add(
@@ -57,9 +70,12 @@ public final class Timeline {
             latencies.getCount(),
             latencies.getPercentileMillis(50),
             latencies.getPercentileMillis(100),
-            intervalGapNanos));
+            intervalGapNanos,
+            intervalRefusedCount,
+            latencies.encodeSamples()));
     latencies.clear();
     intervalGapNanos = 0;
+    intervalRefusedCount = 0;
     intervalStartNanos += INTERVAL_NANOS;
   }
 
@@ -73,6 +89,19 @@ public final class Timeline {
   /** Returns the highest latency that arrived in a time range, whose bounds are rounded down. */
   public synchronized double getMaxLatencyMillis(long startNanos, long endNanos) {
     return selectIntervals(startNanos, endNanos).mapToDouble(Interval::maxMillis).max().orElse(0);
+  }
+
+  /** Returns the latencies that arrived in a time range, whose bounds are rounded down. */
+  public synchronized LatencyDistribution getLatencies(long startNanos, long endNanos) {
+    LatencyDistribution selected = new LatencyDistribution();
+    selectIntervals(startNanos, endNanos)
+        .map(Interval::encodedLatencies)
+        .forEach(selected::addEncodedSamples);
+    return selected;
+  }
+
+  public synchronized long getRefusedCount(long startNanos, long endNanos) {
+    return selectIntervals(startNanos, endNanos).mapToLong(Interval::refusedCount).sum();
   }
 
   public synchronized void writeCsv(Path file) throws IOException {
@@ -98,7 +127,8 @@ public final class Timeline {
         .filter(interval -> interval.startNanos() < roundDown(endNanos));
   }
 
-  private static long roundDown(long timeNanos) {
+  /** Returns the start of the interval that contains {@code timeNanos}. */
+  public static long roundDown(long timeNanos) {
     return timeNanos - Math.floorMod(timeNanos, INTERVAL_NANOS);
   }
 }

@@ -7,6 +7,7 @@ import io.ecstream.bench.load.LoadTarget;
 import io.ecstream.bench.load.SingleProcessTarget;
 import io.ecstream.bench.load.TaskGroup;
 import io.ecstream.bench.measure.DiskRoofline;
+import io.ecstream.bench.measure.Mark;
 import io.ecstream.bench.measure.RunClock;
 import io.ecstream.bench.workload.Workload;
 import io.ecstream.core.model.Job;
@@ -17,35 +18,48 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Runs one load against a cluster or a single process, and collects the figures. */
-public record Benchmark(LoadSpec load, Consumer<String> progress) {
+/**
+ * Runs one load against a cluster or a single process, and collects the figures.
+ *
+ * @param marksFile read after the load; see {@link Mark#readMarks}
+ */
+public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String> progress) {
   private static final Duration ROOFLINE_DURATION = Duration.ofSeconds(5);
 
   /** Event id, label, stream length and a typical stream name. */
-  private static final int EVENT_OVERHEAD_BYTES = 25;
+  private static final int EVENT_OVERHEAD_BYTES = 34;
 
   public BenchReport measureSingleProcess(Job job) throws ExecutionException, InterruptedException {
     ResourceMonitor resources = new ResourceMonitor();
     try (LoadTarget target = new SingleProcessTarget(job)) {
-      LoadOutcome outcome = runLoad(job, target, resources, _ -> {});
+      LoadOutcome outcome = runLoad(job, target, resources);
       resources.takeSample();
-      return createReport(outcome, job, resources);
+      return createReport(outcome, job, resources, List.of());
     }
   }
 
   /** Measures a cluster whose nodes this machine does not manage: no faults, no CPU figures. */
   public BenchReport measureRemoteCluster(ClusterConfig config, String subscription)
       throws ExecutionException, InterruptedException {
-    ClusterCounters counters = ClusterCounters.scrapeNodes(config);
+    ClusterMonitor monitor = new ClusterMonitor(config, _ -> true);
+    monitor.scrapeAllNodes();
     ResourceMonitor resources = new ResourceMonitor();
     try (LoadTarget target = ClusterTarget.connect(config, subscription, load.producerCount())) {
-      LoadOutcome outcome = runLoad(config.job(), target, resources, _ -> {});
+      LoadOutcome outcome =
+          runLoad(
+              config.job(),
+              target,
+              resources,
+              clock -> monitor.scrapeRepeatedly(clock, load.duration()));
       resources.takeSample();
-      BenchReport report = createReport(outcome, config.job(), resources);
-      addClusterFigures(report, config, counters, outcome);
+      BenchReport report = createReport(outcome, config.job(), resources, List.of());
+      addClusterFigures(report, config, monitor, outcome);
       return report;
     }
   }
@@ -56,22 +70,29 @@ public record Benchmark(LoadSpec load, Consumer<String> progress) {
     ClusterConfig config = cluster.getConfig();
     FaultDriver faults = new FaultDriver(cluster, fault, load.seed(), progress);
     faults.warmUpSignals();
-    ClusterCounters counters = ClusterCounters.scrapeNodes(config);
+    ClusterMonitor monitor = new ClusterMonitor(config, faults::killsNode);
+    monitor.scrapeAllNodes();
     ResourceMonitor resources = new ResourceMonitor();
     resources.addNodes(cluster.getStatus());
     LoadOutcome outcome;
     try (LoadTarget target = ClusterTarget.connect(config, subscription, load.producerCount())) {
-      outcome = runLoad(config.job(), target, resources, faults::injectFault);
+      outcome =
+          runLoad(
+              config.job(),
+              target,
+              resources,
+              faults::injectFault,
+              clock -> monitor.scrapeRepeatedly(clock, load.duration()));
       resources.addNodes(cluster.getStatus());
       resources.takeSample();
     } finally {
       faults.restoreNodes();
     }
-    BenchReport report = createReport(outcome, config.job(), resources);
+    BenchReport report = createReport(outcome, config.job(), resources, faults.getMarks());
     faults.addFigures(report);
     Path dataDirectory = config.getNodes(NodeRole.SOURCE).getFirst().dataDirectory();
     report.putFigure("file_system", Files.getFileStore(dataDirectory).type());
-    addClusterFigures(report, config, counters, outcome);
+    addClusterFigures(report, config, monitor, outcome);
     return report;
   }
 
@@ -90,36 +111,48 @@ public record Benchmark(LoadSpec load, Consumer<String> progress) {
   }
 
   private LoadOutcome runLoad(
-      Job job, LoadTarget target, ResourceMonitor resources, TimedTask faultTask)
+      Job job, LoadTarget target, ResourceMonitor resources, TimedTask... timedTasks)
       throws ExecutionException, InterruptedException {
     LoadRun run =
         new LoadRun(
             load, new Workload(job, load.data(), load.seed(), load.labelShare()), target, progress);
     RunClock clock = run.startClock();
-    try (TaskGroup faults = new TaskGroup();
+    try (TaskGroup tasks = new TaskGroup();
         TaskGroup sampling = new TaskGroup()) {
       sampling.startTask("resource-monitor", () -> resources.sampleRepeatedly(clock));
-      faults.startTask("fault-driver", () -> faultTask.run(clock));
+      for (TimedTask task : timedTasks) {
+        tasks.startTask("timed-task", () -> task.run(clock));
+      }
       LoadOutcome outcome = run.runLoad(clock);
-      faults.awaitTasks();
+      tasks.awaitTasks();
       return outcome;
     }
   }
 
-  private static BenchReport createReport(LoadOutcome outcome, Job job, ResourceMonitor resources) {
+  private BenchReport createReport(
+      LoadOutcome outcome, Job job, ResourceMonitor resources, List<Mark> faultMarks) {
     BenchReport report = outcome.createReport();
     report.putFigure("feature_count", job.getFeatureCount());
+    List<Mark> marks = new ArrayList<>(faultMarks);
+    if (marksFile != null) {
+      marks.addAll(Mark.readMarks(marksFile, outcome.startEpochSeconds(), progress));
+    }
+    if (!marks.isEmpty()) {
+      report.putFigure("phases", outcome.createPhaseFigures().describePhases(marks));
+    }
     resources.addFigures(report, outcome.getMeasuredCount());
     return report;
   }
 
   private static void addClusterFigures(
-      BenchReport report, ClusterConfig config, ClusterCounters earlier, LoadOutcome outcome) {
+      BenchReport report, ClusterConfig config, ClusterMonitor monitor, LoadOutcome outcome)
+      throws InterruptedException, ExecutionException {
     report.putFigure("processor_count", config.getNodes(NodeRole.PROCESSOR).size());
     report.putFigure("source_count", config.getNodes(NodeRole.SOURCE).size());
     report.putFigure("code", config.dataPieceCount() + "+" + config.parityPieceCount());
     report.putFigure("tls", config.tlsDirectory() != null);
-    ClusterCounters.scrapeNodes(config)
-        .addFigures(report, earlier, outcome.checker().getCheckedCount());
+    report.putFigure("unreachable_node_count", monitor.scrapeAllNodes());
+    new ClusterFigures(monitor.getCountersByNode())
+        .addFigures(report, outcome.checker().getCheckedCount());
   }
 }

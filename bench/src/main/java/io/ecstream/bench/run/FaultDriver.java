@@ -1,12 +1,15 @@
 package io.ecstream.bench.run;
 
+import io.ecstream.bench.measure.Mark;
 import io.ecstream.bench.measure.RunClock;
 import io.ecstream.bench.measure.Timeline;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.server.config.EnumNames;
+import io.ecstream.server.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** Carries out a {@link FaultSpec} on the processes of a local cluster. */
@@ -15,6 +18,7 @@ final class FaultDriver {
   private final FaultSpec spec;
   private final List<String> nodeIds;
   private final Consumer<String> progress;
+  private final List<Mark> marks = new CopyOnWriteArrayList<>();
   private volatile boolean areNodesDown;
   private volatile double rejoinSeconds;
 
@@ -23,6 +27,15 @@ final class FaultDriver {
     this.spec = spec;
     this.nodeIds = spec.selectNodes(cluster.getConfig(), seed);
     this.progress = progress;
+  }
+
+  /** Returns the times of the failure and the rejoin that have happened. */
+  List<Mark> getMarks() {
+    return marks;
+  }
+
+  boolean killsNode(NodeConfig node) {
+    return spec.kind() == FaultSpec.Kind.KILL && nodeIds.contains(node.id());
   }
 
   /** Reports the fault, and the longest output gap before it, during it and from the rejoin on. */
@@ -59,6 +72,7 @@ final class FaultDriver {
       return;
     }
     clock.sleepUntil(spec.failureTime().toNanos());
+    marks.add(new Mark(clock.getNanos(), "failure"));
     areNodesDown = true;
     progress.accept(
         "fault: " + EnumNames.format(spec.kind()) + " " + FaultSpec.describeNodes(nodeIds));
@@ -70,6 +84,7 @@ final class FaultDriver {
     Duration rejoinTime = spec.rejoinTime();
     if (rejoinTime != null) {
       clock.sleepUntil(rejoinTime.toNanos());
+      marks.add(new Mark(clock.getNanos(), "rejoin"));
       progress.accept("rejoin: " + FaultSpec.describeNodes(nodeIds));
       restoreNodes();
     }

@@ -6,10 +6,14 @@ import io.ecstream.bench.check.ResultChecker;
 import io.ecstream.bench.check.Violations;
 import io.ecstream.bench.measure.LatencyDistribution;
 import io.ecstream.bench.measure.OutputRecorder;
+import io.ecstream.server.config.EnumNames;
+import java.math.BigDecimal;
 
 /** What the clients observed during a completed {@link LoadRun}. */
 record LoadOutcome(
     LoadSpec spec,
+    int poolRowCount,
+    double startEpochSeconds,
     ProducerRecorder producers,
     OutputRecorder output,
     ResultChecker checker,
@@ -24,9 +28,20 @@ record LoadOutcome(
     return getMeasuredCount() / output.getElapsedSeconds();
   }
 
+  private long getMissingCount() {
+    return Math.max(0, spec.createSchedule().countMeasuredEvents() - getMeasuredCount());
+  }
+
+  PhaseFigures createPhaseFigures() {
+    return new PhaseFigures(
+        output.getTimeline(),
+        producers.getTimeline(),
+        Math.round(output.getElapsedSeconds() * 1e9),
+        getMissingCount());
+  }
+
   BenchReport createReport() {
-    long missingCount =
-        Math.max(0, spec.createSchedule().countMeasuredEvents() - getMeasuredCount());
+    long missingCount = getMissingCount();
     long refusedCount = producers.getRefusedCount() + missingCount;
     LatencyDistribution latencies = new LatencyDistribution();
     latencies.addAll(output.getLatencies());
@@ -51,7 +66,11 @@ record LoadOutcome(
     report.putFigure("max_ack_gap_ms", producers.getTimeline().getMaxGapMillis(0, Long.MAX_VALUE));
     report.putFigure("offered_events_per_second", Math.round(spec.eventsPerSecond()));
     report.putFigure("duration_seconds", spec.duration().toMillis() / 1e3);
+    report.putFigure(
+        "start_epoch_seconds", BigDecimal.valueOf(Math.round(startEpochSeconds * 1000), 3));
     report.putFigure("data", spec.data().getName());
+    report.putFigure("pool_row_count", poolRowCount);
+    report.putFigure("reference", EnumNames.format(spec.reference()));
     report.putFigure("label_share", spec.labelShare());
     report.putFigure("producer_count", spec.producerCount());
     report.putFigure("request_events", spec.requestEvents());

@@ -48,7 +48,9 @@ final class LoadRun {
     schedule = spec.createSchedule();
     producers = new ProducerRecorder(schedule);
     output = new OutputRecorder(schedule);
-    checker = new ResultChecker(workload, spec.producerCount(), target.getStartState(), violations);
+    checker =
+        new ResultChecker(
+            workload, spec.reference(), spec.producerCount(), target.getStartState(), violations);
     progressNanos = -schedule.getWarmUpNanos();
   }
 
@@ -58,8 +60,7 @@ final class LoadRun {
   }
 
   LoadOutcome runLoad(RunClock clock) throws ExecutionException, InterruptedException {
-    try (checker;
-        TaskGroup consumers = new TaskGroup();
+    try (TaskGroup consumers = new TaskGroup();
         TaskGroup senders = new TaskGroup()) {
       consumers.startTask("result-receiver", () -> receiver.receiveResults(target, clock));
       consumers.startTask("result-checker", () -> receiver.consumeReceipts(this::processReceipt));
@@ -82,7 +83,14 @@ final class LoadRun {
     }
     output.getTimeline().completeInterval();
     producers.getTimeline().completeInterval();
-    return new LoadOutcome(spec, producers, output, checker, violations);
+    return new LoadOutcome(
+        spec,
+        workload.getRowCount(),
+        clock.getOriginEpochSeconds(),
+        producers,
+        output,
+        checker,
+        violations);
   }
 
   private void sendEvents(int producer, RunClock clock) throws InterruptedException {

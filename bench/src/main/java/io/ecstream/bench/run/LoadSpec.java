@@ -1,5 +1,6 @@
 package io.ecstream.bench.run;
 
+import io.ecstream.bench.check.ReferenceKind;
 import io.ecstream.bench.workload.Dataset;
 import io.ecstream.bench.workload.SendSchedule;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.time.Duration;
  */
 public record LoadSpec(
     Dataset data,
+    ReferenceKind reference,
     double eventsPerSecond,
     Duration warmUp,
     Duration duration,

@@ -34,7 +34,11 @@ final class ProducerRecorder {
     timeline.recordArrival(timeNanos, dueNanos);
     if (schedule.getSendNanos(producer, firstSequence + eventCount - 1) >= 0) {
       latencies.recordLatency(timeNanos - dueNanos, eventCount);
-      refusedCount += outcome == Acknowledgement.ACCEPTED ? 0 : eventCount;
+      timeline.recordLatency(timeNanos - dueNanos, eventCount);
+      if (outcome != Acknowledgement.ACCEPTED) {
+        refusedCount += eventCount;
+        timeline.recordRefusal(eventCount);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import io.ecstream.bench.measure.ProcessUsage;
 import io.ecstream.bench.measure.RunClock;
 import io.ecstream.launcher.NodeStatus;
 import io.ecstream.server.config.EnumNames;
+import io.ecstream.server.monitoring.ProcessMetrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ final class ResourceMonitor {
   private final ProcessUsage usage = new ProcessUsage();
   private final Map<Long, String> roleByPid =
       new ConcurrentHashMap<>(Map.of(ProcessHandle.current().pid(), "bench"));
+  private volatile double startStealSeconds;
+  private volatile long startNanos;
 
   /** Adds processes. One that is added after the first sample counts from its start. */
   void addNodes(List<NodeStatus> statuses) {
@@ -32,6 +35,9 @@ final class ResourceMonitor {
 
   /** Samples from time 0 until the thread is interrupted. */
   void sampleRepeatedly(RunClock clock) throws InterruptedException {
+    clock.sleepUntil(0);
+    startNanos = System.nanoTime();
+    startStealSeconds = ProcessMetrics.readStealSeconds();
     for (long timeNanos = 0; ; timeNanos += SAMPLE_INTERVAL.toNanos()) {
       clock.sleepUntil(timeNanos);
       takeSample();
@@ -56,6 +62,9 @@ final class ResourceMonitor {
             });
     report.putFigure("cpu_seconds", seconds);
     report.putFigure("cpu_seconds_per_million_events", secondsPerMillion);
+    double stealSeconds = ProcessMetrics.readStealSeconds() - startStealSeconds;
+    report.putFigure(
+        "host_steal_cores", roundFigure(stealSeconds * 1e9 / (System.nanoTime() - startNanos)));
     report.putFigure("resident_mb", usage.getMemoryByRole());
   }
 }

@@ -31,6 +31,10 @@ public final class SendSchedule {
     return producerCount;
   }
 
+  public double getEventsPerNano() {
+    return eventsPerNano;
+  }
+
   public long getWarmUpNanos() {
     return warmUpNanos;
   }

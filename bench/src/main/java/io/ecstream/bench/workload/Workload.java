@@ -16,12 +16,12 @@ import java.util.SplittableRandom;
  * events that were sent. Thread-safe.
  *
  * <p>The rows come from a pool that is built once. Each producer cycles through it from its own
- * start index, so the columns of a request are views of the pool. The pool's row count is prime, so
- * request boundaries differ in every cycle.
+ * start index, so the columns of a request are views of the pool. A full pool's row count is prime,
+ * so request boundaries differ in every cycle.
  */
 public final class Workload {
   private static final int TARGET_POOL_ROWS = 350_000;
-  private static final int TARGET_POOL_BYTES = 96 << 20;
+  private static final int TARGET_POOL_BYTES = 112_000_000;
 
   /** Multiples of the golden ratio keep the start indexes apart for any number of producers. */
   private static final double PRODUCER_STRIDE = 0.6180339887498949;
@@ -44,8 +44,7 @@ public final class Workload {
   public Workload(Job job, Dataset data, long seed, double labelShare) {
     this.job = job;
     rowBytes = job.getFeatureCount() * Double.BYTES;
-    int targetRowCount = Math.min(TARGET_POOL_ROWS, TARGET_POOL_BYTES / rowBytes);
-    int maxRowCount = BigInteger.valueOf(targetRowCount).nextProbablePrime().intValueExact();
+    int maxRowCount = getMaxRowCount(job);
     EventColumns rows = data.createRows(job, seed, maxRowCount);
     int datasetRowCount = rows.getFeatures().size() / rowBytes;
     int repeatCount = maxRowCount / datasetRowCount;
@@ -65,6 +64,13 @@ public final class Workload {
   /** Returns the main job for Gaussian events. */
   public static Job createJob(int featureCount) {
     return SyntheticData.GAUSSIAN.createJob(featureCount);
+  }
+
+  /** Returns the row count of a full pool. */
+  public static int getMaxRowCount(Job job) {
+    int targetRowCount =
+        Math.min(TARGET_POOL_ROWS, TARGET_POOL_BYTES / (job.getFeatureCount() * Double.BYTES));
+    return BigInteger.valueOf(targetRowCount).nextProbablePrime().intValueExact();
   }
 
   public Job getJob() {

@@ -8,10 +8,13 @@ import io.ecstream.bench.workload.EventGenerator;
 import io.ecstream.bench.workload.EventIds;
 import io.ecstream.bench.workload.Workload;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants one defect at a time in the results of an uncoded run. */
 class ResultCheckerTest {
@@ -20,7 +23,7 @@ class ResultCheckerTest {
   private static final Workload WORKLOAD = new Workload(JOB, 3, 0.5);
 
   private final Violations violations = new Violations();
-  private final ResultChecker checker =
+  private ResultChecker checker =
       new ResultChecker(WORKLOAD, 1, StartState.createInitial(JOB), violations);
 
   @Test
@@ -39,6 +42,26 @@ class ResultCheckerTest {
     checkResults(results, 60);
     assertThat(violations.getViolatedInvariants()).containsExactly(Invariant.PREDICTIONS_ARE_EXACT);
     assertThat(checker.getWrongCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1e-10, 0", "2e-9, 1", "-2e-9, 1", "NaN, 1"})
+  void formulaFindsARelativeErrorAboveItsTolerance(double relativeError, long expectedWrongCount)
+      throws InterruptedException {
+    checker =
+        new ResultChecker(
+            WORKLOAD, ReferenceKind.FORMULA, 1, StartState.createInitial(JOB), violations);
+    List<ResultBatch> results = computeResults(0, 1, 2);
+    double[] predictions =
+        LittleEndian.decodeDoubles(results.get(2).getPredictions().asReadOnlyByteBuffer());
+    predictions[BATCH_EVENTS - 1] *= 1 + relativeError;
+    results.set(
+        2,
+        results.get(2).toBuilder()
+            .setPredictions(ByteString.copyFrom(LittleEndian.encodeDoubles(predictions)))
+            .build());
+    checkResults(results, 60);
+    assertThat(checker.getWrongCount()).isEqualTo(expectedWrongCount);
   }
 
   @Test
@@ -95,9 +118,7 @@ class ResultCheckerTest {
   }
 
   private void checkResults(List<ResultBatch> results, long acknowledgedCount) {
-    try (checker) {
-      results.forEach(checker::checkBatch);
-    }
+    results.forEach(checker::checkBatch);
     checker.checkProducerTotal(0, acknowledgedCount, acknowledgedCount);
   }
 

@@ -2,6 +2,7 @@ package io.ecstream.bench.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.bench.check.ReferenceKind;
 import io.ecstream.bench.check.StartState;
 import io.ecstream.bench.load.LoadTarget;
 import io.ecstream.bench.load.LoadTarget.Acknowledgement;
@@ -23,6 +24,7 @@ class LoadRunTest {
   private static final LoadSpec LOAD =
       new LoadSpec(
           SyntheticData.GAUSSIAN,
+          ReferenceKind.FORMULA,
           1000,
           Duration.ZERO,
           Duration.ofSeconds(1),

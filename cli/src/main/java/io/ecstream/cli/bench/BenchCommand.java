@@ -35,8 +35,8 @@ import picocli.CommandLine.Spec;
     description = {
       "Measure throughput and latency under open-loop load while nodes fail.",
       "Latency runs from an event's scheduled send time to its result at the subscriber; a refused"
-          + " or missing event is infinitely late. Every result is compared bit for bit with an"
-          + " uncoded run, and the command fails if one differs."
+          + " or missing event is infinitely late. Every result is compared with a"
+          + " reference, and the command fails if one differs."
     })
 public final class BenchCommand implements Callable<Integer> {
   private static final List<String> CLUSTER_OPTIONS =
@@ -84,20 +84,31 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Write a CSV with the results, latency and longest gap of every 100 ms.")
   private @Nullable Path timelineFile;
 
+  @Option(
+      names = "--marks",
+      paramLabel = "FILE",
+      description =
+          "Report figures from each mark to the next. Read after the run; a line is a Unix time"
+              + " in seconds and a name.")
+  private @Nullable Path marksFile;
+
   @Option(names = "--json", description = "Print the figures as one JSON object.")
   boolean printsJson;
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
+    if (dataOptions.inputFile != null) {
+      rejectOptions("--input", List.of("--data", "--features"));
+    }
     if (printsJob) {
       rejectOptions("--print-job", List.of("--config"));
-      StandardOutput.writeText(JobFile.format(dataOptions.createJob(clusterOptions.featureCount)));
+      StandardOutput.writeText(JobFile.format(createJob()));
     } else if (isSingleProcess) {
       rejectOptions("--single-process", CLUSTER_OPTIONS);
       rejectOptions("--single-process", List.of("--config", "--fault-count", "--fault-node"));
-      Job job = dataOptions.createJob(clusterOptions.featureCount);
+      Job job = createJob();
       LoadSpec load = createLoad(job, clusterOptions.sourceCount);
-      printReport(new Benchmark(load, this::printProgress).measureSingleProcess(job));
+      printReport(new Benchmark(load, marksFile, this::printProgress).measureSingleProcess(job));
     } else if (configFile != null) {
       rejectOptions("--config", CLUSTER_OPTIONS);
       rejectOptions("--config", List.of("--sources", "--features"));
@@ -109,13 +120,12 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void measureNewCluster() throws IOException, InterruptedException, ExecutionException {
-    ClusterSpec clusterSpec =
-        clusterOptions.createSpec(dataOptions.createJob(clusterOptions.featureCount));
+    ClusterSpec clusterSpec = clusterOptions.createSpec(createJob());
     LoadSpec load = createLoad(clusterSpec.job(), clusterSpec.sourceCount());
     FaultSpec fault =
         faultOptions.createSpec(
             FaultSpec.Kind.KILL, clusterSpec.code().parityPieceCount(), load.duration());
-    Benchmark benchmark = new Benchmark(load, this::printProgress);
+    Benchmark benchmark = new Benchmark(load, marksFile, this::printProgress);
     try (TemporaryCluster temporary =
         new TemporaryCluster(clusterOptions.parentDirectory, clusterSpec, this::printProgress)) {
       LocalCluster cluster = temporary.getCluster();
@@ -137,7 +147,7 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     ClusterConfig config = ClusterConfigFile.read(file);
     LoadSpec load = createLoad(config.job(), config.getNodes(NodeRole.SOURCE).size());
-    Benchmark benchmark = new Benchmark(load, this::printProgress);
+    Benchmark benchmark = new Benchmark(load, marksFile, this::printProgress);
     Path absoluteFile = file.toAbsolutePath().normalize();
     Path directory = Objects.requireNonNull(absoluteFile.getParent());
     if (new ClusterDirectory(directory).getConfigFile().equals(absoluteFile)
@@ -154,7 +164,11 @@ public final class BenchCommand implements Callable<Integer> {
     return benchmark.measureRemoteCluster(config, subscription);
   }
 
-  private LoadSpec createLoad(Job job, int sourceCount) {
+  private Job createJob() throws IOException, InterruptedException {
+    return dataOptions.createJob(clusterOptions.featureCount, spec.commandLine().getErr());
+  }
+
+  private LoadSpec createLoad(Job job, int sourceCount) throws IOException, InterruptedException {
     return loadOptions.createSpec(dataOptions.selectDataset(job), job, sourceCount);
   }
 

@@ -2,9 +2,17 @@ package io.ecstream.cli.bench;
 
 import io.ecstream.bench.workload.Dataset;
 import io.ecstream.bench.workload.SyntheticData;
+import io.ecstream.bench.workload.Workload;
+import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.job.JobInferenceOptions;
 import io.ecstream.core.model.Job;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that select the rows of a benchmark. */
@@ -17,11 +25,33 @@ final class DataOptions {
               + " gaussian if the cluster of --config runs another job.")
   private @Nullable SyntheticData syntheticData;
 
-  Job createJob(int featureCount) {
+  @Option(
+      names = "--input",
+      paramLabel = "FILE",
+      description =
+          "Instead, cycle through the first 350,000 rows of this CSV, with new event ids and"
+              + " labels removed down to --label-share.")
+  @Nullable Path inputFile;
+
+  @Mixin private CsvOptions csvOptions;
+
+  /** Returns a job with default settings; notes on the columns of a CSV go to {@code errors}. */
+  Job createJob(int featureCount, PrintWriter errors) throws IOException, InterruptedException {
+    if (inputFile != null) {
+      if (!Files.isRegularFile(inputFile)) {
+        throw new IllegalArgumentException(
+            "--input " + inputFile + " is not a regular file; name a CSV that can be read twice");
+      }
+      return Job.withDefaults(
+          new JobInferenceOptions().inferJob(inputFile, csvOptions, errors).job().features());
+    }
     return Objects.requireNonNullElse(syntheticData, SyntheticData.FREIGHT).createJob(featureCount);
   }
 
-  Dataset selectDataset(Job job) {
+  Dataset selectDataset(Job job) throws IOException, InterruptedException {
+    if (inputFile != null) {
+      return CsvDataset.readFile(inputFile, csvOptions, job, Workload.getMaxRowCount(job));
+    }
     if (syntheticData == null) {
       return SyntheticData.FREIGHT.fitsJob(job) ? SyntheticData.FREIGHT : SyntheticData.GAUSSIAN;
     }

@@ -1,5 +1,6 @@
 package io.ecstream.cli.bench;
 
+import io.ecstream.bench.check.ReferenceKind;
 import io.ecstream.bench.run.BenchReport;
 import io.ecstream.bench.run.Benchmark;
 import io.ecstream.bench.run.FaultSpec;
@@ -60,6 +61,7 @@ public final class DemoCommand implements Callable<Integer> {
     LoadSpec load =
         new LoadSpec(
             SyntheticData.FREIGHT,
+            ReferenceKind.EXACT,
             eventsPerSecond,
             WARM_UP,
             duration,
@@ -89,7 +91,8 @@ public final class DemoCommand implements Callable<Integer> {
       LocalCluster cluster = temporary.getCluster();
       printProgress("Dashboard: " + cluster.getDashboardUrl());
       BenchReport report =
-          new Benchmark(load, this::printProgress).measureLocalCluster(cluster, "default", fault);
+          new Benchmark(load, /* marksFile= */ null, this::printProgress)
+              .measureLocalCluster(cluster, "default", fault);
       FigurePrinter.requireNoViolation(report.getViolations(), load.seed());
       printSummary(report.getFigures());
       temporary.discardLogs();

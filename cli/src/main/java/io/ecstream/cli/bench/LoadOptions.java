@@ -1,5 +1,6 @@
 package io.ecstream.cli.bench;
 
+import io.ecstream.bench.check.ReferenceKind;
 import io.ecstream.bench.run.LoadSpec;
 import io.ecstream.bench.workload.Dataset;
 import io.ecstream.core.model.Job;
@@ -52,6 +53,15 @@ final class LoadOptions {
           "The most events in a request; 1 sends single events. Default: a full micro-batch.")
   private @Nullable Integer requestEvents;
 
+  @Option(
+      names = "--reference",
+      paramLabel = "formula|exact",
+      description =
+          "Compare predictions with an independent float64 computation, within 1e-9, or bit for"
+              + " bit with the uncoded learner. Default: formula, or exact for a job with another"
+              + " loss or optimizer than the default.")
+  private @Nullable ReferenceKind reference;
+
   static long createSeed() {
     return ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
   }
@@ -69,6 +79,7 @@ final class LoadOptions {
     }
     return new LoadSpec(
         data,
+        Objects.requireNonNullElse(reference, ReferenceKind.selectDefault(job)),
         eventsPerSecond,
         toDuration(Objects.requireNonNullElse(warmUpSeconds, 10 + eventsPerSecond / 100_000.0)),
         toDuration(durationSeconds),

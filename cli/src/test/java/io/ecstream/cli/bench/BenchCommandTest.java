@@ -35,11 +35,27 @@ class BenchCommandTest {
   }
 
   @Test
+  void cyclesThroughTheRowsOfACsv() throws IOException {
+    Path input =
+        Files.writeString(
+            directory.resolve("input.csv"),
+            "stream,event_id,label,distance,weight\na,1,0,7.5,\nbc,2,1,2.25,4\nd,3,,9,1\n");
+    JsonNode figures = runBench("--single-process", "--input", input, "--label-share", 0.3);
+    assertThat(figures.get("data").asText()).isEqualTo(input.toString());
+    assertThat(figures.get("reference").asText()).isEqualTo("formula");
+    assertThat(figures.get("updates_per_second").asDouble()).isPositive();
+  }
+
+  @Test
   void killsAndRestartsProcessorsOfANewClusterAndRemovesIt() throws IOException {
     JsonNode figures = runBench("--code", "2+1", "--processors", 3, "--directory", directory);
     assertThat(figures.get("fault_node_count").asInt()).isEqualTo(1);
     assertThat(figures.get("max_gap_at_rejoin_ms").isNumber()).isTrue();
     assertThat(figures.get("bytes_sent_per_event").get("source").asDouble()).isGreaterThan(640);
+    assertThat(figures.get("data").asText()).isEqualTo("freight");
+    assertThat(figures.at("/phases/failure/latency_max_ms").isNumber()).isTrue();
+    assertThat(figures.at("/counters/source/api_received_bytes_total").asLong()).isPositive();
+    assertThat(figures.at("/counters/sink/api_sent_bytes_total").asLong()).isPositive();
     assertThat(directory).isEmptyDirectory();
   }
 
