@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from ecstream._nodes import Nodes
+from ecstream._source_selector import SourceSelector
 from ecstream._source_stream import RequestFactory, SourceStream
 from ecstream._streaming import TICK_SECONDS, Clock
 from ecstream.errors import ClientError, ProducerFencedError, UnknownOutcomeError
@@ -32,7 +33,8 @@ class ProduceSession:
     """Runs on the sending thread.
 
     After a refusal it waits until the call has answered everything, backs off, and probes with one
-    request. It resends to a usable source when its own fails, is silent or commits nothing.
+    request. It resends to a usable source when its own fails, is silent or commits nothing. It
+    leaves a slow source once nothing is in flight, so that nothing is sent twice.
     """
 
     def __init__(
@@ -46,7 +48,7 @@ class ProduceSession:
         self._producer_id = producer_id
         self._clock = Clock()
         self._streams = [SourceStream(nodes, index, self._clock) for index in range(len(nodes))]
-        self._stream = self._streams[source_index]
+        self._selector = SourceSelector(self._streams, source_index, self._clock)
         self._requests: deque[PendingRequest] = deque()
         self._sent_count = 0
         self._sent_limit = _MAX_SENT_REQUESTS
@@ -89,6 +91,10 @@ class ProduceSession:
         for stream in self._streams:
             stream.close()
 
+    @property
+    def _stream(self) -> SourceStream:
+        return self._selector.active_stream
+
     def _describe_problem(self) -> str:
         return self._refusal or self._stream.describe_problem()
 
@@ -113,12 +119,9 @@ class ProduceSession:
         doubling_count = min(self._fruitless_failover_count, _MAX_STALL_DOUBLINGS)
         stall_seconds = self._clock.seconds - self._progress_seconds
         is_stalled = stall_seconds >= _STALL_TIMEOUT_SECONDS * 2**doubling_count
-        if not is_stalled and (self._stream.is_usable() or self._stream.is_starting()):
-            return
-        # The last candidate is the active source itself: a new call recovers a lost response.
-        next_index = self._streams.index(self._stream) + 1
-        candidates = self._streams[next_index:] + self._streams[:next_index]
-        target = next((stream for stream in candidates if stream.is_usable()), None)
+        end_sequence = self._requests[max(0, self._sent_count - 1)].end_sequence
+        self._selector.check_sources(self.committed_sequence, end_sequence)
+        target = self._selector.find_failover_target(is_stalled)
         if target is None:
             return
         if not self._refusal:
@@ -129,8 +132,9 @@ class ProduceSession:
         if self._fruitless_failover_count > 0:
             self._sent_limit = 1
         self._fruitless_failover_count += 1
-        self._stream.reopen_call()
-        self._stream = target
+        previous_stream = self._stream
+        self._selector.select_stream(target)
+        previous_stream.reopen_call()
         self._progress_seconds = self._clock.seconds
         self._rewind_requests()
 
@@ -142,6 +146,11 @@ class ProduceSession:
         if self._is_refused:
             if self._unanswered_count > 0 or self._clock.seconds < self._resume_seconds:
                 return
+            self._rewind_requests()
+        if target := self._selector.find_move_target():
+            if self._unanswered_count > 0:
+                return
+            self._selector.select_stream(target)
             self._rewind_requests()
         while self._sent_count < min(self._sent_limit, len(self._requests)):
             self._stream.send_request(self._requests[self._sent_count].create_message)
@@ -189,6 +198,7 @@ class ProduceSession:
 
     def _handle_refusal(self, response: ProduceResponse) -> None:
         self.refusal_count += 1
+        self._selector.clear_lag()
         if not self._is_refused:
             self._is_refused = True
             self._refusal = f"refused: {response.message}"

@@ -29,9 +29,13 @@ class SourceStream:
         heartbeat = self.reader.heartbeat
         return self._is_alive() and heartbeat is not None and heartbeat.is_healthy
 
-    def is_starting(self) -> bool:
-        """Returns whether the call is new and has had too little time to respond."""
-        return self._is_alive() and self.reader.heartbeat is None
+    def is_response_pending(self, timeout_seconds: float) -> bool:
+        """Returns whether the call is new or silent, for less than `timeout_seconds`."""
+        return (
+            not self.reader.has_ended
+            and (self.reader.heartbeat is None or not self._is_alive())
+            and self.reader.get_silence_seconds() < timeout_seconds
+        )
 
     def is_rejected(self) -> bool:
         """Returns whether the call ended with a status that a retry would not change."""

@@ -6,6 +6,7 @@ import grpc
 
 from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status
 from ecstream._streaming import SILENCE_TIMEOUT_SECONDS, Clock, ResponseReader
+from ecstream._timeouts import AdaptiveTimeout, LagMeter
 from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
 from ecstream.results import count_results
 from ecstream.v1.ecstream_pb2 import ResultBatch, SubscribeRequest, SubscribeResponse
@@ -14,6 +15,7 @@ _LOGGER = logging.getLogger("ecstream")
 _MAX_QUEUED_RESPONSES = 64
 _MAX_SILENCE_DOUBLINGS = 3
 _BACKOFF_RESET_SECONDS = 3
+_MIN_LAG_TIMEOUT_SECONDS = 0.4
 
 
 class SubscribeSession:
@@ -29,6 +31,8 @@ class SubscribeSession:
         self._index = 0
         self._rejection_count = 0
         self._silence_doubling_count = 0
+        self._lag_timeout = AdaptiveTimeout(_MIN_LAG_TIMEOUT_SECONDS, 3, decay_seconds=10)
+        self._lag_meter = LagMeter()
         self._reader = self._open_call()
 
     def receive_batches(self, timeout_seconds: float) -> list[ResultBatch]:
@@ -41,10 +45,14 @@ class SubscribeSession:
         if batches:
             self._accept_offset(batches[0].first_offset)
             self._advance_offset(batches)
+            if len(responses) >= _MAX_QUEUED_RESPONSES:  # The application causes the lag.
+                self._lag_meter.clear_target()
+            self._check_lag(responses[-1].end_offset)
             return batches
         if heartbeat is not None and heartbeat.is_healthy:
             self._accept_offset(heartbeat.next_offset)
         self._check_call(is_unhealthy=heartbeat is not None and not heartbeat.is_healthy)
+        self._check_lag(end_offset=0)
         return []
 
     def close(self) -> None:
@@ -67,6 +75,16 @@ class SubscribeSession:
                 )
             offset += count_results(batch)
         self.request.first_offset = offset
+
+    def _check_lag(self, end_offset: int) -> None:
+        """Leaves a sink that delivers more slowly than events commit."""
+        now = self._clock.seconds
+        lag_seconds = self._lag_meter.measure_lag_seconds(
+            self.request.first_offset, end_offset, now
+        )
+        if lag_seconds >= self._lag_timeout.get_seconds(now) and len(self._nodes) > 1:
+            self._lag_timeout.record_expiry(now)
+            self._switch_sink("results lag behind the commits")
 
     def _check_call(self, is_unhealthy: bool) -> None:
         age_seconds = self._reader.get_age_seconds()
@@ -110,6 +128,7 @@ class SubscribeSession:
                 "subscription %r switches sink after %s", self.request.subscription, self.problem
             )
         self._reader.cancel()
+        self._lag_meter.clear_target()
         self._index = (self._index + 1) % len(self._nodes)
         self._reader = self._open_call()
 
