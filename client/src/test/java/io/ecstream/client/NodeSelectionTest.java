@@ -63,10 +63,15 @@ class NodeSelectionTest {
 
   @Test
   void aSubscriberLeavesAHealthySinkThatLags() throws Exception {
-    sinks.get(0).endOffset = 100;
-    sinks.get(0).pendingEventCount = 900;
-    sinks.get(1).endOffset = 1_000;
+    for (FakeSink sink : sinks) {
+      sink.endOffset = 100;
+      sink.pendingEventCount = 900;
+    }
     try (Subscriber subscriber = Subscriber.open(config, "default", 0)) {
+      assertThat(subscriber.poll(Duration.ofSeconds(20))).isNotEmpty();
+      FakeSink unusedSink = sinks.get(sinks.get(1).sentEventCount.get() == 0 ? 1 : 0);
+      unusedSink.pendingEventCount = 0;
+      unusedSink.endOffset = 1_000;
       while (subscriber.getNextOffset() < 1_000) {
         assertThat(subscriber.poll(Duration.ofSeconds(20))).isNotEmpty();
       }

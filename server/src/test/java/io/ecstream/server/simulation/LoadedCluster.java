@@ -59,6 +59,16 @@ final class LoadedCluster {
         .toList();
   }
 
+  /** Returns the second copies that were sent again, per committed micro-batch. */
+  double computeCopyHedgeRatio() {
+    double hedgeCount =
+        cluster.getNodes(NodeRole.SOURCE).stream()
+            .map(source -> source.findInstance().orElseThrow().process().getMeterRegistry())
+            .mapToDouble(registry -> registry.counter("ecstream.source.copy.hedges").count())
+            .sum();
+    return hedgeCount / (double) getNextBatch();
+  }
+
   void halveLoad() {
     producers.subList(0, PRODUCER_COUNT / 2).forEach(ModelProducer::stopGenerating);
   }

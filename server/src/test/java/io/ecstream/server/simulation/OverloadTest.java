@@ -1,0 +1,74 @@
+package io.ecstream.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.simulation.LoadedCluster.Figures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Timeouts must not feed an overload. The load is about 14,000 events/s. */
+final class OverloadTest {
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(4);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void recoversWhenTheLoadFallsAfterPausesAndRestartsOnABusyHost(long seed) {
+    LoadedCluster run = new LoadedCluster(seed);
+    // The full load needs all of this capacity.
+    var _ = run.faults.limitLink((_, _) -> true, 8_000_000);
+    List<SimulatedNode> nodes =
+        run.cluster.getNodes(NodeRole.SOURCE, NodeRole.SINK, NodeRole.PROCESSOR);
+    List<Fault> faults = new ArrayList<>();
+    for (SimulatedNode node : nodes) {
+      faults.add(
+          node.config.role() == NodeRole.PROCESSOR && faults.size() % 3 == 0
+              ? new NodeFaults(run.cluster).killNode(node)
+              : run.faults.pauseInDutyCycle(node, Duration.ofMillis(120), Duration.ofMillis(300)));
+    }
+    Figures overload = run.measureInterval(FAULT_DURATION);
+
+    faults.forEach(fault -> fault.repair().run());
+    run.halveLoad();
+
+    assertThat(run.measureInterval(Duration.ofSeconds(8)).finalLagMillis()).isLessThan(200);
+    assertThat(overload.dispatchesPerBatch()).isLessThan(2.5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void oneSinkDrivesWhileTheInputOfBothIsSaturated(long seed) {
+    LoadedCluster run = new LoadedCluster(seed);
+    for (SimulatedNode sink : run.cluster.getNodes(NodeRole.SINK)) {
+      var _ =
+          run.faults.limitLink((_, receiverId) -> receiverId.equals(sink.config.id()), 1_200_000);
+    }
+
+    Figures figures = run.measureInterval(FAULT_DURATION);
+
+    assertThat(figures.finalLagMillis())
+        .as("the lag, which shows the saturation")
+        .isGreaterThan(500);
+    assertThat(figures.twoDriverMillis()).isZero();
+    assertThat(figures.takeoverCount()).isLessThan(7);
+    assertThat(figures.dispatchesPerBatch()).isLessThan(2);
+  }
+
+  @Test
+  void copiesDoNotMultiplyOnSaturatedLinks() {
+    LoadedCluster run = new LoadedCluster(1);
+    var _ =
+        run.faults.limitLink(
+            (senderId, receiverId) ->
+                senderId.startsWith("source") && receiverId.matches("(source|sink).*"),
+            300_000);
+
+    run.cluster.scheduler.runFor(FAULT_DURATION);
+
+    assertThat(run.computeCopyHedgeRatio()).isLessThan(1);
+  }
+}
