@@ -9,11 +9,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +28,21 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   }
 
   private final Handshake localHandshake;
+
+  /** Read from the certificate file, because a resumed TLS session has no local certificate. */
+  private final Optional<Identity> localIdentity;
+
   private final int timeoutMillis;
   private final Completion completion;
   private @Nullable Future<?> timer;
 
-  HandshakeHandler(Handshake localHandshake, int timeoutMillis, Completion completion) {
+  HandshakeHandler(
+      Handshake localHandshake,
+      Optional<Identity> localIdentity,
+      int timeoutMillis,
+      Completion completion) {
     this.localHandshake = localHandshake;
+    this.localIdentity = localIdentity;
     this.timeoutMillis = timeoutMillis;
     this.completion = completion;
   }
@@ -112,12 +119,8 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     if (tls == null) {
       return;
     }
-    SSLSession session = tls.engine().getSession();
-    checkCertificate("the peer", peerId, Identity.fromSession(session));
-    checkCertificate(
-        "this node",
-        localHandshake.getSenderId(),
-        Identity.fromCertificate((X509Certificate) session.getLocalCertificates()[0]));
+    checkCertificate("the peer", peerId, Identity.fromSession(tls.engine().getSession()));
+    checkCertificate("this node", localHandshake.getSenderId(), localIdentity);
   }
 
   private static void checkCertificate(String owner, String nodeId, Optional<Identity> identity)

@@ -3,6 +3,7 @@ package io.ecstream.server.transport;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.HostPort;
 import io.ecstream.server.runtime.Network;
+import io.ecstream.server.security.Identity;
 import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.security.TlsFiles;
 import io.ecstream.server.wire.Handshake;
@@ -12,6 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class PipelineBuilder {
   private final Handshake handshake;
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
+  private final Optional<Identity> identity;
   private final Executor roleExecutor;
   private final BiConsumer<String, NodeMessage> messageHandler;
   private final TransportMetrics metrics;
@@ -68,6 +71,7 @@ final class PipelineBuilder {
     TlsFiles tlsFiles = TlsFiles.findFiles(config, nodeId);
     this.serverTls = tlsFiles == null ? null : TlsContexts.createServerContext(tlsFiles);
     this.clientTls = tlsFiles == null ? null : TlsContexts.createClientContext(tlsFiles);
+    this.identity = Optional.ofNullable(tlsFiles).flatMap(Identity::readIdentity);
     this.roleExecutor = roleExecutor;
     this.messageHandler = messageHandler;
     this.metrics = metrics;
@@ -79,7 +83,8 @@ final class PipelineBuilder {
       channel.pipeline().addLast(serverTls.newHandler(channel.alloc()));
     }
     startHandshake(
-        channel, new HandshakeHandler(handshake, ACCEPTED_HANDSHAKE_TIMEOUT_MILLIS, completion));
+        channel,
+        new HandshakeHandler(handshake, identity, ACCEPTED_HANDSHAKE_TIMEOUT_MILLIS, completion));
   }
 
   void startDialedHandshake(
@@ -96,7 +101,8 @@ final class PipelineBuilder {
     }
     Handshake indexed =
         handshake.toBuilder().setReceiverId(peerId).setConnectionIndex(connectionIndex).build();
-    startHandshake(channel, new HandshakeHandler(indexed, type.handshakeTimeoutMillis, completion));
+    startHandshake(
+        channel, new HandshakeHandler(indexed, identity, type.handshakeTimeoutMillis, completion));
   }
 
   private void startHandshake(Channel channel, HandshakeHandler handler) {

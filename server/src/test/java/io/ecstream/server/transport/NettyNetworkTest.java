@@ -97,15 +97,21 @@ class NettyNetworkTest {
     }
   }
 
-  @Test
-  void replacesASilentConnection() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesASilentConnection(boolean usesTls, @TempDir Path directory) throws Exception {
     NodeConfig controllerNode = createNode("controller-0");
-    try (NetworkNode controller =
-            new NetworkNode(createConfig(null, sourceNode, controllerNode), "controller-0");
+    Path tlsDirectory = usesTls ? directory : null;
+    ClusterConfig config = createConfig(tlsDirectory, sourceNode, controllerNode);
+    if (usesTls) {
+      CertificateGenerator.writeCertificates(config);
+    }
+    try (NetworkNode controller = new NetworkNode(config, "controller-0");
         PartitionProxy proxy = new PartitionProxy(controllerNode.address());
         NetworkNode source =
             new NetworkNode(
-                createConfig(null, sourceNode, createNode("controller-0", proxy.getAddress())),
+                createConfig(
+                    tlsDirectory, sourceNode, createNode("controller-0", proxy.getAddress())),
                 "source-0")) {
       source.waitForConnection("controller-0");
       proxy.silenceConnections();
