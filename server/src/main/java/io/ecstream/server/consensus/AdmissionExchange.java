@@ -2,15 +2,18 @@ package io.ecstream.server.consensus;
 
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.config.Witnesses;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
-import io.ecstream.server.wire.ConsensusControl;
-import io.ecstream.server.wire.NodeMessage;
-import io.ecstream.server.wire.RaftStatus;
+import io.ecstream.server.wire.HistoryPosition;
+import io.ecstream.server.wire.StatusQuery;
+import io.ecstream.server.wire.WitnessReport;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,8 +21,13 @@ import org.slf4j.LoggerFactory;
 final class AdmissionExchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionExchange.class);
 
+  /** The least distance from the highest reported term to a fencing term. */
+  private static final long FENCING_TERM_GAP = 1000;
+
   private final Environment environment;
   private final RaftMember member;
+  private final EntryDelivery delivery;
+  private final BiConsumer<String, StatusQuery> sender;
   private final List<String> controllerIds;
   private final AdmissionRule rule;
   private final long startToken;
@@ -30,17 +38,24 @@ final class AdmissionExchange {
   private final Set<String> requesterIds = new HashSet<>();
 
   private boolean isAdmitted;
+  private boolean isFenceRequested;
+  private boolean isFenced;
 
-  AdmissionExchange(Environment environment, ClusterConfig config, RaftMember member) {
+  AdmissionExchange(
+      Environment environment,
+      ClusterConfig config,
+      RaftMember member,
+      EntryDelivery delivery,
+      BiConsumer<String, StatusQuery> sender) {
     this.environment = environment;
     this.member = member;
+    this.delivery = delivery;
+    this.sender = sender;
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
-    List<String> witnessIds =
-        Stream.of(NodeRole.SOURCE, NodeRole.SINK)
-            .flatMap(role -> config.getNodeIds(role).stream())
-            .toList();
     long nowNanos = environment.getNanoTime();
-    rule = new AdmissionRule(environment.getNodeId(), controllerIds, witnessIds, nowNanos);
+    rule =
+        new AdmissionRule(
+            environment.getNodeId(), controllerIds, Witnesses.findBackupIds(config), nowNanos);
     startToken = environment.getRandom().nextLong();
     warningInterval.restart(nowNanos);
   }
@@ -54,15 +69,17 @@ final class AdmissionExchange {
     return isAdmitted;
   }
 
-  void recordWitness(String nodeId, long appliedCount) {
-    rule.recordWitness(nodeId, appliedCount);
+  void recordWitness(String nodeId, WitnessReport report) {
+    if (!isAdmitted) {
+      rule.recordWitness(nodeId, report, environment.getNanoTime());
+    }
   }
 
-  void handleMessage(String senderId, ConsensusControl message) {
-    if (!message.hasStatus()) {
-      answerRequest(senderId, message);
-    } else if (message.getStartToken() == startToken && !isAdmitted) {
-      recordStatus(senderId, message.getStatus());
+  void handleQuery(String senderId, StatusQuery query) {
+    if (!query.hasStatus()) {
+      answerRequest(senderId, query);
+    } else if (query.getStartToken() == startToken && !isAdmitted) {
+      recordReply(senderId, query);
     }
   }
 
@@ -71,41 +88,74 @@ final class AdmissionExchange {
     if (isAdmitted || !requestInterval.tryRestart(nowNanos)) {
       return;
     }
-    ConsensusControl request = ConsensusControl.newBuilder().setStartToken(startToken).build();
+    StatusQuery request = rule.createQuery().setStartToken(startToken).build();
     controllerIds.forEach(controllerId -> sendMessage(controllerId, request));
     if (warningInterval.tryRestart(nowNanos)) {
       LOGGER.warn("This controller is not in the quorum yet: {}", rule.describeWait());
     }
   }
 
-  private void answerRequest(String requesterId, ConsensusControl request) {
-    if (requesterIds.add(requesterId)) {
-      environment.runBlocking(
-          member::readStatus,
-          result -> {
-            requesterIds.remove(requesterId);
-            result.ifPresent(
-                status -> sendMessage(requesterId, request.toBuilder().setStatus(status).build()));
-          });
+  private void answerRequest(String requesterId, StatusQuery request) {
+    if (!requesterIds.add(requesterId)) {
+      return;
     }
+    boolean wasAdmitted = isAdmitted;
+    HistoryPosition witnessed = request.getWitnessedPosition();
+    AppliedPrefix delivered = delivery.getDeliveredPrefix();
+    OptionalLong deliveredHash =
+        delivery.findHistoryHash(Math.min(witnessed.getEntryCount(), delivered.entryCount()));
+    environment.runBlocking(
+        () ->
+            member
+                .getLogInspector()
+                .readStatus(witnessed, delivered, deliveredHash)
+                .filter(_ -> member.findFailure().isEmpty())
+                .map(status -> status.toBuilder().setIsAdmitted(wasAdmitted)),
+        result -> {
+          requesterIds.remove(requesterId);
+          result.ifPresent(
+              status -> sendMessage(requesterId, request.toBuilder().setStatus(status).build()));
+        });
   }
 
-  private void recordStatus(String controllerId, RaftStatus status) {
-    rule.recordStatus(controllerId, status, environment.getNanoTime());
-    rule.getFloor().ifPresent(member.getGate()::setFloor);
+  private void recordReply(String controllerId, StatusQuery reply) {
+    rule.recordReply(controllerId, reply, environment.getNanoTime());
+    AdmissionFloor floor = rule.getFloor().orElse(null);
+    if (floor == null) {
+      return;
+    }
+    if (rule.isFloorFromWitnesses() && !isFenced) {
+      fenceUnreachableController(floor.term());
+      return;
+    }
+    member.getGate().setFloor(floor);
     isAdmitted = rule.isCaughtUp();
     if (isAdmitted) {
-      LOGGER.info("Admitted to the quorum at {}", rule.getFloor().orElseThrow());
+      LOGGER.info("Admitted to the quorum at {}", floor);
     }
   }
 
-  private void sendMessage(String controllerId, ConsensusControl message) {
+  /**
+   * Moves above every term that the unreachable controller can have won with a vote that this disk
+   * has lost. Otherwise its log could later replace newer commits. The wall clock keeps the term
+   * above that of an earlier fence that is lost too.
+   */
+  private void fenceUnreachableController(long reportedTerm) {
+    if (!isFenceRequested) {
+      isFenceRequested = true;
+      long term =
+          Math.max(
+              reportedTerm + FENCING_TERM_GAP,
+              TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+      environment.runBlocking(() -> member.raiseTerm(term), isRaised -> isFenced = isRaised);
+    }
+  }
+
+  private void sendMessage(String controllerId, StatusQuery query) {
     if (controllerId.equals(environment.getNodeId())) {
-      handleMessage(controllerId, message);
+      handleQuery(controllerId, query);
     } else {
-      NodeMessage envelope =
-          NodeMessage.newBuilder().setConsensusControl(message.toByteString()).build();
-      environment.getNetwork().send(controllerId, envelope);
+      sender.accept(controllerId, query);
     }
   }
 }

@@ -1,8 +1,10 @@
 package io.ecstream.server.consensus;
 
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.jspecify.annotations.Nullable;
 
@@ -11,19 +13,50 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdmissionGate {
   private volatile @Nullable AdmissionFloor floor;
+  private volatile boolean isCandidacySuspended;
+  private volatile boolean isClosed;
+  private volatile Predicate<AppendEntriesRequestProto> appendCheck = _ -> true;
+  private volatile long leaderCommitIndex;
 
   void setFloor(AdmissionFloor floor) {
     this.floor = floor;
   }
 
+  void close() {
+    isClosed = true;
+  }
+
+  void setCandidacySuspended(boolean isSuspended) {
+    isCandidacySuspended = isSuspended;
+  }
+
+  /** Sets a further condition for append requests and heartbeats, which runs on the I/O thread. */
+  void setAppendCheck(Predicate<AppendEntriesRequestProto> check) {
+    appendCheck = check;
+  }
+
+  /** Returns the commit index of the last append request or heartbeat. */
+  long getLeaderCommitIndex() {
+    return leaderCommitIndex;
+  }
+
+  boolean allowsCandidacy(RequestVoteRequestProto request) {
+    return !isCandidacySuspended && allowsRequest(request);
+  }
+
   /** Returns whether to handle or send {@code request}. Ratis's other calls are never allowed. */
   boolean allowsRequest(Object request) {
     AdmissionFloor current = floor;
-    if (current == null) {
+    if (current == null || isClosed) {
       return false;
     }
     return switch (request) {
-      case AppendEntriesRequestProto append -> current.allowsLeader(append.getLeaderTerm());
+      case AppendEntriesRequestProto append -> {
+        leaderCommitIndex = append.getLeaderCommit();
+        yield current.allowsLeader(append.getLeaderTerm()) && appendCheck.test(append);
+      }
+      case StartLeaderElectionRequestProto transfer ->
+          current.allowsLeader(transfer.getLeaderLastEntry().getTerm());
       case InstallSnapshotRequestProto install -> current.allowsLeader(install.getLeaderTerm());
       case RequestVoteRequestProto vote -> {
         TermIndexProto lastEntry = vote.getCandidateLastEntry();

@@ -1,11 +1,19 @@
 package io.ecstream.server.consensus;
 
+import io.ecstream.server.runtime.Histories;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.RaftStatus;
+import io.ecstream.server.wire.StatusQuery;
+import io.ecstream.server.wire.WitnessReport;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,53 +24,84 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>all controllers report, because each committed entry is on a disk other than this one; or
- *   <li>a majority reports and every source and sink is a witness, because an entry that none of
- *       them has seen has had no effect.
+ *   <li>a majority and every witness report, because no node has received an entry above the
+ *       position that it reports; or
+ *   <li>a majority with an admitted controller reports, and so do all backups of each missing
+ *       witness, because each entry that it received is known to a backup or to every controller.
  * </ul>
  *
- * In both cases the most up-to-date log must have as many entries as any witness has seen.
+ * In all cases the most up-to-date log must have the hash of the highest witnessed position.
  */
 final class AdmissionRule {
   /** How long a controller may be silent before the witnesses stand in for it. */
   static final long SILENCE_TIMEOUT_NANOS = 500_000_000;
 
-  private record Report(RaftStatus status, long receivedNanos) {}
+  private record Report(StatusQuery reply, long receivedNanos) {
+    LogPosition getPosition() {
+      return new LogPosition(reply.getStatus().getLastTerm(), reply.getStatus().getLastIndex());
+    }
+  }
 
   private final String nodeId;
   private final List<String> controllerIds;
-  private final List<String> witnessIds;
+  private final Map<String, List<String>> backupIds;
   private final long startNanos;
   private final Map<String, Report> reports = new HashMap<>();
-  private final Map<String, Long> witnessedCounts = new HashMap<>();
+  private final Set<String> missingWitnessIds;
+  private HistoryPosition witnessedPosition = HistoryPosition.getDefaultInstance();
   private @Nullable AdmissionFloor floor;
+  private boolean isFloorFromWitnesses;
 
   AdmissionRule(
-      String nodeId, List<String> controllerIds, List<String> witnessIds, long startNanos) {
+      String nodeId,
+      List<String> controllerIds,
+      Map<String, List<String>> backupIds,
+      long startNanos) {
     this.nodeId = nodeId;
     this.controllerIds = controllerIds;
-    this.witnessIds = witnessIds;
+    this.backupIds = backupIds;
     this.startNanos = startNanos;
+    missingWitnessIds = new TreeSet<>(backupIds.keySet());
   }
 
-  void recordWitness(String witnessId, long appliedCount) {
-    witnessedCounts.merge(witnessId, appliedCount, Math::max);
+  void recordWitness(String witnessId, WitnessReport report, long nowNanos) {
+    if (Histories.POSITION_ORDER.compare(report.getPosition(), witnessedPosition) > 0) {
+      witnessedPosition = report.getPosition();
+    }
+    // Within the timeout, a controller that has not noticed the loss of its quorum can still
+    // announce.
+    if (report.getIsComplete() && nowNanos - startNanos > SILENCE_TIMEOUT_NANOS) {
+      missingWitnessIds.remove(witnessId);
+    }
   }
 
-  /** Records the status of any controller, this one included, and evaluates the rule. */
-  void recordStatus(String controllerId, RaftStatus status, long nowNanos) {
-    reports.put(controllerId, new Report(status, nowNanos));
+  /** Returns a request that summarizes the witnesses' reports so far. */
+  StatusQuery.Builder createQuery() {
+    return StatusQuery.newBuilder()
+        .setWitnessedPosition(witnessedPosition)
+        .addAllMissingWitnessIds(missingWitnessIds);
+  }
+
+  /** Records the reply of any controller, this one included, and evaluates the rule. */
+  void recordReply(String controllerId, StatusQuery reply, long nowNanos) {
+    reports.put(controllerId, new Report(reply, nowNanos));
     reports.values().removeIf(report -> nowNanos - report.receivedNanos() > SILENCE_TIMEOUT_NANOS);
-    if (!hasEnoughReports(nowNanos)) {
-      return;
-    }
-    List<RaftStatus> statuses = reports.values().stream().map(Report::status).toList();
-    RaftStatus best = statuses.stream().max(Comparator.comparing(AdmissionRule::getPosition)).get();
+    Report best = Collections.max(reports.values(), Comparator.comparing(Report::getPosition));
+    boolean hasAllControllers = reports.size() == controllerIds.size();
     // Every floor stays valid, so keep the lowest: the only log at a higher one may be gone.
-    if (best.getEntryCount() >= getWitnessedCount()
-        && (floor == null || !getPosition(best).isAtLeast(floor.position()))) {
-      long term = statuses.stream().mapToLong(RaftStatus::getCurrentTerm).max().orElseThrow();
-      floor = new AdmissionFloor(term, getPosition(best));
+    if ((hasAllControllers
+            || (hasMajority() && canOmitWitnesses(best.reply().getMissingWitnessIdsList())))
+        && best.reply().getStatus().getHasWitnessedHistory()
+        && (floor == null || !best.getPosition().isAtLeast(floor.position()))) {
+      long term = streamStatuses().mapToLong(RaftStatus::getCurrentTerm).max().orElseThrow();
+      floor = new AdmissionFloor(term, best.getPosition());
+      isFloorFromWitnesses = !hasAllControllers;
     }
+  }
+
+  /** Returns whether the floor was derived without the status of some controller. */
+  boolean isFloorFromWitnesses() {
+    return isFloorFromWitnesses;
   }
 
   Optional<AdmissionFloor> getFloor() {
@@ -72,7 +111,7 @@ final class AdmissionRule {
   /** Returns whether this controller's own log has reached the floor. */
   boolean isCaughtUp() {
     Report own = reports.get(nodeId);
-    return floor != null && own != null && getPosition(own.status()).isAtLeast(floor.position());
+    return floor != null && own != null && own.getPosition().isAtLeast(floor.position());
   }
 
   /** Tells the operator what the controller waits for. */
@@ -81,26 +120,35 @@ final class AdmissionRule {
       return "its log is behind %s; it waits for a leader".formatted(floor.position());
     }
     List<String> silentIds = controllerIds.stream().filter(id -> !reports.containsKey(id)).toList();
-    return silentIds.isEmpty()
-        ? "no controller has the %d entries that sources and sinks have seen; restore a newer data_directory"
-            .formatted(getWitnessedCount())
-        : "%s do not answer; start them, with an empty data_directory if theirs is lost"
-            .formatted(silentIds);
+    if (silentIds.isEmpty()) {
+      return "no controller has the %d entries that sources and sinks have seen; restore a newer data_directory"
+          .formatted(witnessedPosition.getEntryCount());
+    }
+    String description = "%s do not answer; start them".formatted(silentIds);
+    if (hasMajority() && streamStatuses().noneMatch(RaftStatus::getHasWitnessedHistory)) {
+      return "%s with their data_directory, since no other controller has the %d entries that sources and sinks have seen"
+          .formatted(description, witnessedPosition.getEntryCount());
+    }
+    description += ", with an empty data_directory if theirs is lost";
+    return hasMajority()
+        ? "%s. Sources and sinks cannot substitute, because %s are unreachable or have restarted"
+            .formatted(description, missingWitnessIds)
+        : description;
   }
 
-  private boolean hasEnoughReports(long nowNanos) {
-    return reports.size() == controllerIds.size()
-        || (reports.containsKey(nodeId)
-            && reports.size() > controllerIds.size() / 2
-            && nowNanos - startNanos > SILENCE_TIMEOUT_NANOS
-            && witnessedCounts.keySet().containsAll(witnessIds));
+  private boolean hasMajority() {
+    return reports.containsKey(nodeId) && reports.size() > controllerIds.size() / 2;
   }
 
-  private long getWitnessedCount() {
-    return witnessedCounts.values().stream().mapToLong(Long::longValue).max().orElse(0);
+  private boolean canOmitWitnesses(List<String> witnessIds) {
+    return witnessIds.isEmpty()
+        || (streamStatuses().anyMatch(RaftStatus::getIsAdmitted)
+            && witnessIds.stream()
+                .allMatch(
+                    id -> Collections.disjoint(backupIds.getOrDefault(id, List.of()), witnessIds)));
   }
 
-  private static LogPosition getPosition(RaftStatus status) {
-    return new LogPosition(status.getLastTerm(), status.getLastIndex());
+  private Stream<RaftStatus> streamStatuses() {
+    return reports.values().stream().map(report -> report.reply().getStatus());
   }
 }

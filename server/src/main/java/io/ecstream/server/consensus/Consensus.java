@@ -1,6 +1,8 @@
 package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.wire.WitnessReport;
+import java.util.OptionalLong;
 
 /** A replicated log among the controllers. All methods and callbacks run on the role thread. */
 public interface Consensus {
@@ -11,8 +13,11 @@ public interface Consensus {
 
     ByteString createSnapshot();
 
-    /** Replaces the state with a snapshot, of this or another controller. */
+    /** Replaces the state with a snapshot of any controller. An empty one is the initial state. */
     void restoreSnapshot(ByteString snapshot);
+
+    /** Returns the hash of the first {@code entryCount} applied entries, if it is still known. */
+    OptionalLong findHistoryHash(long entryCount);
   }
 
   /** Starts delivering committed entries. Does not block. */
@@ -24,14 +29,22 @@ public interface Consensus {
   /** Returns whether this controller votes and is in contact with a leader. */
   boolean isInQuorum();
 
+  /**
+   * Returns whether the log's syncs stall, or take much longer than those of the other controllers.
+   */
+  boolean isDiskSlow();
+
+  /** Returns the Raft term of the last log entry that the state machine includes. */
+  long getAppliedTerm();
+
   /** Tries to commit {@code entry}. There is no outcome: the proposer repeats a lost entry. */
   void submit(ByteString entry);
 
   /** Handles a {@code consensus_control} message of another controller. */
   void handleControlMessage(String senderId, ByteString message);
 
-  /** Reports that source or sink {@code nodeId} has seen {@code appliedCount} committed entries. */
-  void recordWitness(String nodeId, long appliedCount);
+  /** Records the commits that source or sink {@code nodeId} knows of. */
+  void recordWitness(String nodeId, WitnessReport report);
 
   /** Does timed work. The role calls it at least every 20 ms. */
   void poll();

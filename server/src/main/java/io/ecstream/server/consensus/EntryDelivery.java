@@ -1,7 +1,8 @@
 package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.wire.ConsensusSnapshot;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -10,13 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hands committed entries from Ratis's threads to the state machine on the role thread, in order.
- * It outlives the Raft server, so it drops what a restarted server replays.
  */
 final class EntryDelivery {
   private final Executor roleExecutor;
   private final Queue<Consumer<Consensus.StateMachine>> tasks = new ConcurrentLinkedQueue<>();
   private Consensus.@Nullable StateMachine stateMachine;
-  private long deliveredCount;
+  private AppliedPrefix deliveredPrefix = AppliedPrefix.EMPTY;
 
   EntryDelivery(Executor roleExecutor) {
     this.roleExecutor = roleExecutor;
@@ -31,38 +31,28 @@ final class EntryDelivery {
         });
   }
 
-  /** Queues the entry that brings the number of entries to {@code entryCount}. */
-  void queueEntry(long entryCount, ByteString entry) {
+  /** Returns what the state machine includes. For the role thread only. */
+  AppliedPrefix getDeliveredPrefix() {
+    return deliveredPrefix;
+  }
+
+  /** See {@link Consensus.StateMachine#findHistoryHash}. For the role thread only. */
+  OptionalLong findHistoryHash(long entryCount) {
+    return Objects.requireNonNull(stateMachine).findHistoryHash(entryCount);
+  }
+
+  /** Queues {@code update}, after which the state machine includes {@code prefix}. */
+  void queueUpdate(AppliedPrefix prefix, Consumer<Consensus.StateMachine> update) {
     queueTask(
         target -> {
-          if (entryCount > deliveredCount) {
-            deliveredCount = entryCount;
-            target.applyEntry(entry);
-          }
+          deliveredPrefix = prefix;
+          update.accept(target);
         });
   }
 
-  void queueSnapshot(ConsensusSnapshot snapshot) {
-    queueTask(
-        target -> {
-          if (snapshot.getEntryCount() > deliveredCount) {
-            deliveredCount = snapshot.getEntryCount();
-            target.restoreSnapshot(snapshot.getState());
-          }
-        });
-  }
-
-  /**
-   * Passes the state after {@code entryCount} entries to {@code receiver}, on the role thread,
-   * unless the state machine is past that count.
-   */
-  void requestState(long entryCount, Consumer<ByteString> receiver) {
-    queueTask(
-        target -> {
-          if (entryCount == deliveredCount) {
-            receiver.accept(target.createSnapshot());
-          }
-        });
+  /** Passes the state after the queued updates to {@code receiver}, on the role thread. */
+  void requestState(Consumer<ByteString> receiver) {
+    queueTask(target -> receiver.accept(target.createSnapshot()));
   }
 
   private void queueTask(Consumer<Consensus.StateMachine> task) {

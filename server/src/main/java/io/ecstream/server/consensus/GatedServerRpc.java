@@ -33,8 +33,8 @@ record GatedServerRpc(GrpcServicesImpl grpc, AdmissionGate gate, AtomicLong vote
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     voteRequestCount.incrementAndGet();
-    if (!gate.allowsRequest(request)) {
-      throw new IOException("the admission floor forbids this controller's candidacy");
+    if (!gate.allowsCandidacy(request)) {
+      throw new IOException("this controller is below its admission floor or has just resigned");
     }
     // Ratis discards the vote of an empty log, which would leave an intact controller and a
     // replaced one without a leader. The voter's own gate has already made that vote safe.

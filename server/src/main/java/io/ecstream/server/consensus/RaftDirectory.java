@@ -53,13 +53,7 @@ final class RaftDirectory {
     try {
       repairTermFile(verifyEntries().getTerm());
     } catch (CorruptedFileException damage) {
-      Path damagedDirectory = storageDirectory.resolve(DAMAGED_DIRECTORY_NAME);
-      LOGGER.error(
-          "The Raft log is damaged; moving it to {} and copying it from the other controllers: {}",
-          damagedDirectory,
-          damage.getMessage());
-      FileUtils.deleteFully(damagedDirectory);
-      Files.move(groupDirectory, damagedDirectory);
+      moveLogAside(damage.toString());
     }
     // Ratis's copies of the membership have no checksum, and the configuration supplies it anyway.
     for (Path file : DurableFiles.listDirectory(getLogDirectory())) {
@@ -73,6 +67,17 @@ final class RaftDirectory {
     if (openSegment != null) {
       DurableFiles.replaceFile(openSegment, output -> Files.copy(openSegment, output));
     }
+  }
+
+  /** Moves the log and its snapshots to the directory for damaged ones. Ratis must not run. */
+  void moveLogAside(String reason) throws IOException {
+    Path damagedDirectory = storageDirectory.resolve(DAMAGED_DIRECTORY_NAME);
+    LOGGER.error(
+        "The Raft log is unusable; moving it to {} and copying it from the other controllers: {}",
+        damagedDirectory,
+        reason);
+    FileUtils.deleteFully(damagedDirectory);
+    Files.move(groupDirectory, damagedDirectory);
   }
 
   /** Returns the file to which Ratis appends, if there is one. */

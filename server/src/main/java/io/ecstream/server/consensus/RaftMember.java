@@ -1,17 +1,17 @@
 package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.wire.RaftStatus;
+import io.ecstream.server.files.FileIdentity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
@@ -22,12 +22,10 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,16 +50,20 @@ final class RaftMember implements Closeable {
   private final RaftStateMachine stateMachine;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final RaftDirectory directory;
+  private final FileIdentity logDirectoryIdentity;
+  private final LogInspector logInspector;
+  private final SlowLeaderMonitor slowLeaderMonitor;
   private volatile boolean isInContact;
+  private volatile boolean hasDiverged;
   private long nextCallId;
 
   /** Verifies and opens the log, and listens. The member takes no part until its gate opens. */
   RaftMember(RaftSettings settings, EntryDelivery delivery) throws IOException {
     RaftGroup group = settings.createGroup();
-    RaftDirectory directory = new RaftDirectory(settings.getStorageDirectory(), group.getGroupId());
+    directory = new RaftDirectory(settings.getStorageDirectory(), group.getGroupId());
     directory.prepareLog();
-    stateMachine =
-        new RaftStateMachine(delivery, directory, settings.snapshotInterval(), this::recordFailure);
+    stateMachine = new RaftStateMachine(delivery, directory, settings, this::recordFailure);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(settings.nodeId()))
@@ -75,10 +77,14 @@ final class RaftMember implements Closeable {
     try {
       server.start();
       division = server.getDivision(group.getGroupId());
+      logDirectoryIdentity = new FileIdentity(directory.getLogDirectory());
     } catch (IOException | RuntimeException exception) {
       server.close();
       throw exception;
     }
+    logInspector = new LogInspector(division, stateMachine);
+    slowLeaderMonitor = new SlowLeaderMonitor(division, gate);
+    gate.setAppendCheck(this::checkAppend);
     for (RaftPeer peer : group.getPeers()) {
       if (!peer.getId().equals(server.getId())) {
         PeerProber prober = new PeerProber(GatedServerRpc.fromServer(server).grpc(), peer.getId());
@@ -90,6 +96,27 @@ final class RaftMember implements Closeable {
 
   AdmissionGate getGate() {
     return gate;
+  }
+
+  RaftDirectory getDirectory() {
+    return directory;
+  }
+
+  LogInspector getLogInspector() {
+    return logInspector;
+  }
+
+  SlowLeaderMonitor getSlowLeaderMonitor() {
+    return slowLeaderMonitor;
+  }
+
+  /** Returns whether a leader lacks an entry that this member has applied. */
+  boolean hasDiverged() {
+    return hasDiverged;
+  }
+
+  long getCurrentTerm() {
+    return division.getInfo().getCurrentTerm();
   }
 
   /** A leader without a majority takes no entries, since Ratis steps down only when idle. */
@@ -125,7 +152,7 @@ final class RaftMember implements Closeable {
 
   /** Returns the number of submitted entries that it has applied. */
   long getAppliedCount() {
-    return stateMachine.getProgress().entryCount();
+    return stateMachine.getAppliedPrefix().entryCount();
   }
 
   String describeLeader() {
@@ -135,6 +162,11 @@ final class RaftMember implements Closeable {
 
   /** Returns why the member can do no more work, if that is so. */
   Optional<String> findFailure() {
+    try {
+      logDirectoryIdentity.verifyPath();
+    } catch (IOException exception) {
+      recordFailure(exception);
+    }
     return Optional.ofNullable(failure.get())
         .map(Throwable::toString)
         .or(
@@ -164,23 +196,40 @@ final class RaftMember implements Closeable {
     }
   }
 
-  /** Returns the status, or nothing if the log has failed or changed meanwhile. May block. */
-  Optional<RaftStatus> readStatus() {
+  /** Raises the current term to at least {@code term}, and returns whether it did. Blocks. */
+  boolean raiseTerm(long term) {
+    // Ratis has no setter for the term, but adopts and stores that of a vote request.
+    RaftRpcRequestProto.Builder header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(server.getId().toByteString())
+            .setRaftGroupId(
+                ProtoUtils.toRaftGroupIdProtoBuilder(division.getMemberId().getGroupId()));
     try {
-      synchronized (division) {
-        return findFailure().isPresent() ? Optional.empty() : Optional.of(buildStatus());
-      }
-    } catch (IllegalStateException | IndexOutOfBoundsException changed) {
-      LOGGER.debug("The log was closed or purged while its status was read", changed);
-      return Optional.empty();
+      server.requestVote(
+          RequestVoteRequestProto.newBuilder()
+              .setServerRequest(header)
+              .setCandidateTerm(term)
+              .build());
+    } catch (IOException | IllegalStateException exception) {
+      recordFailure(exception);
     }
+    return findFailure().isEmpty() && getCurrentTerm() >= term;
   }
 
   @Override
   public void close() throws IOException {
+    // Closing the server waits for the disk, so the gate refuses requests first.
+    gate.close();
     isInContact = false;
     proberThreads.forEach(Thread::interrupt);
     server.close();
+  }
+
+  private boolean checkAppend(AppendEntriesRequestProto append) {
+    if (logInspector.hasDivergedFrom(append)) {
+      hasDiverged = true;
+    }
+    return !hasDiverged;
   }
 
   private void recordFailure(Throwable cause) {
@@ -196,34 +245,6 @@ final class RaftMember implements Closeable {
         recordFailure(exception);
       }
     };
-  }
-
-  private RaftStatus buildStatus() {
-    RaftStateMachine.Progress applied = stateMachine.getProgress();
-    TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
-    if (lastEntry == null) {
-      SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
-      lastEntry = snapshot == null ? TermIndex.valueOf(0, 0) : snapshot.getTermIndex();
-    }
-    return RaftStatus.newBuilder()
-        .setCurrentTerm(division.getInfo().getCurrentTerm())
-        .setLastTerm(lastEntry.getTerm())
-        .setLastIndex(lastEntry.getIndex())
-        .setEntryCount(applied.entryCount() + countEntriesAfter(applied.logIndex()))
-        .build();
-  }
-
-  private long countEntriesAfter(long logIndex) {
-    long endIndex = division.getRaftLog().getNextIndex();
-    if (logIndex + 1 >= endIndex) {
-      return 0;
-    }
-    LogEntryHeader[] headers =
-        Objects.requireNonNullElse(
-            division.getRaftLog().getEntries(logIndex + 1, endIndex), new LogEntryHeader[0]);
-    return Arrays.stream(headers)
-        .filter(header -> header.getLogEntryBodyCase() == LogEntryBodyCase.STATEMACHINELOGENTRY)
-        .count();
   }
 
   private static boolean isRecent(ServerRpcProto peer) {

@@ -28,8 +28,14 @@ import org.apache.ratis.util.TimeDuration;
  *
  * @param snapshotInterval the number of log entries between snapshots; as many are kept below one
  * @param segmentBytes the size at which a log file is closed
+ * @param syncListener runs on the log thread before each sync; tests simulate a slow disk with it
  */
-record RaftSettings(ClusterConfig config, String nodeId, int snapshotInterval, int segmentBytes) {
+record RaftSettings(
+    ClusterConfig config,
+    String nodeId,
+    int snapshotInterval,
+    int segmentBytes,
+    Runnable syncListener) {
   /** The largest log entry, Ratis's own fields included. */
   static final SizeInBytes MAX_LOG_ENTRY_SIZE = SizeInBytes.valueOf("4MB");
 
@@ -37,7 +43,7 @@ record RaftSettings(ClusterConfig config, String nodeId, int snapshotInterval, i
   static final int MAX_ELECTION_TIMEOUT_MILLIS = 180;
 
   RaftSettings(ClusterConfig config, String nodeId) {
-    this(config, nodeId, 4096, 4 << 20);
+    this(config, nodeId, 4096, 4 << 20, () -> {});
   }
 
   Path getStorageDirectory() {

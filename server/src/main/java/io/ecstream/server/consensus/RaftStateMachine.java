@@ -33,9 +33,6 @@ final class RaftStateMachine extends BaseStateMachine {
   private static final CompletableFuture<Message> EMPTY_REPLY =
       CompletableFuture.completedFuture(Message.EMPTY);
 
-  /** The log holds {@code entryCount} submitted entries up to {@code logIndex}. */
-  record Progress(long logIndex, long entryCount) {}
-
   private final EntryDelivery delivery;
   private final RaftDirectory directory;
   private final int snapshotInterval;
@@ -54,7 +51,7 @@ final class RaftStateMachine extends BaseStateMachine {
           Thread.ofPlatform().name("raft-snapshot").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  private volatile Progress progress = new Progress(RaftLog.INVALID_LOG_INDEX, 0);
+  private volatile AppliedPrefix appliedPrefix = AppliedPrefix.EMPTY;
   private volatile boolean isPaused;
   private long requestedSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
   private long reportedSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
@@ -62,17 +59,23 @@ final class RaftStateMachine extends BaseStateMachine {
   RaftStateMachine(
       EntryDelivery delivery,
       RaftDirectory directory,
-      int snapshotInterval,
+      RaftSettings settings,
       Consumer<Throwable> failureListener) {
     this.delivery = delivery;
     this.directory = directory;
-    this.snapshotInterval = snapshotInterval;
+    snapshotInterval = settings.snapshotInterval();
     this.failureListener = failureListener;
-    directorySyncer = new LogDirectorySyncer(directory);
+    directorySyncer = new LogDirectorySyncer(directory, settings.syncListener());
   }
 
-  Progress getProgress() {
-    return progress;
+  /** Returns the submitted bytes of {@code entry}. */
+  static ByteString getContent(LogEntryProto entry) {
+    return UnsafeByteOperations.unsafeWrap(
+        entry.getStateMachineLogEntry().getLogData().toByteArray());
+  }
+
+  AppliedPrefix getAppliedPrefix() {
+    return appliedPrefix;
   }
 
   @Override
@@ -80,6 +83,8 @@ final class RaftStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, storage);
     snapshotStore.init(storage);
+    // The state machine may hold entries of an earlier Raft server that this log lacks.
+    applyUpdate(AppliedPrefix.EMPTY, target -> target.restoreSnapshot(ByteString.EMPTY));
     reinitialize();
   }
 
@@ -101,9 +106,10 @@ final class RaftStateMachine extends BaseStateMachine {
       Path file = latest.getFile().getPath();
       FileSync.syncPath(file);
       ConsensusSnapshot snapshot = SnapshotStore.readSnapshot(file);
-      delivery.queueSnapshot(snapshot);
+      applyUpdate(
+          new AppliedPrefix(latest.getTerm(), latest.getIndex(), snapshot.getEntryCount()),
+          target -> target.restoreSnapshot(snapshot.getState()));
       setLastAppliedTermIndex(latest.getTermIndex());
-      progress = new Progress(latest.getIndex(), snapshot.getEntryCount());
       reportedSnapshotIndex = latest.getIndex();
     }
     directory.syncDirectories();
@@ -113,13 +119,19 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    progress = new Progress(entry.getIndex(), progress.entryCount() + 1);
-    delivery.queueEntry(
-        progress.entryCount(),
-        UnsafeByteOperations.unsafeWrap(
-            entry.getStateMachineLogEntry().getLogData().toByteArray()));
+    ByteString content = getContent(entry);
+    applyUpdate(
+        new AppliedPrefix(entry.getTerm(), entry.getIndex(), appliedPrefix.entryCount() + 1),
+        target -> target.applyEntry(content));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return EMPTY_REPLY;
+  }
+
+  /** Ratis has applied an entry of its own, such as the first of a term. */
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    applyUpdate(new AppliedPrefix(term, index, appliedPrefix.entryCount()), _ -> {});
+    super.notifyTermIndexUpdated(term, index);
   }
 
   /**
@@ -136,9 +148,8 @@ final class RaftStateMachine extends BaseStateMachine {
     TermIndex lastEntry = getLastAppliedTermIndex();
     if (lastEntry.getIndex() - requestedSnapshotIndex >= snapshotInterval) {
       requestedSnapshotIndex = lastEntry.getIndex();
-      long entryCount = progress.entryCount();
+      long entryCount = appliedPrefix.entryCount();
       delivery.requestState(
-          entryCount,
           state -> snapshotWriter.execute(() -> writeSnapshot(lastEntry, entryCount, state)));
     }
     return RaftLog.INVALID_LOG_INDEX;
@@ -162,6 +173,11 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public void close() {
     snapshotWriter.close();
+  }
+
+  private void applyUpdate(AppliedPrefix prefix, Consumer<Consensus.StateMachine> update) {
+    appliedPrefix = prefix;
+    delivery.queueUpdate(prefix, update);
   }
 
   private void writeSnapshot(TermIndex lastEntry, long entryCount, ByteString state) {

@@ -1,9 +1,11 @@
 package io.ecstream.server.consensus;
 
+import io.ecstream.server.files.FileIdentity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,23 +15,27 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftSupervisor implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
-  private static final long CHECK_PERIOD_MILLIS = 10;
+  static final long CHECK_PERIOD_MILLIS = 10;
   private static final long RESTART_DELAY_MILLIS = 1000;
   private static final long CANDIDACY_TIMEOUT_MILLIS = 2000;
 
   private final RaftSettings settings;
   private final EntryDelivery delivery;
+  private final FileIdentity lockFileIdentity;
   private final Thread thread;
   private volatile RaftMember member;
   private volatile boolean isClosed;
+  private volatile @Nullable IOException directoryLoss;
   private String loggedLeader = "";
   private OptionalLong candidacyProgress = OptionalLong.empty();
   private long stalledCheckCount;
 
   /** Starts the first member, and throws if that fails. */
-  RaftSupervisor(RaftSettings settings, EntryDelivery delivery) throws IOException {
+  RaftSupervisor(RaftSettings settings, EntryDelivery delivery, FileIdentity lockFileIdentity)
+      throws IOException {
     this.settings = settings;
     this.delivery = delivery;
+    this.lockFileIdentity = lockFileIdentity;
     member = new RaftMember(settings, delivery);
     thread = Thread.ofPlatform().name("raft-supervisor").daemon().start(this::superviseMembers);
   }
@@ -37,6 +43,11 @@ final class RaftSupervisor implements Closeable {
   /** Returns the latest member, which may have failed. */
   RaftMember getMember() {
     return member;
+  }
+
+  /** Returns why the storage directory is gone, if it is. No member runs after that. */
+  Optional<IOException> findDirectoryLoss() {
+    return Optional.ofNullable(directoryLoss);
   }
 
   @Override
@@ -53,19 +64,51 @@ final class RaftSupervisor implements Closeable {
 
   private void superviseMembers() {
     try {
-      while (!isClosed) {
+      while (!isClosed && directoryLoss == null && verifyDirectory()) {
         Optional<String> failure = member.findFailure().or(this::findStalledCandidacy);
         if (failure.isPresent()) {
           LOGGER.error("Leaving the quorum until the Raft log can be reopened: {}", failure.get());
           replaceMember();
+        } else if (member.hasDiverged()) {
+          discardDivergedLog();
+          replaceMember();
         } else {
           member.refreshContact();
+          member.getSlowLeaderMonitor().poll();
           logLeaderChange();
           Thread.sleep(CHECK_PERIOD_MILLIS);
         }
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Closes the member and returns false if the locked storage directory is no longer in place. */
+  private boolean verifyDirectory() {
+    try {
+      lockFileIdentity.verifyPath();
+      return true;
+    } catch (IOException loss) {
+      try {
+        member.close();
+      } catch (IOException closeFailure) {
+        loss.addSuppressed(closeFailure);
+      }
+      directoryLoss = loss;
+      return false;
+    }
+  }
+
+  private void discardDivergedLog() {
+    try {
+      member.close();
+      member
+          .getDirectory()
+          .moveLogAside(
+              "it has entries that the other controllers discarded while this one was unreachable");
+    } catch (IOException exception) {
+      LOGGER.warn("Cannot move the diverged Raft log; trying again: {}", exception.toString());
     }
   }
 
@@ -93,6 +136,9 @@ final class RaftSupervisor implements Closeable {
       try {
         member.close();
         Thread.sleep(RESTART_DELAY_MILLIS);
+        if (!verifyDirectory()) {
+          return;
+        }
         new FreeSpace(settings).verifyAvailable();
         member = new RaftMember(settings, delivery);
         return;

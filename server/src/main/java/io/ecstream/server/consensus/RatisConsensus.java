@@ -2,11 +2,15 @@ package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.files.FileIdentity;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.wire.ConsensusControl;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.WitnessReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.slf4j.Logger;
@@ -24,6 +28,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final FileDisk directoryLock;
   private final EntryDelivery delivery;
   private final RaftSupervisor supervisor;
+  private final SlowLinkDetector linkDetector;
   private AdmissionExchange admission;
 
   /**
@@ -51,7 +56,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     delivery = new EntryDelivery(environment::execute);
     directoryLock = new FileDisk(settings.getStorageDirectory());
     try {
-      supervisor = new RaftSupervisor(settings, delivery);
+      supervisor =
+          new RaftSupervisor(
+              settings,
+              delivery,
+              new FileIdentity(settings.getStorageDirectory().resolve("storage.lock")));
     } catch (IOException | RuntimeException exception) {
       FatalNodeException failure =
           new FatalNodeException(
@@ -67,7 +76,14 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         throw new UncheckedIOException(closeFailure);
       }
     }
-    admission = new AdmissionExchange(environment, config, supervisor.getMember());
+    admission = createAdmission(supervisor.getMember());
+    linkDetector =
+        new SlowLinkDetector(
+            config.getNodeIds(NodeRole.CONTROLLER).stream()
+                .filter(id -> !id.equals(settings.nodeId()))
+                .toList(),
+            (peerId, probe) ->
+                sendControl(peerId, ConsensusControl.newBuilder().setLinkProbe(probe)));
   }
 
   @Override
@@ -82,7 +98,21 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   @Override
   public boolean isInQuorum() {
-    return admission.isAdmitted() && admission.getMember().isInContact();
+    return admission.isAdmitted()
+        && admission.getMember().isInContact()
+        // Until it has applied an entry of the leader's term, its history may differ from the
+        // leader's.
+        && getAppliedTerm() >= admission.getMember().getCurrentTerm();
+  }
+
+  @Override
+  public boolean isDiskSlow() {
+    return supervisor.getMember().getSlowLeaderMonitor().isDiskSlow();
+  }
+
+  @Override
+  public long getAppliedTerm() {
+    return delivery.getDeliveredPrefix().term();
   }
 
   @Override
@@ -97,21 +127,37 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   @Override
   public void handleControlMessage(String senderId, ByteString message) {
-    admission.handleMessage(senderId, Protobufs.parseMessage(ConsensusControl.parser(), message));
+    ConsensusControl control = Protobufs.parseMessage(ConsensusControl.parser(), message);
+    if (control.hasLinkProbe()) {
+      linkDetector.handleProbe(senderId, control.getLinkProbe(), environment.getNanoTime());
+    } else {
+      admission.handleQuery(senderId, control.getStatusQuery());
+    }
   }
 
   @Override
-  public void recordWitness(String nodeId, long appliedCount) {
-    admission.recordWitness(nodeId, appliedCount);
+  public void recordWitness(String nodeId, WitnessReport report) {
+    admission.recordWitness(nodeId, report);
   }
 
   @Override
   public void poll() {
+    supervisor
+        .findDirectoryLoss()
+        .ifPresent(
+            loss -> {
+              throw new FatalNodeException(
+                  "data_directory is lost: "
+                      + loss.getMessage()
+                      + "; restart this controller, which then copies the log from the others");
+            });
     RaftMember member = supervisor.getMember();
     if (member != admission.getMember()) {
-      admission = new AdmissionExchange(environment, config, member);
+      admission = createAdmission(member);
     }
     admission.poll();
+    linkDetector.poll(environment.getNanoTime());
+    member.getSlowLeaderMonitor().setLinkSlow(linkDetector.isSlowerThanPeers());
   }
 
   /** Stops the Raft server and unlocks the log. Blocks. A process may exit without calling it. */
@@ -122,6 +168,24 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private AdmissionExchange createAdmission(RaftMember member) {
+    return new AdmissionExchange(
+        environment,
+        config,
+        member,
+        delivery,
+        (peerId, query) ->
+            sendControl(peerId, ConsensusControl.newBuilder().setStatusQuery(query)));
+  }
+
+  private void sendControl(String peerId, ConsensusControl.Builder control) {
+    environment
+        .getNetwork()
+        .send(
+            peerId,
+            NodeMessage.newBuilder().setConsensusControl(control.build().toByteString()).build());
   }
 
   private static Throwable findRootCause(Throwable exception) {

@@ -3,18 +3,22 @@ package io.ecstream.server.controller;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
+import io.ecstream.server.config.Witnesses;
 import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.wire.FollowMetadata;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.WitnessReport;
 import io.micrometer.core.instrument.Gauge;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** Orders the proposals of sources and sinks through consensus, and sends them the order. */
 public final class ControllerRole implements Role {
@@ -26,6 +30,7 @@ public final class ControllerRole implements Role {
   private final String jobFingerprint;
   private final List<String> peerIds;
   private final ProposalRouter router;
+  private final ReleaseRule releaseRule;
   private final ProposalTail tail = new ProposalTail(MAX_TAIL_BYTES);
   private final Map<String, MetadataFollower> followers = new LinkedHashMap<>();
   private MetadataState state = new MetadataState();
@@ -40,12 +45,13 @@ public final class ControllerRole implements Role {
             .filter(nodeId -> !nodeId.equals(environment.getNodeId()))
             .toList();
     router = new ProposalRouter(consensus, environment.getNetwork(), peerIds);
-    for (NodeRole role : List.of(NodeRole.SOURCE, NodeRole.SINK)) {
-      for (String nodeId : config.getNodeIds(role)) {
-        followers.put(
-            nodeId,
-            new MetadataFollower(nodeId, environment.getNetwork(), tail, () -> state.toSnapshot()));
-      }
+    Map<String, List<String>> backupIds = Witnesses.findBackupIds(config);
+    releaseRule = new ReleaseRule(backupIds);
+    for (String nodeId : backupIds.keySet()) {
+      followers.put(
+          nodeId,
+          new MetadataFollower(
+              nodeId, environment.getNetwork(), tail, releaseRule, () -> state.toSnapshot()));
     }
     Gauge.builder("ecstream.controller.applied.proposals", tail::getEndCount)
         .description("Committed proposals that this controller has applied")
@@ -64,13 +70,12 @@ public final class ControllerRole implements Role {
       router.routeProposal(message.getPropose(), environment.getNanoTime());
     } else if (message.hasFollowMetadata() && follower != null) {
       FollowMetadata request = message.getFollowMetadata();
-      // A restarted node's recorded count may be below what it has acted on, so it is no witness.
-      if (!request.getNeedsSnapshot()) {
-        consensus.recordWitness(senderId, request.getAppliedCount());
-      }
+      recordWitness(senderId, request.getWitnessReport());
       if (consensus.isInQuorum()) {
-        follower.answerRequest(request, environment.getNanoTime());
+        follower.answerRequest(request, getAppliedPosition(), environment.getNanoTime());
       }
+    } else if (message.hasWitnessReport() && follower != null) {
+      recordWitness(senderId, message.getWitnessReport());
     } else if (message.hasConsensusControl() && isPeer) {
       consensus.handleControlMessage(senderId, message.getConsensusControl());
     }
@@ -79,14 +84,30 @@ public final class ControllerRole implements Role {
   @Override
   public long poll() {
     consensus.poll();
-    long nowNanos = environment.getNanoTime();
-    followers.values().forEach(follower -> follower.pushEntries(nowNanos));
+    if (consensus.isInQuorum()) {
+      HistoryPosition applied = getAppliedPosition();
+      long nowNanos = environment.getNanoTime();
+      followers.values().forEach(follower -> follower.pushUpdates(applied, nowNanos));
+    }
     return POLL_PERIOD_NANOS;
   }
 
   @Override
   public boolean isHealthy() {
-    return consensus.isInQuorum();
+    return consensus.isInQuorum() && !consensus.isDiskSlow();
+  }
+
+  private void recordWitness(String nodeId, WitnessReport report) {
+    releaseRule.recordReport(nodeId, report);
+    consensus.recordWitness(nodeId, report);
+  }
+
+  private HistoryPosition getAppliedPosition() {
+    return HistoryPosition.newBuilder()
+        .setTerm(consensus.getAppliedTerm())
+        .setEntryCount(state.getAppliedCount())
+        .setHistoryHash(state.getHistoryHash())
+        .build();
   }
 
   private final class MetadataStateMachine implements Consensus.StateMachine {
@@ -108,6 +129,12 @@ public final class ControllerRole implements Role {
           MetadataState.fromSnapshot(Protobufs.parseMessage(MetadataSnapshot.parser(), snapshot));
       state.verifyDefinition(jobFingerprint);
       tail.restartAt(state.getAppliedCount(), state.getHistoryHash());
+      followers.values().forEach(MetadataFollower::discardSnapshot);
+    }
+
+    @Override
+    public OptionalLong findHistoryHash(long entryCount) {
+      return tail.findHistoryHash(entryCount);
     }
   }
 }

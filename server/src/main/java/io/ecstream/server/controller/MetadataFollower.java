@@ -3,12 +3,17 @@ package io.ecstream.server.controller;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.FollowMetadata;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Sends the applied proposals to one source or sink, and repeats those that it has missed. */
+/**
+ * Announces the applied proposals to one source or sink, sends those that the {@link ReleaseRule}
+ * allows, and repeats what the node has missed.
+ */
 final class MetadataFollower {
   private static final long SILENCE_TIMEOUT_NANOS = 200_000_000;
   private static final int MESSAGE_TARGET_BYTES = 1 << 20;
@@ -16,6 +21,7 @@ final class MetadataFollower {
   private final String nodeId;
   private final Network network;
   private final ProposalTail tail;
+  private final ReleaseRule releaseRule;
   private final Supplier<MetadataSnapshot> snapshotSupplier;
   private final Interval snapshotInterval = new Interval(200);
 
@@ -31,15 +37,21 @@ final class MetadataFollower {
 
   private long repeatCount;
   private boolean hasState;
+  private HistoryPosition announcedPosition = HistoryPosition.getDefaultInstance();
+
+  /** A snapshot that waits for the release of its entries. */
+  private @Nullable MetadataSnapshot pendingSnapshot;
 
   MetadataFollower(
       String nodeId,
       Network network,
       ProposalTail tail,
+      ReleaseRule releaseRule,
       Supplier<MetadataSnapshot> snapshotSupplier) {
     this.nodeId = nodeId;
     this.network = network;
     this.tail = tail;
+    this.releaseRule = releaseRule;
     this.snapshotSupplier = snapshotSupplier;
   }
 
@@ -47,7 +59,7 @@ final class MetadataFollower {
    * Sends at least one message in answer. It repeats nothing until the node has received a message
    * that followed the last repeat; on a slow link, repeats would otherwise cause further stalls.
    */
-  void answerRequest(FollowMetadata request, long nowNanos) {
+  void answerRequest(FollowMetadata request, HistoryPosition applied, long nowNanos) {
     long appliedCount = request.getAppliedCount();
     lastRequestNanos = nowNanos;
     hasState = !request.getNeedsSnapshot();
@@ -55,29 +67,47 @@ final class MetadataFollower {
     boolean isStalled = hasState && detectStall(appliedCount, nowNanos) && mayRepeat;
     sentCount = isStalled ? appliedCount : Math.max(sentCount, appliedCount);
 
+    if (releaseRule.getReleasedCount(nodeId, applied) < applied.getEntryCount()) {
+      announcePosition(applied);
+    }
+    if (!pushEntries(applied)) {
+      // A restarted node compares this hash with its stored one before it gets a snapshot.
+      sendEntries(tail.readEntries(appliedCount, 0, 0));
+    }
     boolean needsSnapshot =
         hasState
             ? isStalled && appliedCount < tail.getStartCount()
             : appliedCount <= tail.getEndCount();
-    boolean sendsSnapshot = needsSnapshot && mayRepeat && snapshotInterval.tryRestart(nowNanos);
-    if (sendsSnapshot) {
-      sendSnapshot();
-    } else if (!pushEntries(nowNanos)) {
-      sendEntries(tail.readEntries(appliedCount, 0));
+    if (needsSnapshot && mayRepeat && pendingSnapshot == null && snapshotInterval.tryRestart(nowNanos)) {
+      pendingSnapshot = snapshotSupplier.get();
     }
-    if (sendsSnapshot || isStalled) {
-      repeatCount++;
-    }
+    pushSnapshot(applied);
+if (isStalled) { repeatCount++; }
   }
 
-  /** Sends the proposals that are not sent yet, and returns whether it sent any. */
-  boolean pushEntries(long nowNanos) {
-    if (!hasState || nowNanos - lastRequestNanos > SILENCE_TIMEOUT_NANOS) {
-      return false;
+  /** Sends the announcement, snapshot and proposals that are due and not sent yet. */
+  void pushUpdates(HistoryPosition applied, long nowNanos) {
+    if (nowNanos - lastRequestNanos > SILENCE_TIMEOUT_NANOS) {
+      discardSnapshot();
+      return;
     }
+    if (!applied.equals(announcedPosition) && !releaseRule.hasReported(nodeId, applied)) {
+      announcePosition(applied);
+    }
+    pushSnapshot(applied);
+    pushEntries(applied);
+  }
+
+  void discardSnapshot() {
+    pendingSnapshot = null;
+  }
+
+  /** Returns whether it sent any proposal. */
+  private boolean pushEntries(HistoryPosition applied) {
+    long releasedCount = releaseRule.getReleasedCount(nodeId, applied);
     long initialCount = sentCount;
-    while (sentCount >= tail.getStartCount() && sentCount < tail.getEndCount()) {
-      MetadataEntries entries = tail.readEntries(sentCount, MESSAGE_TARGET_BYTES);
+    while (hasState && sentCount >= tail.getStartCount() && sentCount < releasedCount) {
+      MetadataEntries entries = tail.readEntries(sentCount, releasedCount, MESSAGE_TARGET_BYTES);
       if (!sendEntries(entries)) {
         break;
       }
@@ -97,10 +127,19 @@ final class MetadataFollower {
     return isStalled;
   }
 
-  private void sendSnapshot() {
-    MetadataSnapshot snapshot = snapshotSupplier.get();
-    network.send(nodeId, NodeMessage.newBuilder().setMetadataSnapshot(snapshot).build());
-    sentCount = snapshot.getAppliedCount();
+  private void announcePosition(HistoryPosition applied) {
+    network.send(nodeId, NodeMessage.newBuilder().setCommitAnnouncement(applied).build());
+    announcedPosition = applied;
+  }
+
+  private void pushSnapshot(HistoryPosition applied) {
+    if (pendingSnapshot != null
+        && pendingSnapshot.getAppliedCount() <= releaseRule.getReleasedCount(nodeId, applied)) {
+      network.send(nodeId, NodeMessage.newBuilder().setMetadataSnapshot(pendingSnapshot).build());
+      sentCount = pendingSnapshot.getAppliedCount();
+repeatCount++;
+      pendingSnapshot = null;
+    }
   }
 
   private boolean sendEntries(MetadataEntries entries) {

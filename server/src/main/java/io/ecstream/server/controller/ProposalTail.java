@@ -2,6 +2,7 @@ package io.ecstream.server.controller;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.wire.MetadataEntries;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** The most recently applied proposals, bounded in bytes, with the history hash before each. */
@@ -49,19 +50,27 @@ final class ProposalTail {
     return endCount;
   }
 
+  /** Returns the hash after {@code appliedCount} proposals, if that count is within the tail. */
+  OptionalLong findHistoryHash(long appliedCount) {
+    if (appliedCount == endCount) {
+      return OptionalLong.of(endHash);
+    }
+    Entry next = entries.get(appliedCount);
+    return next == null ? OptionalLong.empty() : OptionalLong.of(next.precedingHash());
+  }
+
   /**
-   * Returns the proposals after {@code appliedCount}, which is clamped to the tail, until their
-   * size reaches {@code targetBytes}. A target of 0 returns only the position.
+   * Returns the proposals after {@code appliedCount}, which is clamped to the tail, until the count
+   * reaches {@code maxCount} or their size reaches {@code targetBytes}.
    */
-  MetadataEntries readEntries(long appliedCount, int targetBytes) {
+  MetadataEntries readEntries(long appliedCount, long maxCount, int targetBytes) {
     long firstCount = Math.clamp(appliedCount, getStartCount(), endCount);
-    Entry first = entries.get(firstCount);
     MetadataEntries.Builder result =
         MetadataEntries.newBuilder()
             .setAppliedCount(firstCount)
-            .setHistoryHash(first == null ? endHash : first.precedingHash());
+            .setHistoryHash(findHistoryHash(firstCount).orElseThrow());
     long resultBytes = 0;
-    for (Entry entry : entries.tailMap(firstCount).values()) {
+    for (Entry entry : entries.subMap(firstCount, Math.max(firstCount, maxCount)).values()) {
       if (resultBytes >= targetBytes) {
         break;
       }

@@ -57,6 +57,8 @@ public final class HolderNode {
     peers.recordMessage(senderId);
     liveness.recordMessage(senderId, environment.getNanoTime());
     switch (message.getKindCase()) {
+      case COMMIT_ANNOUNCEMENT ->
+          replica.handleAnnouncement(senderId, message.getCommitAnnouncement());
       case METADATA_ENTRIES -> replica.handleEntries(senderId, message.getMetadataEntries());
       case METADATA_SNAPSHOT -> replica.handleSnapshot(message.getMetadataSnapshot());
       case STORE_RECORD -> holder.handleStoreRecord(senderId, message.getStoreRecord());

@@ -42,10 +42,16 @@ final class HistoryGuard {
   /** Stops the node if {@code state}, which is not behind the mark, has another history. */
   void verifyHistory(MetadataState state) {
     if (mark.getAppliedCount() > 0
-        && (state.getDefinition().getHistoryId() != mark.getDefinition().getHistoryId()
-            || (state.getAppliedCount() == mark.getAppliedCount()
-                && state.getHistoryHash() != mark.getHistoryHash()))) {
+        && state.getDefinition().getHistoryId() != mark.getDefinition().getHistoryId()) {
       throw createContradiction(mark.getAppliedCount());
+    }
+    verifyHash(state.getAppliedCount(), state.getHistoryHash());
+  }
+
+  /** Stops the node if the mark has {@code appliedCount} and another {@code historyHash}. */
+  void verifyHash(long appliedCount, long historyHash) {
+    if (appliedCount == mark.getAppliedCount() && historyHash != mark.getHistoryHash()) {
+      throw createContradiction(appliedCount);
     }
   }
 

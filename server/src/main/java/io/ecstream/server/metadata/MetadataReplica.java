@@ -3,10 +3,12 @@ package io.ecstream.server.metadata;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.FollowMetadata;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
@@ -35,6 +37,7 @@ public final class MetadataReplica {
   private final List<String> controllerIds;
   private final String jobFingerprint;
   private final HistoryGuard historyGuard;
+  private final CommitWitness witness;
   private final CommandChannel commandChannel;
   private final Interval followInterval = new Interval(20);
   private final Interval warningInterval = new Interval(30_000);
@@ -53,6 +56,7 @@ public final class MetadataReplica {
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
     jobFingerprint = config.job().computeFingerprint();
     historyGuard = new HistoryGuard(historyLog);
+    witness = new CommitWitness(controllerIds);
     commandChannel = new CommandChannel(environment, config);
     lastContactNanos = environment.getNanoTime();
     Gauge.builder(
@@ -95,8 +99,16 @@ public final class MetadataReplica {
     commandChannel.submitCommand(command.build(), completion);
   }
 
+  public void handleAnnouncement(String controllerId, HistoryPosition position) {
+    if (witness.recordAnnouncement(controllerId, position)) {
+      sendToControllers(
+          NodeMessage.newBuilder().setWitnessReport(witness.createReport(isSessionOpen())).build());
+    }
+  }
+
   public void handleEntries(String controllerId, MetadataEntries entries) {
     repeatCountsByController.put(controllerId, entries.getRepeatCount());
+    historyGuard.verifyHash(entries.getAppliedCount(), entries.getHistoryHash());
     if (!hasSnapshot) {
       return;
     }
@@ -112,8 +124,14 @@ public final class MetadataReplica {
 
   private void applyEntries(MetadataEntries entries) {
     long skippedCount = state.getAppliedCount() - entries.getAppliedCount();
-    if (skippedCount == 0 && entries.getHistoryHash() != state.getHistoryHash()) {
-      throw HistoryGuard.createContradiction(state.getAppliedCount());
+    if (skippedCount <= entries.getProposalsCount()) {
+      long historyHash = entries.getHistoryHash();
+      for (int index = 0; index < skippedCount; index++) {
+        historyHash = Histories.extendHash(historyHash, entries.getProposals(index));
+      }
+      if (historyHash != state.getHistoryHash()) {
+        throw HistoryGuard.createContradiction(state.getAppliedCount());
+      }
     }
     lastContactNanos = environment.getNanoTime();
     for (long index = skippedCount; index < entries.getProposalsCount(); index++) {
@@ -143,10 +161,14 @@ public final class MetadataReplica {
     }
   }
 
+  private void sendToControllers(NodeMessage message) {
+    controllerIds.forEach(controllerId -> environment.getNetwork().send(controllerId, message));
+  }
+
   private void followControllers(long nowNanos) {
     long appliedCount = hasSnapshot ? state.getAppliedCount() : historyGuard.getRecordedCount();
     FollowMetadata.Builder request =
-        FollowMetadata.newBuilder().setAppliedCount(appliedCount).setNeedsSnapshot(!hasSnapshot);
+        FollowMetadata.newBuilder().setAppliedCount(appliedCount).setNeedsSnapshot(!hasSnapshot).setWitnessReport(witness.createReport(isSessionOpen()));
     for (String controllerId : controllerIds) {
       request.setReceivedRepeatCount(repeatCountsByController.getOrDefault(controllerId, 0L));
       environment

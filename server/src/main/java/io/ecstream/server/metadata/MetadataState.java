@@ -3,8 +3,8 @@ package io.ecstream.server.metadata;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.Command;
@@ -152,8 +152,7 @@ public final class MetadataState {
 
   /** Applies the next committed proposal. */
   public AppliedProposal applyProposal(ByteString bytes) {
-    long checksum = Integer.toUnsignedLong(Checksums.computeCrc32c(bytes));
-    historyHash = historyHash * 0x9E3779B97F4A7C15L + checksum + 1;
+    historyHash = Histories.extendHash(historyHash, bytes);
     appliedCount++;
 
     Proposal proposal = Protobufs.parseMessage(Proposal.parser(), bytes);

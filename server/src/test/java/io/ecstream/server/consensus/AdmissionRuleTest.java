@@ -2,8 +2,12 @@ package io.ecstream.server.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.RaftStatus;
+import io.ecstream.server.wire.StatusQuery;
+import io.ecstream.server.wire.WitnessReport;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class AdmissionRuleTest {
@@ -11,24 +15,28 @@ class AdmissionRuleTest {
   private static final RaftStatus EMPTY = RaftStatus.getDefaultInstance();
 
   private final AdmissionRule rule =
-      new AdmissionRule("self", List.of("self", "first", "second"), List.of("source", "sink"), 0);
+      new AdmissionRule(
+          "self",
+          List.of("self", "first", "second"),
+          Map.of("source", List.of("sink"), "sink", List.of("source")),
+          0);
 
   @Test
   void admitsAtFirstStartOnceAllControllersAreEmpty() {
-    rule.recordStatus("self", EMPTY, 0);
-    rule.recordStatus("first", EMPTY, 0);
+    recordStatus("self", EMPTY, 0);
+    recordStatus("first", EMPTY, 0);
     assertThat(rule.getFloor()).isEmpty();
     assertThat(rule.describeWait()).contains("[second] do not answer");
 
-    rule.recordStatus("second", EMPTY, 0);
+    recordStatus("second", EMPTY, 0);
     assertThat(rule.isCaughtUp()).isTrue();
   }
 
   @Test
   void takesTheHighestTermAndTheMostUpToDateLog() {
-    rule.recordStatus("self", EMPTY, 0);
-    rule.recordStatus("first", createStatus(7, 3, 90), 0);
-    rule.recordStatus("second", createStatus(4, 4, 80), 0);
+    recordStatus("self", EMPTY, 0);
+    recordStatus("first", createStatus(7, 3, 90), 0);
+    recordStatus("second", createStatus(4, 4, 80), 0);
 
     assertThat(rule.getFloor()).contains(new AdmissionFloor(7, new LogPosition(4, 80)));
     assertThat(rule.isCaughtUp()).isFalse();
@@ -36,39 +44,61 @@ class AdmissionRuleTest {
 
   @Test
   void catchesUpWithTheFirstFloorWhileTheLeaderAdvances() {
-    rule.recordStatus("self", EMPTY, 0);
-    rule.recordStatus("first", createStatus(4, 4, 80), 0);
-    rule.recordStatus("second", createStatus(4, 4, 80), 0);
+    recordStatus("self", EMPTY, 0);
+    recordStatus("first", createStatus(4, 4, 80), 0);
+    recordStatus("second", createStatus(4, 4, 80), 0);
 
-    rule.recordStatus("first", createStatus(4, 4, 200), 0);
-    rule.recordStatus("self", createStatus(4, 4, 80), 0);
+    recordStatus("first", createStatus(4, 4, 200), 0);
+    recordStatus("self", createStatus(4, 4, 80), 0);
 
     assertThat(rule.isCaughtUp()).isTrue();
   }
 
   @Test
-  void acceptsAMajorityOnlyWithEveryWitness() {
-    rule.recordWitness("source", 80);
+  void acceptsARestartedMajorityOnlyWithEveryWitness() {
+    recordWitness("source", 80);
     reportMajority(LATER_NANOS);
     assertThat(rule.getFloor()).isEmpty();
 
-    rule.recordWitness("sink", 70);
+    recordWitness("sink", 70);
     reportMajority(LATER_NANOS);
     assertThat(rule.getFloor()).contains(new AdmissionFloor(4, new LogPosition(4, 80)));
   }
 
   @Test
-  void prefersControllersToWitnessesAtFirst() {
-    recordWitnesses(80);
-    reportMajority(0);
+  void ignoresWitnessReportsFromBeforeTheTimeout() {
+    rule.recordWitness("source", createReport(80).build(), 0);
+    rule.recordWitness("sink", createReport(80).build(), 0);
+    reportMajority(LATER_NANOS);
 
     assertThat(rule.getFloor()).isEmpty();
   }
 
   @Test
+  void omitsAWitnessIfItsBackupAndAnAdmittedControllerReport() {
+    recordWitness("sink", 80);
+    recordStatus("self", EMPTY, LATER_NANOS);
+    recordStatus(
+        "first", createStatus(4, 4, 80).toBuilder().setIsAdmitted(true).build(), LATER_NANOS);
+
+    assertThat(rule.getFloor()).contains(new AdmissionFloor(4, new LogPosition(4, 80)));
+    assertThat(rule.isFloorFromWitnesses()).isTrue();
+  }
+
+  @Test
+  void namesARestartedWitnessAsMissing() {
+    recordWitness("sink", 80);
+    rule.recordWitness("source", createReport(80).setIsComplete(false).build(), LATER_NANOS);
+    reportMajority(LATER_NANOS);
+
+    assertThat(rule.getFloor()).isEmpty();
+    assertThat(rule.describeWait()).contains("[second] do not answer", "[source] are unreachable");
+  }
+
+  @Test
   void neverAdmitsAMinority() {
     recordWitnesses(0);
-    rule.recordStatus("self", createStatus(4, 4, 80), LATER_NANOS);
+    recordStatus("self", createStatus(4, 4, 80), LATER_NANOS);
 
     assertThat(rule.getFloor()).isEmpty();
   }
@@ -77,7 +107,7 @@ class AdmissionRuleTest {
   void refusesLogsThatLackAWitnessedEntry() {
     recordWitnesses(81);
     reportMajority(LATER_NANOS);
-    rule.recordStatus("second", EMPTY, LATER_NANOS);
+    recordStatus("second", EMPTY, LATER_NANOS);
 
     assertThat(rule.getFloor()).isEmpty();
     assertThat(rule.describeWait()).contains("81 entries");
@@ -85,11 +115,11 @@ class AdmissionRuleTest {
 
   @Test
   void lowersTheFloorWhenTheOnlyLogAtItIsGone() {
-    recordWitnesses(80);
     reportMajority(0);
-    rule.recordStatus("second", createStatus(4, 4, 85), 0);
+    recordStatus("second", createStatus(4, 4, 85), 0);
     assertThat(rule.getFloor()).contains(new AdmissionFloor(4, new LogPosition(4, 85)));
 
+    recordWitnesses(80);
     reportMajority(LATER_NANOS);
     assertThat(rule.getFloor()).contains(new AdmissionFloor(4, new LogPosition(4, 80)));
   }
@@ -109,13 +139,33 @@ class AdmissionRuleTest {
   }
 
   private void recordWitnesses(long appliedCount) {
-    rule.recordWitness("source", appliedCount);
-    rule.recordWitness("sink", appliedCount);
+    recordWitness("source", appliedCount);
+    recordWitness("sink", appliedCount);
+  }
+
+  private void recordWitness(String witnessId, long entryCount) {
+    rule.recordWitness(witnessId, createReport(entryCount).build(), LATER_NANOS);
+  }
+
+  private static WitnessReport.Builder createReport(long entryCount) {
+    return WitnessReport.newBuilder()
+        .setPosition(HistoryPosition.newBuilder().setEntryCount(entryCount))
+        .setIsComplete(true);
+  }
+
+  /** Answers the rule's query from a log that has only submitted entries. */
+  private void recordStatus(String controllerId, RaftStatus status, long nowNanos) {
+    StatusQuery.Builder query = rule.createQuery();
+    boolean hasHistory = status.getLastIndex() >= query.getWitnessedPosition().getEntryCount();
+    rule.recordReply(
+        controllerId,
+        query.setStatus(status.toBuilder().setHasWitnessedHistory(hasHistory)).build(),
+        nowNanos);
   }
 
   private void reportMajority(long nowNanos) {
-    rule.recordStatus("self", EMPTY, nowNanos);
-    rule.recordStatus("first", createStatus(4, 4, 80), nowNanos);
+    recordStatus("self", EMPTY, nowNanos);
+    recordStatus("first", createStatus(4, 4, 80), nowNanos);
   }
 
   private static RaftStatus createStatus(long currentTerm, long lastTerm, long lastIndex) {
@@ -123,7 +173,6 @@ class AdmissionRuleTest {
         .setCurrentTerm(currentTerm)
         .setLastTerm(lastTerm)
         .setLastIndex(lastIndex)
-        .setEntryCount(lastIndex)
         .build();
   }
 }

@@ -2,6 +2,7 @@ package io.ecstream.server.consensus;
 
 import static io.ecstream.server.consensus.ControllerGroup.CONTROLLER_IDS;
 import static io.ecstream.server.consensus.ControllerGroup.SNAPSHOT_INTERVAL;
+import static io.ecstream.server.consensus.ControllerGroup.WITNESS_IDS;
 import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,9 +77,8 @@ class AdmissionTest {
 
     group.startController("controller-0");
     group.startController("controller-1");
-    group.reportWitnesses();
 
-    assertNoLeader("controller-0", "controller-1");
+    assertNoLeader(WITNESS_IDS, group.getCommittedEntries());
     group.startController("controller-2");
     group.waitForConvergence();
   }
@@ -113,7 +113,7 @@ class AdmissionTest {
     group.startController("controller-0");
     group.startController("controller-1");
 
-    assertNoLeader("controller-0", "controller-1");
+    assertNoLeader(List.of(), List.of());
     group.startController("controller-2");
     group.waitForConvergence();
   }
@@ -131,7 +131,7 @@ class AdmissionTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void resumesWithTwoControllersOnceTheWitnessesVouch(boolean isDiskErased) throws Exception {
+  void resumesWithTwoControllersAndAllWitnessesButOne(boolean isDiskErased) throws Exception {
     group.stopController("controller-2");
     group.waitForConvergence();
     group.stopController("controller-0");
@@ -141,8 +141,48 @@ class AdmissionTest {
 
     group.startController("controller-0");
 
-    assertNoLeader("controller-0", "controller-1");
-    group.vouchUntilElection();
+    assertNoLeader(List.of("sink-0"), group.getCommittedEntries());
+    group.reportUntilElection(List.of("source-0", "sink-0"));
+    group.waitForConvergence();
+  }
+
+  @Test
+  void comparesTheWitnessedHashWithEntriesThatAreNotApplied() throws Exception {
+    group.stopAll();
+    group.startController("controller-0");
+    group.startController("controller-1");
+
+    assertNoLeader(WITNESS_IDS, group.getCommittedEntries().subList(1, 4));
+    group.reportUntilElection(WITNESS_IDS);
+    group.waitForConvergence();
+  }
+
+  /** The larger count puts the unannounced commits into a snapshot, which Raft cannot truncate. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 2 * SNAPSHOT_INTERVAL})
+  void keepsNewCommitsWhenAControllerReturnsWithUnannouncedOnes(int entryCount) throws IOException {
+    group.backUpDisk("controller-0");
+    int announcedCount = group.getCommittedEntries().size();
+    group.stopController("controller-1");
+    // Each election gives controller-2 a term that the other two disks do not record.
+    for (int round = 0; round < 2; round++) {
+      group.stopAll();
+      group.startController("controller-0");
+      group.startController("controller-2");
+      group.reportUntilElection(WITNESS_IDS);
+    }
+    group.commitEntries(entryCount);
+    group.stopAll();
+    group.restoreDisk("controller-0");
+    group.truncateCommittedEntries(announcedCount);
+    group.startController("controller-0");
+    group.startController("controller-1");
+    group.reportUntilElection(WITNESS_IDS);
+    group.commitEntries(3);
+    group.stopAll();
+
+    group.startAll();
+
     group.waitForConvergence();
   }
 
@@ -181,9 +221,14 @@ class AdmissionTest {
     return member;
   }
 
-  private void assertNoLeader(String... nodeIds) throws InterruptedException {
-    Thread.sleep(OBSERVATION_MILLIS);
-    for (String nodeId : nodeIds) {
+  /** Checks controller-0 and controller-1 while {@code witnessIds} report {@code history}. */
+  private void assertNoLeader(List<String> witnessIds, List<String> history)
+      throws InterruptedException {
+    for (long millis = 0; millis < OBSERVATION_MILLIS; millis += 20) {
+      group.reportHistory(witnessIds, history);
+      Thread.sleep(20);
+    }
+    for (String nodeId : CONTROLLER_IDS.subList(0, 2)) {
       assertThat(group.getController(nodeId).isLeader()).as(nodeId + " leads").isFalse();
       assertThat(group.getController(nodeId).isInQuorum()).as(nodeId + " is in quorum").isFalse();
     }

@@ -11,16 +11,22 @@ import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.security.CertificateGenerator;
 import io.ecstream.server.transport.SocketFixtures;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.WitnessReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +35,14 @@ import org.jspecify.annotations.Nullable;
 final class ControllerGroup implements AutoCloseable {
   static final List<String> CONTROLLER_IDS =
       List.of("controller-0", "controller-1", "controller-2");
-  static final List<String> WITNESS_IDS = List.of("source-0", "sink-0");
+  static final List<String> WITNESS_IDS = List.of("source-0", "source-1", "sink-0");
   static final int SNAPSHOT_INTERVAL = 50;
 
   private final Path directory;
   private final Map<String, NodeConfig> nodes = new TreeMap<>();
   private final Map<String, TestController> running = new ConcurrentHashMap<>();
+  private final Map<String, Duration> syncDelays = new ConcurrentHashMap<>();
+  private final Map<String, Duration> sendDelays = new ConcurrentHashMap<>();
   private @Nullable Path tlsDirectory;
   private List<String> committedEntries = List.of();
   private int segmentBytes = 2048;
@@ -48,6 +56,16 @@ final class ControllerGroup implements AutoCloseable {
 
   void setSegmentBytes(int segmentBytes) {
     this.segmentBytes = segmentBytes;
+  }
+
+  /** Sets the duration of each sync of the controller's log, including a sync in progress. */
+  void setSyncDelay(String nodeId, Duration delay) {
+    syncDelays.put(nodeId, delay);
+  }
+
+  /** Delays the messages that the controller sends outside Raft. */
+  void setSendDelay(String nodeId, Duration delay) {
+    sendDelays.put(nodeId, delay);
   }
 
   Path enableTls() {
@@ -76,7 +94,8 @@ final class ControllerGroup implements AutoCloseable {
   }
 
   RaftSettings getSettings(String nodeId) {
-    return new RaftSettings(getConfig(), nodeId, SNAPSHOT_INTERVAL, segmentBytes);
+    return new RaftSettings(
+        getConfig(), nodeId, SNAPSHOT_INTERVAL, segmentBytes, () -> delaySync(nodeId));
   }
 
   TestController getController(String nodeId) {
@@ -141,20 +160,32 @@ final class ControllerGroup implements AutoCloseable {
                 () -> controller.isInQuorum() && controller.getEntries().equals(committedEntries)));
   }
 
-  /** Makes every witness report the committed entries until a leader exists. */
-  void vouchUntilElection() {
+  /** Makes {@code witnessIds} report the committed entries until a leader exists. */
+  void reportUntilElection(List<String> witnessIds) {
     waitUntil(
         "a controller leads",
         () -> {
-          reportWitnesses();
+          reportHistory(witnessIds, committedEntries);
           return running.values().stream().anyMatch(TestController::isLeader);
         });
   }
 
-  void reportWitnesses() {
+  void reportHistory(List<String> witnessIds, List<String> history) {
+    HistoryPosition.Builder position =
+        HistoryPosition.newBuilder()
+            .setTerm(1)
+            .setEntryCount(history.size())
+            .setHistoryHash(RecordedEntries.computeHash(history));
+    WitnessReport report =
+        WitnessReport.newBuilder().setPosition(position).setIsComplete(true).build();
     for (TestController controller : running.values()) {
-      WITNESS_IDS.forEach(id -> controller.recordWitness(id, committedEntries.size()));
+      witnessIds.forEach(id -> controller.recordWitness(id, report));
     }
+  }
+
+  /** Treats the commits after {@code entryCount} as never announced, so they may be discarded. */
+  void truncateCommittedEntries(int entryCount) {
+    committedEntries = committedEntries.subList(0, entryCount);
   }
 
   void eraseDisk(String nodeId) throws IOException {
@@ -180,13 +211,17 @@ final class ControllerGroup implements AutoCloseable {
   }
 
   Path getLogDirectory(String nodeId) {
+    return getRaftDirectory(nodeId).getLogDirectory();
+  }
+
+  RaftDirectory getRaftDirectory(String nodeId) {
     RaftSettings settings = getSettings(nodeId);
-    return new RaftDirectory(settings.getStorageDirectory(), settings.createGroup().getGroupId())
-        .getLogDirectory();
+    return new RaftDirectory(settings.getStorageDirectory(), settings.createGroup().getGroupId());
   }
 
   @Override
   public void close() {
+    syncDelays.clear();
     stopAll();
   }
 
@@ -207,13 +242,23 @@ final class ControllerGroup implements AutoCloseable {
     return false;
   }
 
+  private void delaySync(String nodeId) {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos
+        < syncDelays.getOrDefault(nodeId, Duration.ZERO).toNanos()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
   private Network createNetwork(String senderId) {
     return new Network() {
       @Override
       public boolean send(String nodeId, NodeMessage message) {
         TestController receiver = running.get(nodeId);
         if (receiver != null) {
-          receiver.handleMessage(senderId, message);
+          long delayNanos = sendDelays.getOrDefault(senderId, Duration.ZERO).toNanos();
+          CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+              .execute(() -> receiver.handleMessage(senderId, message));
         }
         return receiver != null;
       }

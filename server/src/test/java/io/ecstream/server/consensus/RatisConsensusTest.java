@@ -213,7 +213,7 @@ class RatisConsensusTest {
       Files.deleteIfExists(obstacle);
     }
 
-    group.vouchUntilElection();
+    group.reportUntilElection(ControllerGroup.WITNESS_IDS);
     group.waitForConvergence();
   }
 

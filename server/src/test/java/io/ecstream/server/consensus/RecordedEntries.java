@@ -1,8 +1,10 @@
 package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.runtime.Histories;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A state machine whose state is the list of its entries, each one line of text. */
 final class RecordedEntries implements Consensus.StateMachine {
@@ -10,6 +12,19 @@ final class RecordedEntries implements Consensus.StateMachine {
 
   synchronized List<String> getEntries() {
     return List.copyOf(entries);
+  }
+
+  static long computeHash(List<String> history) {
+    long historyHash = 0;
+    for (String entry : history) {
+      historyHash = Histories.extendHash(historyHash, ByteString.copyFromUtf8(entry));
+    }
+    return historyHash;
+  }
+
+  @Override
+  public synchronized OptionalLong findHistoryHash(long entryCount) {
+    return OptionalLong.of(computeHash(entries.subList(0, (int) entryCount)));
   }
 
   @Override

@@ -1,24 +1,29 @@
 package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.runtime.RoleThread;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.WitnessReport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A real {@link RatisConsensus} on a role thread, whose state is the list of its entries. */
 final class TestController implements Role, AutoCloseable {
   private final RecordedEntries entries = new RecordedEntries();
   private final RoleThread roleThread;
   private final RatisConsensus consensus;
+  private volatile @Nullable FatalNodeException fatalException;
 
   TestController(RaftSettings settings, Network network) {
     SimpleMeterRegistry registry = new SimpleMeterRegistry();
@@ -44,12 +49,17 @@ final class TestController implements Role, AutoCloseable {
     return callOnRoleThread(Consensus::isInQuorum);
   }
 
+  /** Returns the exception that would have stopped the process. */
+  Optional<FatalNodeException> findFatalException() {
+    return Optional.ofNullable(fatalException);
+  }
+
   void submitEntry(String entry) {
     roleThread.execute(() -> consensus.submit(ByteString.copyFromUtf8(entry)));
   }
 
-  void recordWitness(String nodeId, long appliedCount) {
-    roleThread.execute(() -> consensus.recordWitness(nodeId, appliedCount));
+  void recordWitness(String nodeId, WitnessReport report) {
+    roleThread.execute(() -> consensus.recordWitness(nodeId, report));
   }
 
   @Override
@@ -60,13 +70,17 @@ final class TestController implements Role, AutoCloseable {
 
   @Override
   public long poll() {
-    consensus.poll();
+    try {
+      consensus.poll();
+    } catch (FatalNodeException exception) {
+      fatalException = exception;
+    }
     return 10_000_000;
   }
 
   @Override
   public boolean isHealthy() {
-    return consensus.isInQuorum();
+    return isInQuorum() && !consensus.isDiskSlow();
   }
 
   @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Network;
@@ -15,11 +14,13 @@ import io.ecstream.server.simulation.SimulatedProcess;
 import io.ecstream.server.transport.SocketFixtures;
 import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.FollowMetadata;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OpenSession;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.Propose;
+import io.ecstream.server.wire.WitnessReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,9 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerRoleTest {
   private static final String SOURCE_ID = "source-0";
@@ -40,11 +43,12 @@ class ControllerRoleTest {
   private final MetadataState expectedState = new MetadataState();
   private final ControllerRole role = createRole();
 
+  /** The entry count that, by the source's reports, every controller has announced. */
+  private long announcedCount = Long.MAX_VALUE;
+
   @Test
   void sendsTheEmptySnapshotThenPushesEachPollsProposalsTogether() {
-    assertThat(sendFollowRequest(0, true))
-        .singleElement()
-        .matches(NodeMessage::hasMetadataSnapshot);
+    assertThat(sendFollowRequest(0, true)).last().matches(NodeMessage::hasMetadataSnapshot);
     sendFollowRequest(0, false);
 
     List<ByteString> proposals = List.of(commitProposal(10), commitProposal(20));
@@ -103,7 +107,7 @@ class ControllerRoleTest {
     assertThat(sendFollowRequest(2, true)).singleElement().matches(NodeMessage::hasMetadataEntries);
 
     commitProposal(10);
-    assertThat(sendFollowRequest(2, true).getFirst().getMetadataSnapshot())
+    assertThat(sendFollowRequest(2, true).getLast().getMetadataSnapshot())
         .isEqualTo(expectedState.toSnapshot());
     assertThat(sendFollowRequest(2, true)).singleElement().matches(NodeMessage::hasMetadataEntries);
   }
@@ -115,7 +119,7 @@ class ControllerRoleTest {
     }
     sendFollowRequest(1, false);
 
-    assertThat(sendFollowRequest(1, false).getFirst().getMetadataSnapshot())
+    assertThat(sendFollowRequest(1, false).getLast().getMetadataSnapshot())
         .isEqualTo(expectedState.toSnapshot());
   }
 
@@ -135,13 +139,38 @@ class ControllerRoleTest {
   }
 
   @Test
-  void isSilentOutsideAQuorumButRecordsRunningWitnesses() {
+  void isSilentOutsideAQuorumButRecordsWitnesses() {
     consensus.isInQuorum = false;
+    announcedCount = 9;
 
     assertThat(sendFollowRequest(7, true)).isEmpty();
-    assertThat(consensus.witnessedCounts).isEmpty();
     assertThat(sendFollowRequest(9, false)).isEmpty();
     assertThat(consensus.witnessedCounts).containsExactly(Map.entry(SOURCE_ID, 9L));
+    assertThat(role.isHealthy()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withholdsEntriesAndSnapshotsUntilTheirAnnouncementIsReported(boolean needsSnapshot) {
+    Predicate<NodeMessage> hasContent =
+        message ->
+            message.hasMetadataSnapshot() || message.getMetadataEntries().getProposalsCount() > 0;
+    announcedCount = 0;
+    commitProposal(10);
+
+    assertThat(sendFollowRequest(0, needsSnapshot))
+        .noneMatch(hasContent)
+        .anyMatch(
+            message ->
+                message.getCommitAnnouncement().getHistoryHash() == expectedState.getHistoryHash());
+    announcedCount = 1;
+    assertThat(sendFollowRequest(0, needsSnapshot)).anyMatch(hasContent);
+  }
+
+  @Test
+  void isUnhealthyWithASlowDisk() {
+    assertThat(role.isHealthy()).isTrue();
+    consensus.isDiskSlow = true;
     assertThat(role.isHealthy()).isFalse();
   }
 
@@ -206,7 +235,13 @@ class ControllerRoleTest {
   private List<NodeMessage> sendFollowRequest(long appliedCount, boolean needsSnapshot) {
     scheduler.runFor(Duration.ofMillis(20));
     FollowMetadata.Builder request =
-        FollowMetadata.newBuilder().setAppliedCount(appliedCount).setNeedsSnapshot(needsSnapshot);
+        FollowMetadata.newBuilder()
+            .setAppliedCount(appliedCount)
+            .setNeedsSnapshot(needsSnapshot)
+            .setWitnessReport(
+                WitnessReport.newBuilder()
+                    .setPosition(HistoryPosition.newBuilder().setEntryCount(announcedCount))
+                    .setUnanimousCount(announcedCount));
     role.handleMessage(SOURCE_ID, NodeMessage.newBuilder().setFollowMetadata(request).build());
     return network.takeMessages(SOURCE_ID);
   }
@@ -244,48 +279,5 @@ class ControllerRoleTest {
     public boolean isConnected(String nodeId) {
       return true;
     }
-  }
-
-  private static final class ScriptedConsensus implements Consensus {
-    final List<ByteString> submittedEntries = new ArrayList<>();
-    final Map<String, Long> witnessedCounts = new HashMap<>();
-    boolean isLeader;
-    boolean isInQuorum = true;
-    private @Nullable StateMachine stateMachine;
-
-    StateMachine getStateMachine() {
-      return Objects.requireNonNull(stateMachine);
-    }
-
-    @Override
-    public void start(StateMachine stateMachine) {
-      this.stateMachine = stateMachine;
-    }
-
-    @Override
-    public boolean isLeader() {
-      return isLeader;
-    }
-
-    @Override
-    public boolean isInQuorum() {
-      return isInQuorum;
-    }
-
-    @Override
-    public void submit(ByteString entry) {
-      submittedEntries.add(entry);
-    }
-
-    @Override
-    public void handleControlMessage(String senderId, ByteString message) {}
-
-    @Override
-    public void recordWitness(String nodeId, long appliedCount) {
-      witnessedCounts.put(nodeId, appliedCount);
-    }
-
-    @Override
-    public void poll() {}
   }
 }

@@ -2,6 +2,7 @@ package io.ecstream.server.simulation;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.consensus.Consensus;
+import io.ecstream.server.wire.WitnessReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,7 @@ final class SimulatedConsensusGroup {
   private final List<ByteString> undecidedEntries = new ArrayList<>();
 
   private @Nullable Member leader;
+  private long term;
   private long electionDueNanos;
 
   SimulatedConsensusGroup(
@@ -89,6 +91,7 @@ final class SimulatedConsensusGroup {
   private void electLeader() {
     List<Member> candidates = members.values().stream().filter(this::hasQuorum).toList();
     if (!candidates.isEmpty()) {
+      term++;
       leader = candidates.get(random.nextInt(candidates.size()));
       undecidedEntries
           .subList(0, random.nextInt(undecidedEntries.size() + 1))
@@ -116,12 +119,15 @@ final class SimulatedConsensusGroup {
 
   private void replicateEntries() {
     Member sender = leader;
+    long senderTerm = term;
     int committedCount = committedEntries.size();
     for (Member member : members.values()) {
       if (sender != null && areLinked(sender, member) && !network.drawLoss()) {
         scheduler.schedule(
             network.drawLatencyNanos(),
-            () -> member.process.execute(() -> member.learnCommit(sender, committedCount)));
+            () ->
+                member.process.execute(
+                    () -> member.learnCommit(sender, senderTerm, committedCount)));
       }
     }
   }
@@ -130,6 +136,7 @@ final class SimulatedConsensusGroup {
     private final SimulatedProcess process;
     private @Nullable StateMachine stateMachine;
     private int appliedCount;
+    private long appliedTerm;
     private boolean wasLeader;
     private long contactEndNanos;
 
@@ -162,6 +169,16 @@ final class SimulatedConsensusGroup {
     }
 
     @Override
+    public boolean isDiskSlow() {
+      return false;
+    }
+
+    @Override
+    public long getAppliedTerm() {
+      return appliedTerm;
+    }
+
+    @Override
     public void submit(ByteString entry) {
       if (leader != this || network.drawLoss()) {
         return;
@@ -185,7 +202,8 @@ final class SimulatedConsensusGroup {
     }
 
     @Override
-    public void recordWitness(String nodeId, long appliedCount) {
+    public void recordWitness(String nodeId, WitnessReport report) {
+      long appliedCount = report.getPosition().getEntryCount();
       if (appliedCount > committedEntries.size()) {
         throw new AssertionError(
             "%s has seen %d entries, but %d are committed"
@@ -198,8 +216,9 @@ final class SimulatedConsensusGroup {
       // The group's heartbeat does all timed work.
     }
 
-    private void learnCommit(Member sender, int committedCount) {
+    private void learnCommit(Member sender, long senderTerm, int committedCount) {
       StateMachine machine = Objects.requireNonNull(stateMachine);
+      appliedTerm = Math.max(appliedTerm, senderTerm);
       wasLeader = sender == this;
       contactEndNanos = scheduler.getNowNanos() + CONTACT_TIMEOUT_NANOS;
       Snapshot leaderSnapshot = storedSnapshots.get(sender.getNodeId());

@@ -1,0 +1,44 @@
+package io.ecstream.server.metadata;
+
+import io.ecstream.server.runtime.Histories;
+import io.ecstream.server.wire.HistoryPosition;
+import io.ecstream.server.wire.WitnessReport;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+
+/** Records the commits that the controllers announce, for a controller that has lost its log. */
+final class CommitWitness {
+  private final Map<String, HistoryPosition> announcedPositions = new LinkedHashMap<>();
+
+  CommitWitness(List<String> controllerIds) {
+    controllerIds.forEach(id -> announcedPositions.put(id, HistoryPosition.getDefaultInstance()));
+  }
+
+  /** Returns whether {@code position} is above all earlier announcements. */
+  boolean recordAnnouncement(String controllerId, HistoryPosition position) {
+    if (!announcedPositions.containsKey(controllerId)) {
+      return false;
+    }
+    boolean isHighest = Histories.POSITION_ORDER.compare(position, getHighestPosition()) > 0;
+    announcedPositions.merge(
+        controllerId, position, BinaryOperator.maxBy(Histories.POSITION_ORDER));
+    return isHighest;
+  }
+
+  WitnessReport createReport(boolean isComplete) {
+    HistoryPosition highest = getHighestPosition();
+    HistoryPosition lowest = Collections.min(announcedPositions.values(), Histories.POSITION_ORDER);
+    return WitnessReport.newBuilder()
+        .setPosition(highest)
+        .setUnanimousCount(lowest.getTerm() == highest.getTerm() ? lowest.getEntryCount() : 0)
+        .setIsComplete(isComplete)
+        .build();
+  }
+
+  private HistoryPosition getHighestPosition() {
+    return Collections.max(announcedPositions.values(), Histories.POSITION_ORDER);
+  }
+}

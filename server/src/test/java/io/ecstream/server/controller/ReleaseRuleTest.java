@@ -1,0 +1,67 @@
+package io.ecstream.server.controller;
+
+import static io.ecstream.server.transport.SocketFixtures.createConfig;
+import static io.ecstream.server.transport.SocketFixtures.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.server.config.Witnesses;
+import io.ecstream.server.wire.HistoryPosition;
+import io.ecstream.server.wire.WitnessReport;
+import org.junit.jupiter.api.Test;
+
+class ReleaseRuleTest {
+  private static final HistoryPosition APPLIED =
+      HistoryPosition.newBuilder().setTerm(3).setEntryCount(10).build();
+
+  private final ReleaseRule rule =
+      new ReleaseRule(
+          Witnesses.findBackupIds(
+              createConfig(
+                  null,
+                  createNode("source-0", "a:1"),
+                  createNode("sink-0", "a:2"),
+                  createNode("sink-1", "b:1"))));
+
+  @Test
+  void releasesWhatAWitnessOnAnotherHostHasReported() {
+    recordReport("source-0", 3, 10, 0);
+    recordReport("sink-0", 3, 10, 0);
+    assertThat(rule.getReleasedCount("source-0", APPLIED)).isZero();
+
+    recordReport("sink-1", 3, 8, 0);
+    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(8);
+  }
+
+  @Test
+  void releasesWhatEveryControllerHasAnnouncedWithoutABackup() {
+    recordReport("source-0", 3, 10, 7);
+
+    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(7);
+  }
+
+  @Test
+  void releasesNothingAboveTheReceiversOwnReport() {
+    recordReport("source-0", 3, 4, 0);
+    recordReport("sink-1", 3, 10, 0);
+
+    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(4);
+  }
+
+  @Test
+  void releasesNothingOnReportsOfAnotherTerm() {
+    recordReport("source-0", 3, 10, 0);
+    recordReport("sink-1", 4, 10, 10);
+
+    assertThat(rule.getReleasedCount("source-0", APPLIED)).isZero();
+    assertThat(rule.getReleasedCount("sink-1", APPLIED)).isZero();
+  }
+
+  private void recordReport(String witnessId, long term, long entryCount, long unanimousCount) {
+    rule.recordReport(
+        witnessId,
+        WitnessReport.newBuilder()
+            .setPosition(HistoryPosition.newBuilder().setTerm(term).setEntryCount(entryCount))
+            .setUnanimousCount(unanimousCount)
+            .build());
+  }
+}

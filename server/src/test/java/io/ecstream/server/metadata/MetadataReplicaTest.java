@@ -1,0 +1,70 @@
+package io.ecstream.server.metadata;
+
+import static io.ecstream.server.transport.SocketFixtures.createNode;
+import static io.ecstream.server.transport.SocketFixtures.createConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.runtime.Histories;
+import io.ecstream.server.simulation.Scheduler;
+import io.ecstream.server.simulation.SimulatedDisk;
+import io.ecstream.server.simulation.SimulatedNetwork;
+import io.ecstream.server.simulation.SimulatedProcess;
+import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.wire.MetadataEntries;
+import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.Proposal;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MetadataReplicaTest {
+  private static final ByteString FIRST = Proposal.newBuilder().setNodeId("first").build().toByteString();
+  private static final ByteString OTHER = Proposal.newBuilder().setNodeId("other").build().toByteString();
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final SimulatedDisk disk = new SimulatedDisk(random, 1 << 30);
+  private final Scheduler scheduler = new Scheduler();
+  private final MetadataReplica replica = startReplica(scheduler);
+
+  @BeforeEach
+  void applyFirstProposal() {
+    replica.handleSnapshot(MetadataSnapshot.getDefaultInstance());
+    replica.handleEntries("controller-0", MetadataEntries.newBuilder().addProposals(FIRST).build());
+  }
+
+  @Test
+  void refusesEntriesWhoseAlreadyAppliedPartDiffers() {
+    MetadataEntries entries = MetadataEntries.newBuilder().addProposals(OTHER).addProposals(FIRST).build();
+
+    assertThatThrownBy(() -> replica.handleEntries("controller-0", entries)).hasMessageContaining("contradicts");
+    assertThat(replica.getState().getAppliedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void comparesTheStoredMarkByHashAfterARestart() {
+    scheduler.runFor(Duration.ofSeconds(2));
+    MetadataReplica restarted = startReplica(new Scheduler());
+
+    restarted.handleEntries("controller-0", createPositionAfter(FIRST));
+    assertThatThrownBy(() -> restarted.handleEntries("controller-0", createPositionAfter(OTHER))).hasMessageContaining("contradicts");
+  }
+
+  private static MetadataEntries createPositionAfter(ByteString proposal) {
+    return MetadataEntries.newBuilder().setAppliedCount(1).setHistoryHash(Histories.extendHash(0, proposal)).build();
+  }
+
+  private MetadataReplica startReplica(Scheduler clock) {
+    SimulatedProcess process = new SimulatedProcess("sink-0", clock, random, new SimulatedNetwork(clock, random).getEndpoint("sink-0"), disk);
+    NodeStorage storage = NodeStorage.open(process, disk);
+    MetadataReplica started = new MetadataReplica(process, createConfig(null, createNode("controller-0", "127.0.0.1:1")), storage.historyLog());
+    process.startPolling(() -> {
+      started.poll(clock.getNowNanos());
+      storage.poll();
+      return 10_000_000;
+    });
+    return started;
+  }
+}
