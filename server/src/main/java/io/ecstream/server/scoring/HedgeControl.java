@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedCollection;
 
 /**
@@ -27,7 +26,6 @@ final class HedgeControl {
   private static final double BUDGET_PER_BATCH = 0.1;
   private static final int MAX_FOLLOWING_BATCHES = 64;
   private static final int MAX_FOLLOWING_BYTES = 1500 << 10;
-  private static final double ROUND_TRIP_GAIN = 1.0 / 16;
   private static final int ROUND_TRIPS_PER_DELAY = 8;
   private static final int MIN_WAIT_ROUND_TRIPS = 3;
   private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
@@ -40,12 +38,8 @@ final class HedgeControl {
   private final long maxDelayNanos;
   private final Map<String, Long> deliveryNanosByHolder = new HashMap<>();
   private final CongestionWindow window = new CongestionWindow();
+  private final LatencyEstimator latency;
   private double budgetBatches = MAX_BUDGET_BATCHES;
-  private double roundTripNanos = 1e6;
-
-  /** The smoothed time from a dispatch to its manifest; {@code maxDelayNanos} until measured. */
-  private double manifestLatencyNanos;
-
   private long lastProgressNanos;
   private long lastCheckNanos;
 
@@ -60,14 +54,14 @@ final class HedgeControl {
     this.metrics = metrics;
     dataPieceCount = config.dataPieceCount();
     maxDelayNanos = config.settings().maxHedgeDelay().toNanos();
-    manifestLatencyNanos = (double) maxDelayNanos;
+    latency = new LatencyEstimator(maxDelayNanos, nowNanos);
     lastProgressNanos = nowNanos;
     lastCheckNanos = nowNanos;
   }
 
   /** Returns the smoothed time from sending a model to the k-th reply. */
   double getRoundTripNanos() {
-    return roundTripNanos;
+    return latency.getRoundTripNanos();
   }
 
   /** Returns the number of micro-batches that may be in flight. */
@@ -78,20 +72,12 @@ final class HedgeControl {
   /** Call before the manifest is stored in {@code task}. */
   void recordManifest(BatchTask task, long nowNanos) {
     if (task.events == null) {
-      manifestLatencyNanos +=
-          ROUND_TRIP_GAIN * (measureWaitNanos(task, true, nowNanos) - manifestLatencyNanos);
+      latency.recordManifest(task, nowNanos);
     }
   }
 
-  /** If an earlier attempt has answered, the time since the hedge would hide the congestion. */
-  private static long measureWaitNanos(BatchTask task, boolean isManifest, long nowNanos) {
-    Attempt attempt = Objects.requireNonNull(task.attempt);
-    boolean isFromLatestAttempt = attempt.hasManifests && (isManifest || attempt.hasReplies);
-    return nowNanos - (isFromLatestAttempt ? task.waitStartNanos : attempt.firstStartNanos);
-  }
-
   void recordDecodable(BatchTask task, long nowNanos) {
-    roundTripNanos += ROUND_TRIP_GAIN * (measureWaitNanos(task, false, nowNanos) - roundTripNanos);
+    latency.recordDecodable(task, nowNanos);
     task.waitStartNanos = nowNanos;
     if (task.attempt != null) {
       deliveryNanosByHolder.put(task.attempt.holderId, nowNanos);
@@ -101,7 +87,7 @@ final class HedgeControl {
 
   void recordFinishedBatch(long nowNanos) {
     budgetBatches = Math.min(MAX_BUDGET_BATCHES, budgetBatches + BUDGET_PER_BATCH);
-    window.recordFinishedBatch(manifestLatencyNanos + roundTripNanos);
+    window.recordFinishedBatch(latency.getLatencyNanos(nowNanos));
     lastProgressNanos = nowNanos;
   }
 
@@ -148,7 +134,9 @@ final class HedgeControl {
 
   private long computeDelayNanos() {
     return Math.clamp(
-        (long) (ROUND_TRIPS_PER_DELAY * roundTripNanos), maxDelayNanos / 5, maxDelayNanos);
+        (long) (ROUND_TRIPS_PER_DELAY * latency.getRoundTripNanos()),
+        maxDelayNanos / 5,
+        maxDelayNanos);
   }
 
   /**
@@ -156,9 +144,9 @@ final class HedgeControl {
    * {@code maxDelayNanos} or hedges of the task have failed: under congestion every peer is
    * suspected.
    */
-  private long computeMinWaitNanos(BatchTask task) {
+  private long computeMinWaitNanos(BatchTask task, long nowNanos) {
     long congestionNanos =
-        (long) (MIN_WAIT_ROUND_TRIPS * (manifestLatencyNanos + roundTripNanos)) - maxDelayNanos;
+        (long) (MIN_WAIT_ROUND_TRIPS * latency.getLatencyNanos(nowNanos)) - maxDelayNanos;
     int shift = Math.min(task.attemptCount - IMMEDIATE_ATTEMPT_COUNT, MAX_MIN_WAIT_SHIFT);
     return Math.clamp(
         congestionNanos,
@@ -178,7 +166,7 @@ final class HedgeControl {
         expectMissingReplies(task, nowNanos);
       }
     }
-    if (nowNanos - task.waitStartNanos < computeMinWaitNanos(task)) {
+    if (nowNanos - task.waitStartNanos < computeMinWaitNanos(task, nowNanos)) {
       return;
     }
     if (isOldest
@@ -210,7 +198,8 @@ final class HedgeControl {
     for (BatchTask task : tasks) {
       if (task.attempt != null
           && task.lacksInput()
-          && nowNanos - task.waitStartNanos >= Math.max(minWaitNanos, computeMinWaitNanos(task))) {
+          && nowNanos - task.waitStartNanos
+              >= Math.max(minWaitNanos, computeMinWaitNanos(task, nowNanos))) {
         staleBytes += task.position.getRecord().getPayloadBytes();
         if (staleTasks.size() == MAX_FOLLOWING_BATCHES || staleBytes > MAX_FOLLOWING_BYTES) {
           break;

@@ -24,8 +24,15 @@ final class CongestionTest {
   private static final int PRODUCER_COUNT = 16;
 
   @ParameterizedTest
-  @CsvSource({"PIECES, 4000000", "MANIFESTS, 2500000", "MANIFESTS, 1500000"})
-  void keepsHedgesNearTheirBudgetOnASaturatedLink(KindCase kind, long bytesPerSecond) {
+  @CsvSource({
+    "PIECES, 4000000, true",
+    // Carries the load, but only if almost nothing is hedged.
+    "MANIFESTS, 2500000, false",
+    "MANIFESTS, 2000000, true",
+    "MANIFESTS, 1500000, true"
+  })
+  void keepsHedgesNearTheirBudgetOnASaturatedLink(
+      KindCase kind, long bytesPerSecond, boolean limitsResults) {
     SimulatedCluster cluster = new SimulatedCluster(new SplittableRandom(1), createScenario());
     cluster.network.limitBandwidth(kind, bytesPerSecond);
     TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
@@ -46,8 +53,9 @@ final class CongestionTest {
 
     long committedCount = cluster.history.getExpectedResults().getEndOffset();
     assertThat(subscriber.getDurableOffset())
-        .as("results, which the link limits")
-        .isBetween(committedCount / 3, committedCount * 19 / 20);
+        .as("results")
+        .isGreaterThanOrEqualTo(limitsResults ? committedCount / 3 : committedCount * 3 / 4)
+        .isLessThanOrEqualTo(limitsResults ? committedCount * 19 / 20 : committedCount);
     assertThat(hedgedCount).isLessThan(0.2 * dispatchedCount);
   }
 

@@ -1,0 +1,63 @@
+package io.ecstream.server.scoring;
+
+import java.util.Objects;
+
+/** Estimates how long an attempt takes, which under congestion is mostly time in queues. */
+final class LatencyEstimator {
+  private static final double GAIN = 1.0 / 16;
+  private static final double PEAK_DECAY_NANOS = 1e9;
+
+  private final long minPeakNanos;
+  private double roundTripNanos = 1e6;
+  private double manifestLatencyNanos;
+  private double peakNanos;
+  private long peakTimeNanos;
+
+  /**
+   * {@code minPeakNanos} is the initial estimate, and the smallest sample that shows congestion.
+   */
+  LatencyEstimator(long minPeakNanos, long nowNanos) {
+    this.minPeakNanos = minPeakNanos;
+    manifestLatencyNanos = (double) minPeakNanos;
+    peakTimeNanos = nowNanos;
+  }
+
+  /** Returns the smoothed time from sending a model to the k-th reply. */
+  double getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /**
+   * Returns the smoothed time from a dispatch to the k-th reply, or the decayed largest sample: the
+   * samples of a fast holder must not hide those of a congested one.
+   */
+  double getLatencyNanos(long nowNanos) {
+    return Math.max(manifestLatencyNanos + roundTripNanos, getPeakNanos(nowNanos));
+  }
+
+  void recordManifest(BatchTask task, long nowNanos) {
+    Attempt attempt = Objects.requireNonNull(task.attempt);
+    // If an earlier attempt has answered, the time since the hedge would hide the congestion.
+    long startNanos = attempt.hasManifests ? task.waitStartNanos : attempt.firstStartNanos;
+    manifestLatencyNanos = addSample(manifestLatencyNanos, startNanos, nowNanos);
+  }
+
+  void recordDecodable(BatchTask task, long nowNanos) {
+    Attempt attempt = Objects.requireNonNull(task.attempt);
+    long startNanos = attempt.hasReplies ? task.waitStartNanos : attempt.firstStartNanos;
+    roundTripNanos = addSample(roundTripNanos, startNanos, nowNanos);
+  }
+
+  private double addSample(double meanNanos, long startNanos, long nowNanos) {
+    double sampleNanos = (double) (nowNanos - startNanos);
+    if (sampleNanos > minPeakNanos && sampleNanos > getPeakNanos(nowNanos)) {
+      peakNanos = sampleNanos;
+      peakTimeNanos = nowNanos;
+    }
+    return meanNanos + GAIN * (sampleNanos - meanNanos);
+  }
+
+  private double getPeakNanos(long nowNanos) {
+    return peakNanos * Math.max(0, 1 - (double) (nowNanos - peakTimeNanos) / PEAK_DECAY_NANOS);
+  }
+}
