@@ -78,11 +78,16 @@ final class MetadataFollower {
         hasState
             ? isStalled && appliedCount < tail.getStartCount()
             : appliedCount <= tail.getEndCount();
-    if (needsSnapshot && mayRepeat && pendingSnapshot == null && snapshotInterval.tryRestart(nowNanos)) {
+    if (needsSnapshot
+        && mayRepeat
+        && pendingSnapshot == null
+        && snapshotInterval.tryRestart(nowNanos)) {
       pendingSnapshot = snapshotSupplier.get();
     }
     pushSnapshot(applied);
-if (isStalled) { repeatCount++; }
+    if (isStalled) {
+      repeatCount++;
+    }
   }
 
   /** Sends the announcement, snapshot and proposals that are due and not sent yet. */
@@ -137,7 +142,7 @@ if (isStalled) { repeatCount++; }
         && pendingSnapshot.getAppliedCount() <= releaseRule.getReleasedCount(nodeId, applied)) {
       network.send(nodeId, NodeMessage.newBuilder().setMetadataSnapshot(pendingSnapshot).build());
       sentCount = pendingSnapshot.getAppliedCount();
-repeatCount++;
+      repeatCount++;
       pendingSnapshot = null;
     }
   }

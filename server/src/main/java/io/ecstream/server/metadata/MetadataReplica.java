@@ -168,7 +168,10 @@ public final class MetadataReplica {
   private void followControllers(long nowNanos) {
     long appliedCount = hasSnapshot ? state.getAppliedCount() : historyGuard.getRecordedCount();
     FollowMetadata.Builder request =
-        FollowMetadata.newBuilder().setAppliedCount(appliedCount).setNeedsSnapshot(!hasSnapshot).setWitnessReport(witness.createReport(isSessionOpen()));
+        FollowMetadata.newBuilder()
+            .setAppliedCount(appliedCount)
+            .setNeedsSnapshot(!hasSnapshot)
+            .setWitnessReport(witness.createReport(isSessionOpen()));
     for (String controllerId : controllerIds) {
       request.setReceivedRepeatCount(repeatCountsByController.getOrDefault(controllerId, 0L));
       environment

@@ -1,7 +1,7 @@
 package io.ecstream.server.metadata;
 
-import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static io.ecstream.server.transport.SocketFixtures.createConfig;
+import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,8 +21,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MetadataReplicaTest {
-  private static final ByteString FIRST = Proposal.newBuilder().setNodeId("first").build().toByteString();
-  private static final ByteString OTHER = Proposal.newBuilder().setNodeId("other").build().toByteString();
+  private static final ByteString FIRST =
+      Proposal.newBuilder().setNodeId("first").build().toByteString();
+  private static final ByteString OTHER =
+      Proposal.newBuilder().setNodeId("other").build().toByteString();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final SimulatedDisk disk = new SimulatedDisk(random, 1 << 30);
@@ -37,9 +39,11 @@ class MetadataReplicaTest {
 
   @Test
   void refusesEntriesWhoseAlreadyAppliedPartDiffers() {
-    MetadataEntries entries = MetadataEntries.newBuilder().addProposals(OTHER).addProposals(FIRST).build();
+    MetadataEntries entries =
+        MetadataEntries.newBuilder().addProposals(OTHER).addProposals(FIRST).build();
 
-    assertThatThrownBy(() -> replica.handleEntries("controller-0", entries)).hasMessageContaining("contradicts");
+    assertThatThrownBy(() -> replica.handleEntries("controller-0", entries))
+        .hasMessageContaining("contradicts");
     assertThat(replica.getState().getAppliedCount()).isEqualTo(1);
   }
 
@@ -49,22 +53,37 @@ class MetadataReplicaTest {
     MetadataReplica restarted = startReplica(new Scheduler());
 
     restarted.handleEntries("controller-0", createPositionAfter(FIRST));
-    assertThatThrownBy(() -> restarted.handleEntries("controller-0", createPositionAfter(OTHER))).hasMessageContaining("contradicts");
+    assertThatThrownBy(() -> restarted.handleEntries("controller-0", createPositionAfter(OTHER)))
+        .hasMessageContaining("contradicts");
   }
 
   private static MetadataEntries createPositionAfter(ByteString proposal) {
-    return MetadataEntries.newBuilder().setAppliedCount(1).setHistoryHash(Histories.extendHash(0, proposal)).build();
+    return MetadataEntries.newBuilder()
+        .setAppliedCount(1)
+        .setHistoryHash(Histories.extendHash(0, proposal))
+        .build();
   }
 
   private MetadataReplica startReplica(Scheduler clock) {
-    SimulatedProcess process = new SimulatedProcess("sink-0", clock, random, new SimulatedNetwork(clock, random).getEndpoint("sink-0"), disk);
+    SimulatedProcess process =
+        new SimulatedProcess(
+            "sink-0",
+            clock,
+            random,
+            new SimulatedNetwork(clock, random).getEndpoint("sink-0"),
+            disk);
     NodeStorage storage = NodeStorage.open(process, disk);
-    MetadataReplica started = new MetadataReplica(process, createConfig(null, createNode("controller-0", "127.0.0.1:1")), storage.historyLog());
-    process.startPolling(() -> {
-      started.poll(clock.getNowNanos());
-      storage.poll();
-      return 10_000_000;
-    });
+    MetadataReplica started =
+        new MetadataReplica(
+            process,
+            createConfig(null, createNode("controller-0", "127.0.0.1:1")),
+            storage.historyLog());
+    process.startPolling(
+        () -> {
+          started.poll(clock.getNowNanos());
+          storage.poll();
+          return 10_000_000;
+        });
     return started;
   }
 }
