@@ -85,7 +85,7 @@ final class AdmissionExchange {
 
   void poll() {
     long nowNanos = environment.getNanoTime();
-    if (isAdmitted || !requestInterval.tryRestart(nowNanos)) {
+    if (isAdmitted || !rule.isQueryAllowed(nowNanos) || !requestInterval.tryRestart(nowNanos)) {
       return;
     }
     StatusQuery request = rule.createQuery().setStartToken(startToken).build();

@@ -48,6 +48,7 @@ final class AdmissionRule {
   private final long startNanos;
   private final Map<String, Report> reports = new HashMap<>();
   private final Set<String> missingWitnessIds;
+  private final Set<String> connectedWitnessIds = new TreeSet<>();
   private HistoryPosition witnessedPosition = HistoryPosition.getDefaultInstance();
   private @Nullable AdmissionFloor floor;
   private boolean isFloorFromWitnesses;
@@ -65,6 +66,7 @@ final class AdmissionRule {
   }
 
   void recordWitness(String witnessId, WitnessReport report, long nowNanos) {
+    connectedWitnessIds.add(witnessId);
     if (Histories.POSITION_ORDER.compare(report.getPosition(), witnessedPosition) > 0) {
       witnessedPosition = report.getPosition();
     }
@@ -73,6 +75,12 @@ final class AdmissionRule {
     if (report.getIsComplete() && nowNanos - startNanos > SILENCE_TIMEOUT_NANOS) {
       missingWitnessIds.remove(witnessId);
     }
+  }
+
+  /** Returns whether running witnesses have had time to report entries that two disks have lost. */
+  boolean isQueryAllowed(long nowNanos) {
+    return connectedWitnessIds.containsAll(backupIds.keySet())
+        || nowNanos - startNanos > SILENCE_TIMEOUT_NANOS;
   }
 
   /** Returns a request that summarizes the witnesses' reports so far. */

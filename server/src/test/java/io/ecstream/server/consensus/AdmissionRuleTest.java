@@ -96,6 +96,16 @@ class AdmissionRuleTest {
   }
 
   @Test
+  void delaysQueriesUntilEveryWitnessHasReportedOrTimedOut() {
+    rule.recordWitness("sink", createReport(80).build(), 0);
+    assertThat(rule.isQueryAllowed(0)).isFalse();
+    assertThat(rule.isQueryAllowed(LATER_NANOS)).isTrue();
+
+    rule.recordWitness("source", createReport(0).setIsComplete(false).build(), 0);
+    assertThat(rule.isQueryAllowed(0)).isTrue();
+  }
+
+  @Test
   void neverAdmitsAMinority() {
     recordWitnesses(0);
     recordStatus("self", createStatus(4, 4, 80), LATER_NANOS);

@@ -112,6 +112,8 @@ final class ControllerGroup implements AutoCloseable {
 
   void startController(String nodeId) {
     running.put(nodeId, new TestController(getSettings(nodeId), createNetwork(nodeId)));
+    WITNESS_IDS.forEach(
+        id -> getController(nodeId).recordWitness(id, WitnessReport.getDefaultInstance()));
   }
 
   void stopController(String nodeId) {
