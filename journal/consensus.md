@@ -29,8 +29,7 @@ term and for a log at the floor, its own included. One rule covers the first sta
 power loss with a lost disk. It is enforced around Ratis's RPC layer, with no patch to Ratis. The price
 is that a cold start needs all three controllers.
 
-Witnesses vouch only for a count, since `FollowMetadata` carries no hash; docs/controllers.md states
-the remaining risk.
+[A later entry](controller-start.md) covers a start while another controller is unreachable.
 
 ## What the Ratis 3.3.1 source required
 
