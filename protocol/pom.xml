@@ -18,6 +18,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.ecstream</groupId>
+      <artifactId>ecstream-packing</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-protobuf</artifactId>
     </dependency>

@@ -78,9 +78,8 @@ public final class ParityAccuracy {
       }
       for (int piece = 8; piece < 10; piece++) {
         ByteBuffer parity =
-            CODE.encodeParity(rowBytes, FEATURE_COUNT, Integer.MAX_VALUE)
-                .get(piece - 8)
-                .orElseThrow();
+            CODE.encodeParity(rowBytes, FEATURE_COUNT)
+                .get(piece - 8);
         parityBytes += parity.remaining();
         replies[piece] = PieceProducts.computeParityProducts(parity, weights);
       }

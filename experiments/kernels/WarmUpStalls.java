@@ -83,7 +83,7 @@ public final class WarmUpStalls {
       times[0] = getThreadCpuMicros();
       learner.standardizeRows(rows);
       rows = rows.asReadOnlyBuffer();
-      var parity = CODE.encodeParity(rows, featureCount, Integer.MAX_VALUE);
+      var parity = CODE.encodeParity(rows, featureCount);
       times[1] = getThreadCpuMicros();
       for (int piece = 0; piece < 8; piece++) {
         int start = CODE.getFirstRow(piece, rowCount) * featureCount * 8;
@@ -93,7 +93,7 @@ public final class WarmUpStalls {
       }
       for (int piece = 0; piece < 2; piece++) {
         replies[8 + piece] =
-            PieceProducts.computeParityProducts(parity.get(piece).orElseThrow(), coefficients);
+            PieceProducts.computeParityProducts(parity.get(piece), coefficients);
         replies[isVaried ? random.nextInt(9 + piece) : 8 + piece] = null;
       }
       times[2] = getThreadCpuMicros();

@@ -35,9 +35,10 @@ class ArchitectureTest {
   /** The modules that each module may use. */
   private static final Map<String, List<String>> MODULE_DEPENDENCIES =
       Map.of(
-          "core", List.of(),
-          "protocol", List.of(),
-          "microbench", List.of("core"),
+          "packing", List.of(),
+"core", List.of("packing"),
+"protocol", List.of("packing"),
+"microbench", List.of("packing", "core"),
           "client", List.of("protocol"),
           "kafka", List.of("protocol", "client"),
           "server", List.of("core", "protocol"),
@@ -51,8 +52,7 @@ class ArchitectureTest {
           List.of("files", "wire"),
           List.of("config"),
           List.of("runtime", "security"),
-          List.of("storage", "transport", "processor"),
-          List.of("metadata", "consensus"),
+          List.of("storage", "transport", "payload"), List.of("metadata", "consensus", "processor"),
           List.of("controller", "holder", "scoring"),
           List.of("results"),
           List.of("source", "sink"),
@@ -163,14 +163,14 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreDependsOnlyOnTheJdk() {
+  void coreDependsOnlyOnPackingAndTheJdk() {
     noClasses()
         .that()
         .resideInAPackage(CORE)
         .should()
         .dependOnClassesThat()
         .resideOutsideOfPackages(
-            CORE, "java..", "jdk.incubator.vector..", "com.sun.management..", "org.jspecify..")
+            CORE, "io.ecstream.packing..", "java..", "jdk.incubator.vector..", "com.sun.management..", "org.jspecify..")
         .check(CLASSES);
   }
 

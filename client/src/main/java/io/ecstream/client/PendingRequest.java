@@ -18,7 +18,7 @@ record PendingRequest(
   }
 
   long getEndSequence() {
-    return getFirstSequence() + Columns.countEvents(message.getEvents());
+    return getFirstSequence() + Columns.countEvents(message);
   }
 
   /** Completes each future with the sequence number that follows its event. */

@@ -3,6 +3,7 @@ package io.ecstream.client;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.Cursors;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
@@ -134,8 +135,8 @@ public final class Producer implements AutoCloseable {
   }
 
   /**
-   * Sends {@code events} without copying them, waiting while the window is full. They are cut into
-   * requests of at most {@code max_request_events}, each of which commits by itself.
+   * Packs and sends {@code events}, waiting while the window is full. They are cut into requests of
+   * at most {@code max_request_events}, each of which commits by itself.
    */
   public CompletableFuture<Long> send(EventColumns events) throws InterruptedException {
     return send(events, eventCount -> null);
@@ -245,7 +246,7 @@ public final class Producer implements AutoCloseable {
     if (slices.isEmpty()) {
       throw new InvalidEventException("events must hold at least 1 event");
     }
-    List<@Nullable ByteString> cursors = new ArrayList<>();
+    List<PackedSlice> packedSlices = new ArrayList<>();
     int eventCount = 0;
     for (EventColumns slice : slices) {
       eventCount += Columns.countEvents(slice);
@@ -253,8 +254,9 @@ public final class Producer implements AutoCloseable {
       if (cursor != null) {
         Cursors.validateCursor(cursor);
       }
-      cursors.add(cursor);
+      packedSlices.add(
+          new PackedSlice(EventPacker.packEvents(slice), slice.getSerializedSize(), cursor));
     }
-    return () -> window.addSlices(slices, cursors);
+    return () -> window.addSlices(packedSlices);
   }
 }

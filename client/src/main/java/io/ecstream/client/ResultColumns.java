@@ -22,7 +22,7 @@ public final class ResultColumns implements Iterable<Result> {
     this.predictions = Columns.viewColumn(message.getPredictions());
   }
 
-  /** Returns the underlying message, whose columns are packed arrays. */
+  /** Returns the underlying message, whose columns are little-endian arrays. */
   public ResultBatch getMessage() {
     return message;
   }

@@ -1,8 +1,8 @@
 package io.ecstream.client;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.protocol.Columns;
-import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ProduceRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,17 +89,17 @@ final class SendWindow {
     return future;
   }
 
-  /** Adds a request for each slice. A null cursor repeats the previous one. */
-  synchronized CompletableFuture<Long> addSlices(
-      List<EventColumns> slices, List<@Nullable ByteString> cursors) {
+  /** Adds a request for each slice. */
+  synchronized CompletableFuture<Long> addSlices(List<PackedSlice> slices) {
     sealBatch();
     CompletableFuture<Long> future = new CompletableFuture<>();
     for (int index = 0; index < slices.size(); index++) {
-      cursor = Objects.requireNonNullElse(cursors.get(index), cursor);
-      long byteCount = (long) slices.get(index).getSerializedSize() + cursor.size();
+      PackedSlice slice = slices.get(index);
+      cursor = Objects.requireNonNullElse(slice.cursor(), cursor);
+      long byteCount = (long) slice.unpackedBytes() + cursor.size();
       usedBytes += byteCount;
       sealRequest(
-          slices.get(index), byteCount, index == slices.size() - 1 ? List.of(future) : List.of());
+          slice.events(), byteCount, index == slices.size() - 1 ? List.of(future) : List.of());
     }
     return future;
   }
@@ -114,7 +114,7 @@ final class SendWindow {
   /** Turns the single events added so far into a request. */
   synchronized void sealBatch() {
     if (!openFutures.isEmpty()) {
-      sealRequest(openBatch.takeColumns(), openBytes, openFutures);
+      sealRequest(EventPacker.packEvents(openBatch.takeColumns()), openBytes, openFutures);
       openFutures = new ArrayList<>();
       openBytes = 0;
     }
@@ -200,14 +200,14 @@ final class SendWindow {
   }
 
   private void sealRequest(
-      EventColumns events, long byteCount, List<CompletableFuture<Long>> futures) {
+      PackedEvents events, long byteCount, List<CompletableFuture<Long>> futures) {
     ProduceRequest message =
         template.toBuilder()
             .setFirstSequence(sealedSequence)
             .setCursor(cursor)
-            .setEvents(events)
+            .setPackedEvents(events)
             .build();
-    sealedSequence += Columns.countEvents(events);
+    sealedSequence += events.getEventCount();
     sealedRequests.add(new PendingRequest(message, byteCount, futures));
     if (sealedRequests.size() == 1) {
       listener.onRequestsSealed();

@@ -1,6 +1,7 @@
 package io.ecstream.client;
 
 import io.ecstream.protocol.AdaptiveTimeout;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
@@ -51,7 +52,7 @@ final class SubscribeSession {
   SubscribeSession(NodeChannels channels, SubscribeRequest request) {
     this.channels = channels;
     this.queue = new ResultQueue(() -> channels.execute(this::requestResponse));
-    this.request = request.toBuilder();
+    this.request = request.toBuilder().setAcceptsPackedEvents(true);
   }
 
   ResultQueue getQueue() {
@@ -208,7 +209,7 @@ final class SubscribeSession {
                         request.getFirstOffset())));
         return;
       }
-      ResultColumns batch = new ResultColumns(message);
+      ResultColumns batch = new ResultColumns(EventPacker.unpackResults(message));
       request.setFirstOffset(batch.getNextOffset());
       queue.addBatch(batch);
     }

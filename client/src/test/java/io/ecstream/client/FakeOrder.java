@@ -2,6 +2,7 @@ package io.ecstream.client;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
@@ -47,7 +48,10 @@ final class FakeOrder {
     }
     if (request.getFirstSequence() == eventIds.size()) {
       requests.add(request);
-      ByteBuffer ids = Columns.viewColumn(request.getEvents().getEventIds());
+      ByteBuffer ids =
+          Columns.viewColumn(
+              EventPacker.unpackEvents(request.getPackedEvents(), 0, Integer.MAX_VALUE)
+                  .getEventIds());
       while (ids.hasRemaining()) {
         eventIds.add(ids.getLong());
       }

@@ -54,8 +54,7 @@ class ProducerTest {
         .isEqualTo(LongStream.rangeClosed(1, 25).boxed().toList());
     assertThat(bulk).isCompletedWithValue(60L);
     assertThat(order.getRequests())
-        .allMatch(
-            request -> Columns.countEvents(request.getEvents()) <= FakeSource.MAX_REQUEST_EVENTS);
+        .allMatch(request -> Columns.countEvents(request) <= FakeSource.MAX_REQUEST_EVENTS);
   }
 
   @Test

@@ -7,7 +7,6 @@ import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 
 /** A synthetic micro-batch in read-only heap buffers, with a model to score it. */
@@ -80,8 +79,8 @@ final class WarmUpBatch {
       int start = code.getFirstRow(piece, rowCount) * rowBytes;
       pieces.add(rows.slice(start, code.getFirstRow(piece + 1, rowCount) * rowBytes - start));
     }
-    for (Optional<ByteBuffer> piece : code.encodeParity(rows, featureCount, Integer.MAX_VALUE)) {
-      pieces.add(piece.orElseThrow().asReadOnlyBuffer());
+    for (ByteBuffer piece : code.encodeParity(rows, featureCount)) {
+      pieces.add(piece.asReadOnlyBuffer());
     }
     return pieces;
   }

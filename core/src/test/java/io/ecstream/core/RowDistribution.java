@@ -9,6 +9,8 @@ import java.util.stream.DoubleStream;
 public enum RowDistribution {
   NORMAL,
   ZEROS,
+  /** Standardized flags with missing values, whose difference is not a float64. */
+  FEW_VALUES,
   OUTLIERS,
   /** Products straddle the limit of the float64 bins. */
   WIDE_RANGE,
@@ -64,6 +66,7 @@ public enum RowDistribution {
     double sign = random.nextBoolean() ? 1 : -1;
     return switch (this) {
       case NORMAL, SATURATED_MARGINS -> random.nextInt(10) == 0 ? 0 : random.nextGaussian();
+      case FEW_VALUES -> new double[] {0, -0.01 / 3, 29.9 / 3}[random.nextInt(3)];
       case ZEROS -> sign * 0.0;
       case OUTLIERS -> random.nextGaussian() * (random.nextInt(100) == 0 ? 1e12 : 1);
       case WIDE_RANGE -> sign * Math.scalb(random.nextDouble(1, 2), -random.nextInt(38));

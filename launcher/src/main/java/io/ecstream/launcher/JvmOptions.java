@@ -43,11 +43,10 @@ final class JvmOptions {
   /** The young generation, the code's own objects, a message of 8 MiB and free space. */
   private static final long PROCESSOR_BASE_HEAP_MIB = 64;
 
-  /** The size of a parity piece per byte of a data piece, if values span every exponent. */
-  private static final int MAX_PARITY_EXPANSION = 40;
+  /** The heap that a parity piece needs per byte of its micro-batch, if no value is on a grid. */
+  private static final int MAX_PARITY_EXPANSION = 10;
 
-  /** The frame, the parsed message and the next frame. */
-  private static final int PIECE_COPY_COUNT = 3;
+  
 
   private JvmOptions() {}
 
@@ -126,10 +125,8 @@ final class JvmOptions {
    */
   private static long computeProcessorHeapMib(ClusterConfig config) {
     Job job = config.job();
-    long pieceRowCount = Math.ceilDiv(job.getBatchEventLimit(), config.dataPieceCount());
-    long pieceBytes = pieceRowCount * job.getFeatureCount() * Double.BYTES;
-    long variableBytes =
-        ProcessorRole.MAX_WAITING_BYTES + PIECE_COPY_COUNT * MAX_PARITY_EXPANSION * pieceBytes;
+    long batchBytes = (long) job.getBatchEventLimit() * job.getFeatureCount() * Double.BYTES;
+ long variableBytes = ProcessorRole.MAX_WAITING_BYTES + MAX_PARITY_EXPANSION * batchBytes;
     return PROCESSOR_BASE_HEAP_MIB + Math.ceilDiv(variableBytes, 1 << 20);
   }
 

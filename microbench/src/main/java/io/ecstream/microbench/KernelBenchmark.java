@@ -81,8 +81,8 @@ public class KernelBenchmark {
   }
 
   @Benchmark
-  public List<Optional<ByteBuffer>> encodeParity() {
-    return CODE.encodeParity(getNextBatch().rows, featureCount, Integer.MAX_VALUE);
+  public List<ByteBuffer> encodeParity() {
+    return CODE.encodeParity(getNextBatch().rows, featureCount);
   }
 
   @Benchmark

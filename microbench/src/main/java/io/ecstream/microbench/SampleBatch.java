@@ -45,10 +45,10 @@ final class SampleBatch {
       pieces[piece] = rows.slice(start, CODE.getFirstRow(piece + 1, ROW_COUNT) * rowBytes - start);
       replies[piece] = PieceProducts.computeDataProducts(pieces[piece], coefficients);
     }
-    List<Optional<ByteBuffer>> parityPieces =
-        CODE.encodeParity(rows, featureCount, Integer.MAX_VALUE);
+    List<ByteBuffer> parityPieces =
+        CODE.encodeParity(rows, featureCount);
     for (Optional<ByteBuffer> parityPiece : parityPieces) {
-      pieces[piece] = parityPiece.orElseThrow().asReadOnlyBuffer();
+      pieces[piece] = parityPiece.asReadOnlyBuffer();
       replies[piece] = PieceProducts.computeParityProducts(pieces[piece], coefficients);
       piece++;
     }

@@ -3,6 +3,7 @@ package io.ecstream.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -22,6 +23,16 @@ public final class Columns {
 
   public static int countEvents(EventColumns events) {
     return events.getEventIds().size() / Long.BYTES;
+  }
+
+  public static int countEvents(ProduceRequest request) {
+    return request.hasPackedEvents()
+        ? request.getPackedEvents().getEventCount()
+        : countEvents(request.getEvents());
+  }
+
+  public static int countResults(ResultBatch batch) {
+    return batch.getPredictions().size() / Double.BYTES;
   }
 
   public static int countLabelled(EventColumns events) {
@@ -90,7 +101,7 @@ public final class Columns {
       return batch;
     }
     int firstRow = Math.toIntExact(firstOffset - batch.getFirstOffset());
-    EventColumns events = batch.getEvents();
+    EventColumns events = EventPacker.unpackResults(batch).getEvents();
     return batch.toBuilder()
         .setFirstOffset(firstOffset)
         .setEvents(sliceEvents(events, firstRow, countEvents(events) - firstRow))

@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.protocol.v1.PackedEvents;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +35,18 @@ public final class EventValidator {
    * @throws InvalidEventException if they are not 1 to {@code max_request_events} valid events
    */
   public void validateEvents(EventColumns events) {
-    int eventCount = Columns.countEvents(events);
-    if (eventCount < 1 || eventCount > job.getMaxRequestEvents()) {
-      throw new InvalidEventException(
-          "a request must hold 1 to %d events, found %d"
-              .formatted(job.getMaxRequestEvents(), eventCount));
-    }
+    validateEventCount(Columns.countEvents(events));
     validateColumns(events);
+  }
+
+  /** Like {@link #validateEvents}, for a packed request, whose unpacked events it returns. */
+  public EventColumns validatePackedEvents(PackedEvents packed) {
+    validateEventCount(Integer.toUnsignedLong(packed.getEventCount()));
+    EventColumns events =
+        EventPacker.unpackEvents(
+            packed, job.getFeaturesCount(), EventPacker.MAX_REQUEST_STREAM_BYTES);
+    validateColumns(events);
+    return events;
   }
 
   /**
@@ -87,6 +93,14 @@ public final class EventValidator {
     }
     if (fault != null) {
       throw new InvalidEventException(0, stream, eventId, fault);
+    }
+  }
+
+  private void validateEventCount(long eventCount) {
+    if (eventCount < 1 || eventCount > job.getMaxRequestEvents()) {
+      throw new InvalidEventException(
+          "a request must hold 1 to %d events, found %d"
+              .formatted(job.getMaxRequestEvents(), eventCount));
     }
   }
 

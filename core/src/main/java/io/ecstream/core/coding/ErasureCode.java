@@ -2,10 +2,8 @@ package io.ecstream.core.coding;
 
 import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -70,23 +68,12 @@ public final class ErasureCode {
     return pieceIndex * rowCount / dataPieceCount;
   }
 
-  /**
-   * Returns the r parity pieces of finite row-major float64 {@code rows}. A piece that would exceed
-   * {@code maxPieceBytes} is empty, which the caller treats as an erasure.
-   */
-  public List<Optional<ByteBuffer>> encodeParity(
-      ByteBuffer rows, int featureCount, int maxPieceBytes) {
+  /** Returns the r parity pieces of finite row-major float64 {@code rows}. */
+  public List<ByteBuffer> encodeParity(ByteBuffer rows, int featureCount) {
     int rowCount = LittleEndian.countRows(rows, featureCount);
-    if (parityPieceCount == 0) {
-      return List.of();
-    }
-    List<ByteBuffer> pieces =
-        dataPieceCount == 1
-            ? ParityPiece.writeReplicas(rows, featureCount, parityPieceCount, maxPieceBytes)
-            : encoders.get().encodePieces(rows, rowCount, featureCount, maxPieceBytes);
-    return pieces.isEmpty()
-        ? Collections.nCopies(parityPieceCount, Optional.empty())
-        : pieces.stream().map(Optional::of).toList();
+    return parityPieceCount == 0
+        ? List.of()
+        : encoders.get().encodePieces(rows, rowCount, featureCount);
   }
 
   /**

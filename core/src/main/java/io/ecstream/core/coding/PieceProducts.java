@@ -1,10 +1,13 @@
 package io.ecstream.core.coding;
 
 import io.ecstream.core.numeric.ExactDotProduct;
+import io.ecstream.core.numeric.FixedPointProducts;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.core.numeric.TermList;
 import java.nio.ByteBuffer;
-import java.nio.DoubleBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * A processor's work: the exact dot product of each row of a piece with the weights, as a reply for
@@ -13,49 +16,48 @@ import java.nio.DoubleBuffer;
  * <p>{@code coefficients} holds the weights and then the intercept, which the decoder adds.
  */
 public final class PieceProducts {
-  private static final int TYPICAL_DATA_TERMS = 3;
-  private static final int TYPICAL_PARITY_TERMS = 6;
-  private static final ThreadLocal<ParityPiece> PARITY_PIECES =
-      ThreadLocal.withInitial(ParityPiece::new);
-
   private PieceProducts() {}
 
   /** Returns the reply for a data piece of finite row-major float64 {@code rows}. */
   public static ByteBuffer computeDataProducts(ByteBuffer rows, double[] coefficients) {
-    int featureCount = coefficients.length - 1;
-    byte[] termCounts = new byte[LittleEndian.countRows(rows, featureCount)];
-    TermList terms = new TermList(termCounts.length * TYPICAL_DATA_TERMS);
-    ExactDotProduct product = new ExactDotProduct(coefficients, featureCount, terms);
-    DoubleBuffer source = LittleEndian.viewDoubles(rows);
-    double[] values = new double[featureCount];
-    for (int row = 0; row < termCounts.length; row++) {
-      source.get(row * featureCount, values);
-      product.addRow(values, 0, 0);
-      termCounts[row] = (byte) product.finishSum();
-    }
-    return Reply.writeReply(termCounts, terms);
+    double[] weights = Arrays.copyOf(coefficients, coefficients.length - 1);
+    LittleEndian.countRows(rows, weights.length);
+    return computeProducts(LittleEndian.decodeDoubles(rows), weights, List.of());
   }
 
   /** Returns the reply for a piece of {@link ErasureCode#encodeParity}. */
   public static ByteBuffer computeParityProducts(ByteBuffer parityPiece, double[] coefficients) {
-    if (ParityPiece.isReplica(parityPiece)) {
-      return computeDataProducts(ParityPiece.getReplicaRows(parityPiece), coefficients);
-    }
     int featureCount = coefficients.length - 1;
-    ParityPiece piece = PARITY_PIECES.get();
-    piece.readBytes(parityPiece, featureCount);
-    byte[] termCounts = new byte[piece.getStripeCount()];
-    TermList terms = new TermList(termCounts.length * TYPICAL_PARITY_TERMS);
-    ExactDotProduct product = new ExactDotProduct(coefficients, featureCount, terms);
-    double[] values = new double[featureCount];
-    int limbRow = 0;
-    for (int stripe = 0; stripe < termCounts.length; stripe++) {
-      for (int end = limbRow + piece.countLimbRows(stripe); limbRow < end; limbRow++) {
-        int exponent = piece.getLimbRow(limbRow, values);
-        product.addRow(values, 0, exponent);
+    ParityPiece piece = new ParityPiece(parityPiece, featureCount);
+    double[] weights = new double[featureCount * ParityPiece.TERMS_PER_COLUMN];
+    Arrays.setAll(weights, index -> coefficients[index / ParityPiece.TERMS_PER_COLUMN]);
+    return computeProducts(piece.terms, weights, piece.offGridValues);
+  }
+
+  private static ByteBuffer computeProducts(
+      double[] values, double[] weights, List<ParityPiece.OffGridValue> offGridValues) {
+    Optional<FixedPointProducts> products =
+        offGridValues.isEmpty() ? FixedPointProducts.tryCompute(values, weights) : Optional.empty();
+    return products
+        .map(Reply::writeFixedPointReply)
+        .orElseGet(() -> computeTermLists(values, weights, offGridValues));
+  }
+
+  private static ByteBuffer computeTermLists(
+      double[] values, double[] weights, List<ParityPiece.OffGridValue> offGridValues) {
+    byte[] termCounts = new byte[values.length / weights.length];
+    TermList terms = new TermList(termCounts.length * FixedPointProducts.DIGIT_COUNT);
+    ExactDotProduct product = new ExactDotProduct(weights, weights.length, terms);
+    int nextIndex = 0;
+    for (int row = 0; row < termCounts.length; row++) {
+      product.addRow(values, row * weights.length);
+      while (nextIndex < offGridValues.size() && offGridValues.get(nextIndex).stripe() == row) {
+        ParityPiece.OffGridValue value = offGridValues.get(nextIndex++);
+        product.addMultiple(
+            value.coefficient(), value.value(), value.column() * ParityPiece.TERMS_PER_COLUMN);
       }
-      termCounts[stripe] = (byte) product.finishSum();
+      termCounts[row] = (byte) product.finishSum();
     }
-    return Reply.writeReply(termCounts, terms);
+    return Reply.writeTermListReply(termCounts, terms);
   }
 }

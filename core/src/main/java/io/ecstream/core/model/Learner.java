@@ -29,6 +29,10 @@ public final class Learner {
     calculators = ThreadLocal.withInitial(() -> new GradientCalculator(job, blocks.get()));
   }
 
+  public int getFeatureCount() {
+    return job.getFeatureCount();
+  }
+
   /** Returns version 0. */
   public Model createInitialModel() {
     int featureCount = job.getFeatureCount();

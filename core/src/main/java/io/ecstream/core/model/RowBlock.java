@@ -104,7 +104,7 @@ final class RowBlock {
     ExactDotProduct product = new ExactDotProduct(weights, featureCount, new TermList(0));
     for (int row = 0; row < rowCount; row++) {
       if (Double.isNaN(margins[row])) {
-        product.addRow(values, row * featureCount, 0);
+        product.addRow(values, row * featureCount);
         margins[row] = product.roundSum(intercept);
       }
     }

@@ -13,7 +13,7 @@ public final class ExactDotProduct {
   private static final int MIN_TOP_EXPONENT =
       TermList.MIN_UNSCALED_EXPONENT + 2 * Float64.FRACTION_BITS + MAX_EXPONENT_SPREAD;
 
-  /** The terms of the two limbs of a typical parity row; longer sums are compressed. */
+  /** The terms of two segments; longer sums are compressed. */
   private static final int MAX_UNCOMPRESSED_TERMS = 6;
 
   private final double[] weights;
@@ -34,13 +34,22 @@ public final class ExactDotProduct {
     }
   }
 
-  /** Adds 2^{@code exponent} times the dot product of the row at {@code offset} to the open sum. */
-  public void addRow(double[] values, int offset, int exponent) {
+  /** Adds {@code factor * value} times one weight to the open sum. */
+  public void addMultiple(int factor, double value, int weightIndex) {
+    // One product for each bit of the factor, because factor * value could round or overflow.
+    for (int bits = Math.abs(factor); bits != 0; bits &= bits - 1) {
+      accumulator.addProduct(
+          factor < 0 ? -value : value, weights[weightIndex], Integer.numberOfTrailingZeros(bits));
+    }
+  }
+
+  /** Adds the dot product of the row at {@code offset} to the open sum. */
+  public void addRow(double[] values, int offset) {
     for (int start = 0; start < weightExponents.length; start += SEGMENT_LENGTH) {
       int end = Math.min(start + SEGMENT_LENGTH, weightExponents.length);
-      if (exponent != 0 || !tryAddSegmentInBins(values, offset, start, end)) {
+      if (!tryAddSegmentInBins(values, offset, start, end)) {
         for (int index = start; index < end; index++) {
-          accumulator.addProduct(values[offset + index], weights[index], exponent);
+          accumulator.addProduct(values[offset + index], weights[index], 0);
         }
       }
     }

@@ -3,7 +3,7 @@ package io.ecstream.core.numeric;
 /** Exact operations on float64 values that the kernels share. */
 public final class Float64 {
   /** Adding this rounds a value below 2^51 to an integer, held in the low bits of the sum. */
-  static final double INTEGER_SHIFTER = 0x1.8p52;
+  public static final double INTEGER_SHIFTER = 0x1.8p52;
 
   static final int FRACTION_BITS = 52;
   static final int EXPONENT_BIAS = 1023;
@@ -19,6 +19,14 @@ public final class Float64 {
         exponent >= Double.MIN_EXPONENT
             ? (long) (exponent + EXPONENT_BIAS) << FRACTION_BITS
             : 1L << (exponent - LOWEST_BIT_EXPONENT));
+  }
+
+  /** Returns the exponent of the lowest set bit of a finite nonzero {@code value}. */
+  static int getLowestBitExponent(double value) {
+    long bits = Double.doubleToRawLongBits(value) | (1L << FRACTION_BITS);
+    return Math.max(Math.getExponent(value), Double.MIN_EXPONENT)
+        - FRACTION_BITS
+        + Long.numberOfTrailingZeros(bits);
   }
 
   /** Returns the largest magnitude from {@code start} up to {@code end}, or NaN if one is NaN. */

@@ -2,7 +2,6 @@ package io.ecstream.core.numeric;
 
 /** The constants on which the scalar and the vector kernels must agree. */
 final class KernelConstants {
-  static final long INTEGER_SHIFTER_BITS = Double.doubleToRawLongBits(Float64.INTEGER_SHIFTER);
 
   static final double LOW_GRID_SHIFTER =
       Math.scalb(Float64.INTEGER_SHIFTER, Kernels.GRADIENT_GRID_EXPONENT);

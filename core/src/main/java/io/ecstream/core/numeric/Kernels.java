@@ -11,9 +11,6 @@ public interface Kernels {
   /** The lane count of the widest vector used. */
   int ALIGNMENT = 8;
 
-  /** The number of sums that {@link #combineLimbs} keeps in registers. */
-  int COMBINATION_COUNT = 4;
-
   /** The grids of {@link #accumulateGradient} are 2^-86 and 2^(-86 + 48). */
   int GRADIENT_GRID_EXPONENT = -86;
 
@@ -37,17 +34,6 @@ public interface Kernels {
 
   /** Returns the largest magnitude, or NaN if a value is NaN. */
   double findMaxMagnitude(double[] values, int length);
-
-  /**
-   * Splits off each residual's limb, the integer nearest to {@code residual * 2^-exponent}, and
-   * returns the largest magnitude left. Sets each of the {@link #COMBINATION_COUNT} rows of {@code
-   * sums} to a combination of the rows of limbs, which is below 2^51.
-   *
-   * @param residuals rows of {@code length} values; {@code limb * 2^exponent} is subtracted in
-   *     place
-   * @param factors {@code COMBINATION_COUNT} integers for each row of {@code residuals}
-   */
-  double combineLimbs(double[] residuals, int length, int exponent, double[] factors, long[] sums);
 
   /**
    * Splits each row's dot product into an exact multiple of ulp({@code shifter}) and a remainder,

@@ -5,7 +5,6 @@ import static io.ecstream.core.numeric.KernelConstants.EXP_COEFFICIENTS;
 import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_BIAS;
 import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_CORRECTION;
 import static io.ecstream.core.numeric.KernelConstants.HIGH_GRID_SHIFTER;
-import static io.ecstream.core.numeric.KernelConstants.INTEGER_SHIFTER_BITS;
 import static io.ecstream.core.numeric.KernelConstants.LN2_HIGH;
 import static io.ecstream.core.numeric.KernelConstants.LN2_LOW;
 import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
@@ -25,37 +24,6 @@ final class ScalarKernels implements Kernels {
   @Override
   public double findMaxMagnitude(double[] values, int length) {
     return Float64.findMaxMagnitude(values, 0, length);
-  }
-
-  @Override
-  public double combineLimbs(
-      double[] residuals, int length, int exponent, double[] factors, long[] sums) {
-    // 2^-exponent can exceed the float64 range, so it is applied as two factors.
-    double firstScale = Float64.computePowerOfTwo(-(exponent >> 1));
-    double secondScale = Float64.computePowerOfTwo((exponent >> 1) - exponent);
-    int rowCount = factors.length / COMBINATION_COUNT;
-    double negatedUnit = -Float64.computePowerOfTwo(exponent);
-    for (int column = 0; column < length; column++) {
-      double sum0 = INTEGER_SHIFTER;
-      double sum1 = INTEGER_SHIFTER;
-      double sum2 = INTEGER_SHIFTER;
-      double sum3 = INTEGER_SHIFTER;
-      for (int row = 0; row < rowCount; row++) {
-        double residual = residuals[row * length + column];
-        double limb =
-            Math.fma(residual * firstScale, secondScale, INTEGER_SHIFTER) - INTEGER_SHIFTER;
-        residuals[row * length + column] = Math.fma(limb, negatedUnit, residual);
-        sum0 = Math.fma(limb, factors[row * COMBINATION_COUNT], sum0);
-        sum1 = Math.fma(limb, factors[row * COMBINATION_COUNT + 1], sum1);
-        sum2 = Math.fma(limb, factors[row * COMBINATION_COUNT + 2], sum2);
-        sum3 = Math.fma(limb, factors[row * COMBINATION_COUNT + 3], sum3);
-      }
-      sums[column] = Double.doubleToRawLongBits(sum0) - INTEGER_SHIFTER_BITS;
-      sums[length + column] = Double.doubleToRawLongBits(sum1) - INTEGER_SHIFTER_BITS;
-      sums[2 * length + column] = Double.doubleToRawLongBits(sum2) - INTEGER_SHIFTER_BITS;
-      sums[3 * length + column] = Double.doubleToRawLongBits(sum3) - INTEGER_SHIFTER_BITS;
-    }
-    return findMaxMagnitude(residuals, rowCount * length);
   }
 
   @Override

@@ -5,7 +5,6 @@ import static io.ecstream.core.numeric.KernelConstants.EXP_COEFFICIENTS;
 import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_BIAS;
 import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_CORRECTION;
 import static io.ecstream.core.numeric.KernelConstants.HIGH_GRID_SHIFTER;
-import static io.ecstream.core.numeric.KernelConstants.INTEGER_SHIFTER_BITS;
 import static io.ecstream.core.numeric.KernelConstants.LN2_HIGH;
 import static io.ecstream.core.numeric.KernelConstants.LN2_LOW;
 import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
@@ -50,43 +49,6 @@ final class VectorKernels implements Kernels {
     for (int index = 0; index < length; index += LANE_COUNT) {
       DoubleVector value = DoubleVector.fromArray(DOUBLES, values, index);
       maxBits = maxBits.max(value.reinterpretAsLongs().and(Long.MAX_VALUE));
-    }
-    return maxBits.reinterpretAsDoubles().reduceLanes(VectorOperators.MAX);
-  }
-
-  @Override
-  public double combineLimbs(
-      double[] residuals, int length, int exponent, double[] factors, long[] sums) {
-    double firstScale = Float64.computePowerOfTwo(-(exponent >> 1));
-    double secondScale = Float64.computePowerOfTwo((exponent >> 1) - exponent);
-    int rowCount = factors.length / COMBINATION_COUNT;
-    DoubleVector negatedUnit =
-        DoubleVector.broadcast(DOUBLES, -Float64.computePowerOfTwo(exponent));
-    LongVector maxBits = LongVector.zero(LONGS);
-    for (int column = 0; column < length; column += LANE_COUNT) {
-      DoubleVector sum0 = DoubleVector.broadcast(DOUBLES, INTEGER_SHIFTER);
-      DoubleVector sum1 = sum0;
-      DoubleVector sum2 = sum0;
-      DoubleVector sum3 = sum0;
-      for (int row = 0; row < rowCount; row++) {
-        DoubleVector residual = DoubleVector.fromArray(DOUBLES, residuals, row * length + column);
-        DoubleVector limb =
-            residual.mul(firstScale).fma(secondScale, INTEGER_SHIFTER).sub(INTEGER_SHIFTER);
-        residual = limb.fma(negatedUnit, residual);
-        residual.intoArray(residuals, row * length + column);
-        maxBits = maxBits.max(residual.reinterpretAsLongs().and(Long.MAX_VALUE));
-        sum0 = limb.fma(DoubleVector.broadcast(DOUBLES, factors[row * COMBINATION_COUNT]), sum0);
-        sum1 =
-            limb.fma(DoubleVector.broadcast(DOUBLES, factors[row * COMBINATION_COUNT + 1]), sum1);
-        sum2 =
-            limb.fma(DoubleVector.broadcast(DOUBLES, factors[row * COMBINATION_COUNT + 2]), sum2);
-        sum3 =
-            limb.fma(DoubleVector.broadcast(DOUBLES, factors[row * COMBINATION_COUNT + 3]), sum3);
-      }
-      sum0.reinterpretAsLongs().sub(INTEGER_SHIFTER_BITS).intoArray(sums, column);
-      sum1.reinterpretAsLongs().sub(INTEGER_SHIFTER_BITS).intoArray(sums, length + column);
-      sum2.reinterpretAsLongs().sub(INTEGER_SHIFTER_BITS).intoArray(sums, 2 * length + column);
-      sum3.reinterpretAsLongs().sub(INTEGER_SHIFTER_BITS).intoArray(sums, 3 * length + column);
     }
     return maxBits.reinterpretAsDoubles().reduceLanes(VectorOperators.MAX);
   }

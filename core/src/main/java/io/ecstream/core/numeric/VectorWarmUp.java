@@ -55,16 +55,11 @@ public final class VectorWarmUp {
   private static List<IntConsumer> createProbes(Kernels kernels) {
     double[] values = new double[ROW_COUNT * ROW_LENGTH];
     double[] zeros = new double[ROW_LENGTH];
-    double[] factors = new double[ROW_COUNT * Kernels.COMBINATION_COUNT];
-    long[] integers = new long[Kernels.COMBINATION_COUNT * ROW_LENGTH];
+    long[] integers = new long[ROW_LENGTH];
     List<IntConsumer> probes = new ArrayList<>();
     probes.add(length -> kernels.standardizeValues(values, zeros, zeros, length));
     probes.add(length -> kernels.findMaxMagnitude(values, length));
-    probes.add(
-        length -> {
-          int exponent = length == ROW_LENGTH ? 0 : Float64.LOWEST_BIT_EXPONENT;
-          kernels.combineLimbs(values, length, exponent, factors, integers);
-        });
+
     probes.add(
         length -> kernels.estimateDotProducts(values, ROW_COUNT, length, zeros, 1.5, zeros, zeros));
     probes.add(length -> kernels.computeSigmoids(values, length));

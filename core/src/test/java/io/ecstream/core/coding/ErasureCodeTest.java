@@ -8,13 +8,12 @@ import io.ecstream.core.ExactOracle;
 import io.ecstream.core.RowDistribution;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -78,31 +77,32 @@ class ErasureCodeTest {
         .containsExactly(0, 62, 125, 187, 250, 312, 375, 437, 500);
   }
 
-  @Test
-  void omitsParityAboveTheSizeLimitAndThenEncodesAgain() {
-    SplittableRandom random = new SplittableRandom(1);
-    ByteBuffer wideRangeRows = createView(RowDistribution.RANDOM_BITS.drawRows(random, 500, 40));
-    ByteBuffer normalRows = createView(RowDistribution.NORMAL.drawRows(random, 500, 40));
-    List<Optional<ByteBuffer>> expected = CODE.encodeParity(normalRows, 40, Integer.MAX_VALUE);
-    int pieceBytes = expected.getFirst().orElseThrow().remaining();
-
-    assertThat(pieceBytes).isLessThan(normalRows.remaining() / 8 * 16 / 10);
-    assertThat(CODE.encodeParity(wideRangeRows, 40, pieceBytes))
-        .containsExactly(Optional.empty(), Optional.empty());
-    assertThat(CODE.encodeParity(normalRows, 40, pieceBytes - 1))
-        .containsExactly(Optional.empty(), Optional.empty());
-    assertThat(CODE.encodeParity(normalRows, 40, pieceBytes)).isEqualTo(expected);
-    assertThat(ErasureCode.of(1, 1).encodeParity(normalRows, 40, 100))
-        .containsExactly(Optional.empty());
+  @ParameterizedTest
+  @CsvSource({"NORMAL, 45", "FEW_VALUES, 18", "RANDOM_BITS, 460"})
+  void boundsParityBytesPerRow(RowDistribution distribution, int maxBytesPerRow) {
+    ByteBuffer rows = createView(distribution.drawRows(new SplittableRandom(1), 500, 40));
+    assertThat(CODE.encodeParity(rows, 40))
+        .hasSize(2)
+        .allSatisfy(piece -> assertThat(piece.remaining()).isLessThan(500 * maxBytesPerRow));
   }
 
   @Test
-  void replicatesRowsWithoutExpansion() {
-    ByteBuffer rows =
-        createView(RowDistribution.RANDOM_BITS.drawRows(new SplittableRandom(1), 50, 40));
-    assertThat(ErasureCode.of(1, 2).encodeParity(rows, 40, rows.remaining() + 16))
-        .hasSize(2)
-        .allMatch(Optional::isPresent);
+  void keepsOneOutlierFromWideningItsColumn() {
+    double[] rows = RowDistribution.NORMAL.drawRows(new SplittableRandom(1), 500, 40);
+    int pieceBytes = CODE.encodeParity(createView(rows), 40).getFirst().remaining();
+    rows[0] = 1e200;
+    rows[1] = 1e-200;
+    assertThat(CODE.encodeParity(createView(rows), 40).getFirst().remaining())
+        .isLessThan(pieceBytes + 50);
+  }
+
+  @Test
+  void repliesWithFixedPointIntegers() {
+    SplittableRandom random = new SplittableRandom(1);
+    double[] rows = RowDistribution.NORMAL.drawRows(random, 500, 40);
+    double[] coefficients = RowDistribution.NORMAL.drawCoefficients(random, 40);
+    assertThat(computeReplies(CODE, rows, coefficients))
+        .allMatch(reply -> reply != null && reply.remaining() < 63 * 18);
   }
 
   @Test
@@ -113,11 +113,11 @@ class ErasureCodeTest {
     assertThatIllegalArgumentException().isThrownBy(() -> ErasureCode.of(8, 5));
     assertThatIllegalArgumentException().isThrownBy(() -> ErasureCode.of(0, 1));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> CODE.encodeParity(createView(1, 2, 3), 2, 1000));
+        .isThrownBy(() -> CODE.encodeParity(createView(1, 2, 3), 2));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> CODE.encodeParity(createView(1, Double.NaN), 2, 1000))
+        .isThrownBy(() -> CODE.encodeParity(createView(1, Double.NaN), 2))
         .withMessageContaining("NaN");
-    ByteBuffer parity = CODE.encodeParity(createView(1, 2), 2, 1000).getFirst().orElseThrow();
+    ByteBuffer parity = CODE.encodeParity(createView(1, 2), 2).getFirst();
     assertThatIllegalArgumentException()
         .isThrownBy(() -> PieceProducts.computeParityProducts(parity, new double[4]));
     @Nullable ByteBuffer[] replies = computeReplies(CODE, new double[8], new double[2]);
@@ -166,11 +166,9 @@ class ErasureCodeTest {
       ByteBuffer pieceRows = createView(Arrays.copyOfRange(rows, start, end));
       replies[piece] = createView(PieceProducts.computeDataProducts(pieceRows, coefficients));
     }
-    for (Optional<ByteBuffer> parity :
-        code.encodeParity(createView(rows), featureCount, Integer.MAX_VALUE)) {
+    for (ByteBuffer parity : code.encodeParity(createView(rows), featureCount)) {
       replies[piece++] =
-          createView(
-              PieceProducts.computeParityProducts(createView(parity.orElseThrow()), coefficients));
+          createView(PieceProducts.computeParityProducts(createView(parity), coefficients));
     }
     return replies;
   }

@@ -23,7 +23,7 @@ class ExactDotProductTest {
       row[0] = Math.scalb(row[0], -random.nextInt(50));
       TermList terms = new TermList(0);
       ExactDotProduct product = new ExactDotProduct(weights, featureCount, terms);
-      product.addRow(row, 0, 0);
+      product.addRow(row, 0);
 
       BigDecimal difference = BigDecimal.ZERO;
       for (int index = product.finishSum() - 1; index >= 0; index--) {

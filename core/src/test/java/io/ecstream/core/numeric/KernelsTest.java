@@ -31,7 +31,7 @@ class KernelsTest {
       double[] rows = distribution.drawRows(random, ROW_COUNT + 1, STRIDE);
       double[] residuals = random.doubles(ROW_COUNT, -1, 1).toArray();
       assertSameBits(kernels -> standardizeValues(kernels, rows));
-      assertSameBits(kernels -> encodeLimbs(kernels, rows));
+      assertSameBits(kernels -> kernels.findMaxMagnitude(rows, LENGTH));
       assertSameBits(kernels -> computeSigmoids(kernels, Arrays.copyOf(rows, LENGTH)));
       assertSameBits(kernels -> accumulateGradient(kernels, rows, residuals));
     }
@@ -101,17 +101,6 @@ class KernelsTest {
         Arrays.copyOfRange(rows, 2, LENGTH + 2),
         LENGTH);
     return values;
-  }
-
-  private static Object[] encodeLimbs(Kernels kernels, double[] rows) {
-    double[] residuals = Arrays.copyOf(rows, 2 * ROW_LENGTH);
-    double[] factors = {1, 1, -2, 15, 1, -8, 9, 3};
-    long[] sums = new long[Kernels.COMBINATION_COUNT * ROW_LENGTH];
-    double maxMagnitude = kernels.findMaxMagnitude(residuals, residuals.length);
-    double maxResidual =
-        kernels.combineLimbs(
-            residuals, ROW_LENGTH, Math.getExponent(maxMagnitude) - 41, factors, sums);
-    return new Object[] {maxMagnitude, maxResidual, residuals, sums};
   }
 
   private static double[] computeSigmoids(Kernels kernels, double[] margins) {

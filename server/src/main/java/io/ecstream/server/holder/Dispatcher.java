@@ -1,6 +1,7 @@
 package io.ecstream.server.holder;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.core.model.Learner;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Dispatch;
 import io.ecstream.server.wire.OrderedBatch;
@@ -20,10 +21,10 @@ final class Dispatcher {
     int loadedCount;
   }
 
-  Dispatcher(Environment environment, int featureCount, PayloadStore store) {
+  Dispatcher(Environment environment, Learner learner, PayloadStore store) {
     this.environment = environment;
     this.store = store;
-    encoder = new DispatchEncoder(environment.getNetwork(), featureCount);
+    encoder = new DispatchEncoder(environment.getNetwork(), learner);
   }
 
   /** Drops the request if too many are in progress; the sink then repeats it. */

@@ -1,5 +1,6 @@
 package io.ecstream.server.holder;
 
+import io.ecstream.core.model.Learner;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
@@ -52,7 +53,7 @@ public final class PayloadHolder {
     this.replica = replica;
     repair = new PayloadRepair(environment);
     store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleStoreChange);
-    dispatcher = new Dispatcher(environment, config.job().getFeatureCount(), store);
+    dispatcher = new Dispatcher(environment, new Learner(config.job()), store);
     outcomeSender = new StoreOutcomeSender(environment);
     unorderedIds = new LinkedHashSet<>(store.getRecordIds());
   }

@@ -1,7 +1,11 @@
 package io.ecstream.server.node;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.payload.Rows;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.runtime.NodeExecutors;
@@ -11,6 +15,7 @@ import io.ecstream.server.transport.InMemoryConnection;
 import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.Piece;
 import io.ecstream.server.wire.Pieces;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -23,6 +28,8 @@ final class ProcessorWarmUp implements Network {
   /** Above the 200 invocations after which the JIT compiles a method. */
   private static final int ROUND_COUNT = 300;
 
+  private static final int MAX_ROW_COUNT = 32;
+  private static final int MAX_VALUE_COUNT = 2048;
   private static final String NODE_ID = "warm-up";
 
   private final InMemoryConnection connection;
@@ -38,8 +45,9 @@ final class ProcessorWarmUp implements Network {
   static void warmUpMessagePath(ClusterConfig config, NodeExecutors executors) {
     ProcessorWarmUp warmUp = new ProcessorWarmUp(config, executors);
     int featureCount = config.job().getFeatureCount();
+    PackedRows rows = createRows(config.job());
     for (int round = 0; round < ROUND_COUNT; round++) {
-      warmUp.send(NODE_ID, createPieces(round, featureCount));
+      warmUp.send(NODE_ID, createPieces(round, rows));
       warmUp.send(NODE_ID, createModelVersions(round, featureCount));
       warmUp.connection.deliverMessages();
       warmUp.role.poll();
@@ -57,17 +65,28 @@ final class ProcessorWarmUp implements Network {
     return true;
   }
 
-  private static NodeMessage createPieces(int batch, int featureCount) {
+  /** Returns rows with decimal, full-precision and missing values, to reach each decoder. */
+  private static PackedRows createRows(Job job) {
+    int featureCount = job.getFeatureCount();
+    int rowCount = Math.clamp(MAX_VALUE_COUNT / featureCount, 1, MAX_ROW_COUNT);
+    double[] values = new double[rowCount * featureCount];
+    for (int index = 0; index < values.length; index++) {
+      Feature feature = job.features().get(index % featureCount);
+      double value = index / (index % featureCount % 2 == 0 ? 1000.0 : 997.0);
+      boolean isValid = Double.isFinite((value - feature.offset()) / feature.scale());
+      values[index] = isValid && index % 7 != 0 ? value : Double.NaN;
+    }
+    ByteString features = ByteString.copyFrom(LittleEndian.encodeDoubles(values));
+    return new Rows(rowCount, features, false, encodeZeros(rowCount), ByteString.EMPTY).packRows();
+  }
+
+  private static NodeMessage createPieces(int batch, PackedRows rows) {
     return NodeMessage.newBuilder()
         .setPieces(
             Pieces.newBuilder()
                 .setSinkId(NODE_ID)
                 .setDispatchId(batch)
-                .addPieces(
-                    Piece.newBuilder()
-                        .setBatch(batch)
-                        .setRows(encodeZeros(featureCount))
-                        .setLabels(encodeZeros(1))))
+                .addPieces(Piece.newBuilder().setBatch(batch).setRows(rows)))
         .build();
   }
 

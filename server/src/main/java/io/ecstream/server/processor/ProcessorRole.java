@@ -5,6 +5,7 @@ import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.Role;
@@ -121,7 +122,7 @@ public final class ProcessorRole implements Role {
       for (Piece piece : pieces.getPiecesList()) {
         double[] coefficients = dispatch.coefficientsByBatch.remove(piece.getBatch());
         if (coefficients != null) {
-          replies.addReplies(computeReply(piece, pieces.getIsParity(), coefficients));
+          replies.addReplies(computeReply(piece, coefficients));
         }
       }
       environment
@@ -137,24 +138,24 @@ public final class ProcessorRole implements Role {
     evictDispatches();
   }
 
-  private PieceReply computeReply(Piece piece, boolean isParity, double[] coefficients) {
-    ByteBuffer rows = piece.getRows().asReadOnlyByteBuffer();
-    ByteBuffer products =
-        isParity
-            ? PieceProducts.computeParityProducts(rows, coefficients)
-            : PieceProducts.computeDataProducts(rows, coefficients);
-    PieceReply.Builder reply =
-        PieceReply.newBuilder()
-            .setBatch(piece.getBatch())
-            .setProducts(UnsafeByteOperations.unsafeWrap(products));
-    if (!piece.getLabels().isEmpty()) {
-      ByteBuffer labels = piece.getLabels().asReadOnlyByteBuffer();
-      ByteBuffer sampleWeights = piece.getSampleWeights().asReadOnlyByteBuffer();
-      reply.setGradient(
-          UnsafeByteOperations.unsafeWrap(
-              learner.computeGradient(coefficients, rows, labels, sampleWeights).toBytes()));
+  private PieceReply computeReply(Piece piece, double[] coefficients) {
+    PieceReply.Builder reply = PieceReply.newBuilder().setBatch(piece.getBatch());
+    ByteBuffer products;
+    if (piece.hasParity()) {
+      products =
+          PieceProducts.computeParityProducts(
+              piece.getParity().asReadOnlyByteBuffer(), coefficients);
+    } else {
+      Rows rows =
+          Rows.unpackRows(piece.getRows(), learner.getFeatureCount()).standardizeRows(learner);
+      products =
+          PieceProducts.computeDataProducts(rows.features().asReadOnlyByteBuffer(), coefficients);
+      if (!rows.labels().isEmpty()) {
+        reply.setGradient(
+            UnsafeByteOperations.unsafeWrap(rows.computeGradient(learner, coefficients).toBytes()));
+      }
     }
-    return reply.build();
+    return reply.setProducts(UnsafeByteOperations.unsafeWrap(products)).build();
   }
 
   private void evictDispatches() {

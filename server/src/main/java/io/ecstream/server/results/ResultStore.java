@@ -80,7 +80,7 @@ public final class ResultStore {
   }
 
   public static long getEndOffset(ResultBatch batch) {
-    return batch.getFirstOffset() + Columns.countEvents(batch.getEvents());
+    return batch.getFirstOffset() + Columns.countResults(batch);
   }
 
   /** Returns false while the disk is too far behind for more results. */

@@ -21,6 +21,9 @@ final class AttemptSender {
   /** A run shares one message per processor, which saves wake-ups but delays its first batch. */
   private static final int MAX_RUN_BYTES_PER_PROCESSOR = 700 << 10;
 
+  /** Parity of rows that span every exponent has 1.5 times their bytes, which a processor holds. */
+  private static final int MAX_RUN_BYTES = 5600 << 10;
+
   private static final int MAX_RUN_BATCHES = 32;
 
   private final Network network;
@@ -55,11 +58,12 @@ final class AttemptSender {
     int start = 0;
     while (start < tasks.size()) {
       String holderId = selectHolder(tasks.get(start), nowNanos);
-      long runBytes = tasks.get(start).position.getRecord().getPayloadBytes();
+      long runBytes = tasks.get(start).memoryBytes;
       int end = start + 1;
       for (; end < Math.min(tasks.size(), start + MAX_RUN_BATCHES); end++) {
-        long nextBytes = tasks.get(end).position.getRecord().getPayloadBytes();
-        if (runBytes + nextBytes > (long) MAX_RUN_BYTES_PER_PROCESSOR * dataPieceCount
+        long nextBytes = tasks.get(end).memoryBytes;
+        if (runBytes + nextBytes
+                > Math.min(MAX_RUN_BYTES, MAX_RUN_BYTES_PER_PROCESSOR * dataPieceCount)
             || !selectHolder(tasks.get(end), nowNanos).equals(holderId)) {
           break;
         }

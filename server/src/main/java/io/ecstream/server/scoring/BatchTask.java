@@ -1,9 +1,10 @@
 package io.ecstream.server.scoring;
 
 import io.ecstream.core.model.Model;
-import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchTask {
   final OrderedBatch position;
+
+  /** The larger of the packed and the unpacked size, which bounds the size of the pieces. */
+  final long memoryBytes;
+
   final @Nullable PieceReply[] replies;
   int replyCount;
   int attemptCount;
@@ -35,15 +40,19 @@ final class BatchTask {
 
   boolean isDecodeStarted;
 
-  @Nullable EventColumns events;
-  @Nullable EventColumns trainingRows;
+  @Nullable PackedEvents events;
+  @Nullable PackedRows trainingRows;
   @Nullable Model scoringModel;
   @Nullable Model nextModel;
   @Nullable ResultBatch results;
 
-  BatchTask(OrderedBatch position, int pieceCount) {
+  BatchTask(OrderedBatch position, int featureCount, int pieceCount) {
     this.position = position;
     holderIds = position.getRecord().getHolderIdsList();
+    memoryBytes =
+        Math.max(
+            position.getRecord().getPayloadBytes(),
+            (long) position.getEventCount() * featureCount * Double.BYTES);
     replies = new PieceReply[pieceCount];
   }
 

@@ -4,7 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
-import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.PieceReply;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class DecodeJob {
   final BatchTask task;
   private final @Nullable ByteBuffer[] products;
-  private final EventColumns events;
+  private final PackedEvents events;
   private final Model model;
 
   DecodeJob(BatchTask task) {
@@ -48,7 +48,7 @@ final class DecodeJob {
             .setBatch(task.position.getBatch())
             .setFirstOffset(task.position.getFirstOffset())
             .setModelVersion(model.getVersion())
-            .setEvents(events)
+            .setPackedEvents(events)
             .setPredictions(UnsafeByteOperations.unsafeWrap(learner.computePredictions(margins)))
             .build();
     // The events are a view of a message that also holds training rows, which results must not pin.

@@ -200,7 +200,7 @@ final class HedgeControl {
           && task.lacksInput()
           && nowNanos - task.waitStartNanos
               >= Math.max(minWaitNanos, computeMinWaitNanos(task, nowNanos))) {
-        staleBytes += task.position.getRecord().getPayloadBytes();
+        staleBytes += task.memoryBytes;
         if (staleTasks.size() == MAX_FOLLOWING_BATCHES || staleBytes > MAX_FOLLOWING_BYTES) {
           break;
         }

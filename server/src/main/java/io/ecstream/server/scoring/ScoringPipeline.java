@@ -170,9 +170,10 @@ public final class ScoringPipeline {
     while (nextBatch < order.getNextBatch()
         && window.size() < Math.min(maxWindowBatches, hedgeControl.getBatchLimit())
         && windowBytes < maxWindowBytes) {
-      BatchTask task = new BatchTask(order.getBatch(nextBatch), code.getPieceCount());
+      BatchTask task =
+          new BatchTask(order.getBatch(nextBatch), learner.getFeatureCount(), code.getPieceCount());
       window.put(nextBatch++, task);
-      windowBytes += task.position.getRecord().getPayloadBytes();
+      windowBytes += task.memoryBytes;
       chain.submitTask(task);
       if (task.isUpdate()) {
         planSelector.recordUpdate(nowNanos);
@@ -229,7 +230,7 @@ public final class ScoringPipeline {
     BatchTask lastTask = null;
     while (!window.isEmpty() && window.firstEntry().getValue().isFinished()) {
       lastTask = window.pollFirstEntry().getValue();
-      windowBytes -= lastTask.position.getRecord().getPayloadBytes();
+      windowBytes -= lastTask.memoryBytes;
       hedgeControl.recordFinishedBatch(nowNanos);
       if (lastTask.results != null) {
         shipment.addBatches(lastTask.results);

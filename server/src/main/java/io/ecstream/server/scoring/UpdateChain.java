@@ -6,8 +6,10 @@ import io.ecstream.core.model.Model;
 import io.ecstream.core.plan.DependenceScheduler;
 import io.ecstream.core.plan.Tag;
 import io.ecstream.protocol.CoefficientArrays;
-import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.server.payload.Rows;
+import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,16 +87,13 @@ final class UpdateChain {
   }
 
   private @Nullable Gradient findGradient(BatchTask task) {
-    EventColumns rows = task.trainingRows;
+    PackedRows rows = task.trainingRows;
     if (rows == null) {
       return task.isTrainedAtSink ? null : sumPartialGradients(task);
     }
     metrics.lookaheadUpdates().increment();
-    return learner.computeGradient(
-        model.getCoefficients(),
-        rows.getFeatures().asReadOnlyByteBuffer(),
-        rows.getLabels().asReadOnlyByteBuffer(),
-        rows.getSampleWeights().asReadOnlyByteBuffer());
+    return Rows.unpackRows(rows, learner.getFeatureCount())
+        .computeGradient(learner, model.getCoefficients());
   }
 
   /**
@@ -108,7 +107,7 @@ final class UpdateChain {
       }
     }
     Gradient sum = null;
-    for (PieceReply reply : task.replies) {
+    for (PieceReply reply : Arrays.copyOf(task.replies, dataPieceCount)) {
       if (reply != null && !reply.getGradient().isEmpty()) {
         Gradient part = Gradient.fromBytes(reply.getGradient().asReadOnlyByteBuffer());
         sum = sum == null ? part : sum.add(part);

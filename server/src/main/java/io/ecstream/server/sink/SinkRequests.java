@@ -61,7 +61,7 @@ public final class SinkRequests {
     }
     // A subscriber that switches sinks names a valid offset, and must not wait for a commit.
     if (request.hasFirstOffset() && validateSubscribe(request).isOk()) {
-      feeds.addFeed(request.getSubscription(), request.getFirstOffset(), stream);
+      feeds.addFeed(request, request.getFirstOffset(), stream);
       return;
     }
     readCurrentState(
@@ -75,9 +75,7 @@ public final class SinkRequests {
           long position =
               state.getSubscriptions().findPosition(request.getSubscription()).orElseThrow();
           feeds.addFeed(
-              request.getSubscription(),
-              request.hasFirstOffset() ? request.getFirstOffset() : position,
-              stream);
+              request, request.hasFirstOffset() ? request.getFirstOffset() : position, stream);
         });
   }
 

@@ -1,7 +1,9 @@
 package io.ecstream.server.sink;
 
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.SubscriptionTable;
 import io.ecstream.server.results.ResultStore;
@@ -13,16 +15,21 @@ import java.util.List;
 
 /** Sends each subscriber the results at its offset, as fast as it reads them. */
 final class SubscriberFeeds {
+  /** Bounds a response whose micro-batches are unpacked for the subscriber. */
+  private static final int MAX_UNPACKED_RESPONSE_BYTES = 4 << 20;
+
   private static final class Feed {
     final String subscription;
+    final boolean acceptsPackedEvents;
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval = new Interval(20);
     long nextOffset;
     long endOffset;
     boolean isReading;
 
-    Feed(String subscription, long nextOffset, ResponseStream<SubscribeResponse> stream) {
-      this.subscription = subscription;
+    Feed(SubscribeRequest request, long nextOffset, ResponseStream<SubscribeResponse> stream) {
+      subscription = request.getSubscription();
+      acceptsPackedEvents = request.getAcceptsPackedEvents();
       this.nextOffset = nextOffset;
       this.stream = stream;
     }
@@ -37,8 +44,9 @@ final class SubscriberFeeds {
     this.lostResults = lostResults;
   }
 
-  void addFeed(String subscription, long firstOffset, ResponseStream<SubscribeResponse> stream) {
-    feeds.add(new Feed(subscription, firstOffset, stream));
+  void addFeed(
+      SubscribeRequest request, long firstOffset, ResponseStream<SubscribeResponse> stream) {
+    feeds.add(new Feed(request, firstOffset, stream));
   }
 
   /** A feed at a gap below {@code computedOffset} reports this sink as unhealthy. */
@@ -85,12 +93,19 @@ final class SubscriberFeeds {
     if (batches.isEmpty()) {
       return;
     }
-    SubscribeResponse.Builder response =
-        SubscribeResponse.newBuilder().addAllBatches(batches).setIsHealthy(true);
-    if (batches.getFirst().getFirstOffset() < feed.nextOffset) {
-      response.setBatches(0, Columns.sliceResults(batches.getFirst(), feed.nextOffset));
+    SubscribeResponse.Builder response = SubscribeResponse.newBuilder().setIsHealthy(true);
+    int responseBytes = 0;
+    for (int index = 0;
+        index < batches.size() && responseBytes < MAX_UNPACKED_RESPONSE_BYTES;
+        index++) {
+      ResultBatch remainder = Columns.sliceResults(batches.get(index), feed.nextOffset);
+      ResultBatch batch =
+          feed.acceptsPackedEvents ? remainder : EventPacker.unpackResults(remainder);
+      response.addBatches(batch);
+      responseBytes += batch.getSerializedSize();
+      feed.nextOffset = ResultStore.getEndOffset(batch);
     }
-    feed.nextOffset = ResultStore.getEndOffset(batches.getLast());
+    
     feed.stream.send(response.setNextOffset(feed.nextOffset).setEndOffset(feed.endOffset).build());
   }
 }

@@ -1,9 +1,6 @@
 package io.ecstream.server.source;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.protocol.Columns;
-import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.server.runtime.Protobufs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -38,7 +35,7 @@ final class MicroBatcher {
     requests.add(request);
     payloads.add(payload);
     eventCount += request.range().getEventCount();
-    payloadBytes += payload.size();
+    payloadBytes += Math.max(payload.size(), request.range().getResultBytes());
     rangeBytes += request.range().getSerializedSize();
     if (eventCount == eventLimit
         || payloadBytes >= MAX_PAYLOAD_BYTES
@@ -56,20 +53,11 @@ final class MicroBatcher {
   }
 
   private void sealBatch() {
-    ByteString payload = payloads.size() == 1 ? payloads.getFirst() : concatenatePayloads();
-    output.accept(List.copyOf(requests), payload);
+    output.accept(List.copyOf(requests), ByteString.copyFrom(payloads));
     requests.clear();
     payloads.clear();
     eventCount = 0;
     payloadBytes = 0;
     rangeBytes = 0;
-  }
-
-  private ByteString concatenatePayloads() {
-    return Columns.concatenateEvents(
-            payloads.stream()
-                .map(payload -> Protobufs.parseMessage(EventColumns.parser(), payload))
-                .toList())
-        .toByteString();
   }
 }

@@ -6,6 +6,6 @@ import io.ecstream.server.wire.ProducerRange;
 /**
  * A valid produce request, ready to be stored.
  *
- * @param payload serialized event columns with standardized features
+ * @param payload its events in the {@link io.ecstream.server.payload.PayloadFormat}
  */
 public record PreparedRequest(ProducerRange range, ByteString payload) {}

@@ -3,18 +3,19 @@ package io.ecstream.server.source;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Job;
-import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.Cursors;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.protocol.v1.OpenProducerRequest;
+import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.server.config.JobDescriptions;
 import io.ecstream.server.config.Names;
+import io.ecstream.server.payload.PayloadFormat;
 import io.ecstream.server.wire.ProducerRange;
-import java.nio.ByteBuffer;
 
 /** The per-event work of accepting a request. Thread-safe, so it runs off the role thread. */
 public final class RequestPreparer {
@@ -24,12 +25,10 @@ public final class RequestPreparer {
 
   private final JobDescription description;
   private final EventValidator validator;
-  private final Learner learner;
 
   public RequestPreparer(Job job) {
     description = JobDescriptions.describeJob(job);
     validator = new EventValidator(description);
-    learner = new Learner(job);
   }
 
   static void validateOpenRequest(OpenProducerRequest request) {
@@ -45,7 +44,7 @@ public final class RequestPreparer {
   }
 
   /**
-   * Validates and standardizes the request.
+   * Validates the request, and packs its events if the producer has not.
    *
    * @throws IllegalArgumentException naming the invalid event or field
    */
@@ -59,16 +58,18 @@ public final class RequestPreparer {
       throw new IllegalArgumentException("first_sequence must be below 2^62");
     }
     Cursors.validateCursor(request.getCursor());
-    EventColumns events =
-        request.getEvents().toBuilder()
-            .setUnknownFields(UnknownFieldSet.getDefaultInstance())
-            .build();
-    validator.validateEvents(events);
-
-    // Features have the highest field number, so they are the tail of the serialized columns.
-    byte[] payload = events.toByteArray();
-    int featureBytes = events.getFeatures().size();
-    learner.standardizeRows(ByteBuffer.wrap(payload, payload.length - featureBytes, featureBytes));
+    EventColumns events = request.getEvents();
+    PackedEvents packed;
+    if (request.hasPackedEvents()) {
+      packed =
+          request.getPackedEvents().toBuilder()
+              .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+              .build();
+      events = validator.validatePackedEvents(packed);
+    } else {
+      validator.validateEvents(events);
+      packed = EventPacker.packEvents(events);
+    }
 
     int eventCount = Columns.countEvents(events);
     ProducerRange range =
@@ -81,6 +82,6 @@ public final class RequestPreparer {
             .setLabelledCount(Columns.countLabelled(events))
             .setResultBytes(eventCount * RESULT_BYTES_PER_EVENT + events.getStreamNames().size())
             .build();
-    return new PreparedRequest(range, UnsafeByteOperations.unsafeWrap(payload));
+    return new PreparedRequest(range, PayloadFormat.writePayload(packed));
   }
 }

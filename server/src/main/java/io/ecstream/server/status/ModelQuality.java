@@ -2,6 +2,7 @@ package io.ecstream.server.status;
 
 import io.ecstream.core.model.Loss;
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.runtime.Interval;
 import java.nio.ByteBuffer;
@@ -37,7 +38,8 @@ final class ModelQuality {
       return;
     }
     nextBatch = batch.getBatch() + 1;
-    ByteBuffer batchLabels = Columns.viewColumn(batch.getEvents().getLabels());
+    ByteBuffer batchLabels =
+        Columns.viewColumn(EventPacker.unpackResults(batch).getEvents().getLabels());
     ByteBuffer predictions = Columns.viewColumn(batch.getPredictions());
     int rowCount = Math.min(batchLabels.limit() / Double.BYTES, MAX_SCANNED_ROW_COUNT);
     long maxSampleCount = sampleCount + MAX_SAMPLES_PER_BATCH;

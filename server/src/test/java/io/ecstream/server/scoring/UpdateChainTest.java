@@ -35,7 +35,7 @@ class UpdateChainTest {
             _ -> {});
     BatchTask task =
         new BatchTask(
-            OrderedBatch.newBuilder().setLabelledCount(labelledCount).build(), DATA_PIECE_COUNT);
+            OrderedBatch.newBuilder().setLabelledCount(labelledCount).build(), 1, DATA_PIECE_COUNT);
     Arrays.fill(task.replies, createReplyOfOneLabelledRow());
     chain.submitTask(task);
     chain.advanceChain();

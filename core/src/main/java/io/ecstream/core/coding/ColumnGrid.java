@@ -1,0 +1,76 @@
+package io.ecstream.core.coding;
+
+import io.ecstream.core.numeric.Float64;
+import java.util.Arrays;
+
+/**
+ * The power-of-two grid of one column of a micro-batch. A value on it is {@code high * 2^(top - 45)
+ * + low * 2^(top - 90)} for two integers, its limbs.
+ *
+ * @param topExponent every value on the grid is below 2^topExponent in magnitude
+ */
+record ColumnGrid(int topExponent) {
+  /** A combination of limbs, whose coefficients add up to less than 2^7, is then a float64. */
+  static final int LIMB_BITS = 45;
+
+  /** The number of binary exponents whose values have all their bits within two limbs. */
+  private static final int EXPONENT_COUNT = 2 * LIMB_BITS - Double.PRECISION + 1;
+
+  /** Keeps the units, the shifters and every combination within the normal float64 range. */
+  private static final int MAX_TOP_EXPONENT = 900;
+
+  /** Returns the grid that holds the most of the finite {@code values}. */
+  static ColumnGrid selectGrid(double[] values, int count) {
+    int[] exponents =
+        Arrays.stream(values, 0, count)
+            .mapToInt(Math::getExponent)
+            .filter(exponent -> Math.abs(exponent) < MAX_TOP_EXPONENT)
+            .sorted()
+            .toArray();
+    int topExponent = 0;
+    int maxCount = 0;
+    for (int first = 0, last = 0; last < exponents.length; last++) {
+      while (exponents[last] - exponents[first] >= EXPONENT_COUNT) {
+        first++;
+      }
+      if (last - first >= maxCount) {
+        maxCount = last - first + 1;
+        topExponent = exponents[last] + 1;
+      }
+    }
+    return new ColumnGrid(topExponent);
+  }
+
+  /** Returns the finest grid for {@code maxMagnitude}, or the nearest if it is out of range. */
+  static ColumnGrid createGrid(double maxMagnitude) {
+    return new ColumnGrid(
+        Math.clamp(Math.getExponent(maxMagnitude) + 1L, -MAX_TOP_EXPONENT, MAX_TOP_EXPONENT));
+  }
+
+  boolean containsValue(double value) {
+    int exponent = Math.getExponent(value);
+    return value == 0 || (exponent < topExponent && exponent >= topExponent - EXPONENT_COUNT);
+  }
+
+  double getHighUnit() {
+    return Float64.computePowerOfTwo(topExponent - LIMB_BITS);
+  }
+
+  double getLowUnit() {
+    return Float64.computePowerOfTwo(topExponent - 2 * LIMB_BITS);
+  }
+
+  /** Splits the first {@code count} of {@code values}, all of which are on this grid. */
+  void splitValues(double[] values, int count, long[] highs, long[] lows) {
+    double highShifter = Float64.INTEGER_SHIFTER * getHighUnit();
+    double lowShifter = Float64.INTEGER_SHIFTER * getLowUnit();
+    long highShifterBits = Double.doubleToRawLongBits(highShifter);
+    long lowShifterBits = Double.doubleToRawLongBits(lowShifter);
+    for (int index = 0; index < count; index++) {
+      double high = values[index] + highShifter;
+      double low = (values[index] - (high - highShifter)) + lowShifter;
+      highs[index] = Double.doubleToRawLongBits(high) - highShifterBits;
+      lows[index] = Double.doubleToRawLongBits(low) - lowShifterBits;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.ecstream.core.coding;
+
+import io.ecstream.packing.PackedReader;
+import io.ecstream.packing.PackedWriter;
+
+/**
+ * One digit of each of several fixed-point integers. It is stored as a uint8 shift, the number of
+ * trailing zero bits that all share, and an integer block of the shifted digits.
+ */
+final class DigitPlanes {
+  private DigitPlanes() {}
+
+  /** Writes the first {@code count} of {@code digits}, and leaves them shifted. */
+  static void writePlane(long[] digits, int count, PackedWriter writer) {
+    long usedBits = Long.MIN_VALUE;
+    for (int index = 0; index < count; index++) {
+      usedBits |= digits[index];
+    }
+    int shift = Long.numberOfTrailingZeros(usedBits);
+    for (int index = 0; index < count; index++) {
+      digits[index] >>= shift;
+    }
+    writer.writeByte(shift);
+    writer.writeBlock(digits, count);
+  }
+
+  static long[] readPlane(PackedReader reader, int count) {
+    int shift = reader.readByte();
+    long[] digits = new long[count];
+    long base = reader.readCodes(digits, count);
+    for (int index = 0; index < count; index++) {
+      digits[index] = (base + digits[index]) << shift;
+    }
+    return digits;
+  }
+
+  /** Reduces each low digit to {@code lowBitCount} signed bits, without changing the integer. */
+  static void propagateCarries(long[] highs, long[] lows, int count, int lowBitCount) {
+    for (int index = 0; index < count; index++) {
+      long carry = (lows[index] + (1L << (lowBitCount - 1))) >> lowBitCount;
+      lows[index] -= carry << lowBitCount;
+      highs[index] += carry;
+    }
+  }
+}

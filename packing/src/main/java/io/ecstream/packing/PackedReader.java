@@ -1,0 +1,108 @@
+package io.ecstream.packing;
+
+import java.nio.ByteBuffer;
+
+/** Reads what {@link PackedWriter} wrote, and checks every length against the input. */
+public final class PackedReader {
+  /** The input, followed by 8 bytes so that every code can be read with one 64-bit load. */
+  private final byte[] bytes;
+
+  private final int size;
+  private int offset;
+
+  public PackedReader(ByteBuffer packed) {
+    size = packed.remaining();
+    bytes = new byte[size + Long.BYTES];
+    packed.get(packed.position(), bytes, 0, size);
+  }
+
+  public int readByte() {
+    return Byte.toUnsignedInt(bytes[skipBytes(1)]);
+  }
+
+  public long readLong() {
+    return (long) PackedWriter.LONGS.get(bytes, skipBytes(Long.BYTES));
+  }
+
+  /** Reads a varint that must not exceed {@code maxCount}; {@code name} is for the error. */
+  public int readCount(String name, int maxCount) {
+    return requireAtMost(name, readVarint(), maxCount);
+  }
+
+  public long readSignedVarint() {
+    long value = readVarint();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Reads the {@code count} codes of an integer block into {@code codes}, and returns its base. */
+  public long readCodes(long[] codes, int count) {
+    long base = readSignedVarint();
+    int width = readByte();
+    if (width != Long.SIZE) {
+      requireAtMost("a bit width other than 64", width, PackedWriter.MAX_UNALIGNED_WIDTH);
+    }
+    long bitOffset = (long) skipBytes(PackedWriter.countCodeBytes(count, width)) * Byte.SIZE;
+    long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
+    byte[] source = bytes;
+    for (int index = 0; index < count; index++, bitOffset += width) {
+      long word = (long) PackedWriter.LONGS.get(source, (int) (bitOffset >>> 3));
+      codes[index] = (word >>> (bitOffset & 7)) & mask;
+    }
+    return base;
+  }
+
+  /** Returns the {@code count} values of an integer block. */
+  public long[] readBlock(int count) {
+    long[] values = new long[count];
+    long base = readCodes(values, count);
+    for (int index = 0; index < count; index++) {
+      values[index] += base;
+    }
+    return values;
+  }
+
+  /** Advances by {@code byteCount} and returns the previous offset. */
+  int skipBytes(long byteCount) {
+    if (byteCount > size - offset) {
+      throw new IllegalArgumentException(
+          "%d bytes are needed at offset %d, but the packed data has %d"
+              .formatted(byteCount, offset, size));
+    }
+    int start = offset;
+    offset += (int) byteCount;
+    return start;
+  }
+
+  /** Copies bytes that {@link #skipBytes} has passed. */
+  void copyBytes(int sourceOffset, byte[] target, int targetOffset, int length) {
+    System.arraycopy(bytes, sourceOffset, target, targetOffset, length);
+  }
+
+  public void requireEnd() {
+    if (offset != size) {
+      throw new IllegalArgumentException(
+          "the packed data has %d bytes, but its values end after %d".formatted(size, offset));
+    }
+  }
+
+  /** Returns {@code value} if it is from 0 to {@code max}; {@code name} is for the error. */
+  static int requireAtMost(String name, long value, int max) {
+    if (value < 0 || value > max) {
+      throw new IllegalArgumentException(
+          "%s is %s, expected at most %d".formatted(name, Long.toUnsignedString(value), max));
+    }
+    return (int) value;
+  }
+
+  private long readVarint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      long part = readByte();
+      value |= (part & 0x7F) << shift;
+      if (part < 0x80) {
+        return value;
+      }
+    }
+    throw new IllegalArgumentException("the varint before offset " + offset + " exceeds 10 bytes");
+  }
+}

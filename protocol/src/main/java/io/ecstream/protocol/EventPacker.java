@@ -1,0 +1,127 @@
+package io.ecstream.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.packing.FloatMatrixCodec;
+import io.ecstream.packing.IntegerColumnCodec;
+import io.ecstream.packing.TextColumn;
+import io.ecstream.packing.TextColumnCodec;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.PackedEvents;
+import io.ecstream.protocol.v1.ResultBatch;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+
+/** Converts between {@link EventColumns} and {@link PackedEvents}, without losing a bit. */
+public final class EventPacker {
+  /** The most bytes that the stream names of one request may have when they are unpacked. */
+  public static final int MAX_REQUEST_STREAM_BYTES = 8 << 20;
+
+  private EventPacker() {}
+
+  /** Packs events whose column lengths are consistent. An empty column stays empty. */
+  public static PackedEvents packEvents(EventColumns events) {
+    int eventCount = Columns.countEvents(events);
+    TextColumn streams =
+        new TextColumn(
+            events.getStreamLengths().asReadOnlyByteBuffer(),
+            events.getStreamNames().asReadOnlyByteBuffer());
+    return PackedEvents.newBuilder()
+        .setEventCount(eventCount)
+        .setStreams(UnsafeByteOperations.unsafeWrap(TextColumnCodec.packColumn(streams)))
+        .setEventIds(
+            wrapBuffer(
+                IntegerColumnCodec.packColumn(events.getEventIds().asReadOnlyByteBuffer()),
+                events.getEventIds()))
+        .setLabels(packMatrix(events.getLabels(), eventCount))
+        .setSampleWeights(packMatrix(events.getSampleWeights(), eventCount))
+        .setFeatures(packMatrix(events.getFeatures(), eventCount))
+        .build();
+  }
+
+  /**
+   * Unpacks events whose {@code event_count} the caller has checked. With a {@code featureCount} of
+   * 0, the features are left out.
+   *
+   * @throws InvalidEventException if a column is malformed, or if the stream names have more than
+   *     {@code maxStreamBytes}
+   */
+  public static EventColumns unpackEvents(
+      PackedEvents packed, int featureCount, int maxStreamBytes) {
+    int eventCount = packed.getEventCount();
+    ByteString eventIds = packed.getEventIds();
+    TextColumn streams =
+        unpackColumn(
+            "streams",
+            () ->
+                TextColumnCodec.unpackColumn(
+                    packed.getStreams().asReadOnlyByteBuffer(), eventCount, maxStreamBytes));
+    EventColumns.Builder events =
+        EventColumns.newBuilder()
+            .setStreamLengths(UnsafeByteOperations.unsafeWrap(streams.lengths()))
+            .setStreamNames(UnsafeByteOperations.unsafeWrap(streams.bytes()))
+            .setEventIds(unpackColumn("event_ids", () -> unpackIntegers(eventIds, eventCount)))
+            .setLabels(
+                unpackColumn("labels", () -> unpackMatrix(packed.getLabels(), eventCount, 1)))
+            .setSampleWeights(
+                unpackColumn(
+                    "sample_weights",
+                    () -> unpackOptionalColumn(packed.getSampleWeights(), eventCount)));
+    if (featureCount > 0) {
+      events.setFeatures(
+          unpackColumn(
+              "features", () -> unpackMatrix(packed.getFeatures(), eventCount, featureCount)));
+    }
+    return events.build();
+  }
+
+  /** Returns {@code batch} with {@code events} instead of {@code packed_events}. */
+  public static ResultBatch unpackResults(ResultBatch batch) {
+    return batch.hasPackedEvents()
+        ? batch.toBuilder()
+            .setEvents(unpackEvents(batch.getPackedEvents(), 0, Integer.MAX_VALUE))
+            .build()
+        : batch;
+  }
+
+  /** Packs {@code rowCount} rows of row-major float64 values. No values give no bytes. */
+  public static ByteString packMatrix(ByteString rows, int rowCount) {
+    if (rows.isEmpty()) {
+      return rows;
+    }
+    int columnCount = rows.size() / Double.BYTES / rowCount;
+    return wrapBuffer(
+        FloatMatrixCodec.packMatrix(rows.asReadOnlyByteBuffer(), rowCount, columnCount), rows);
+  }
+
+  /** Reverses {@link #packMatrix}; throws {@link IllegalArgumentException} if it cannot. */
+  public static ByteString unpackMatrix(ByteString packed, int rowCount, int columnCount) {
+    return wrapBuffer(
+        FloatMatrixCodec.unpackMatrix(packed.asReadOnlyByteBuffer(), rowCount, columnCount),
+        packed);
+  }
+
+  /** Unpacks one float64 column, or returns no bytes if it has none. */
+  public static ByteString unpackOptionalColumn(ByteString packed, int rowCount) {
+    return packed.isEmpty() ? packed : unpackMatrix(packed, rowCount, 1);
+  }
+
+  private static ByteString unpackIntegers(ByteString packed, int rowCount) {
+    return wrapBuffer(
+        IntegerColumnCodec.unpackColumn(packed.asReadOnlyByteBuffer(), rowCount), packed);
+  }
+
+  /** A codec's {@code output} has the size of its {@code input} only if it is that input. */
+  private static ByteString wrapBuffer(ByteBuffer output, ByteString input) {
+    return output.remaining() == input.size() ? input : UnsafeByteOperations.unsafeWrap(output);
+  }
+
+  private static <T> T unpackColumn(String columnName, Supplier<T> unpacker) {
+    try {
+      return unpacker.get();
+    } catch (IllegalArgumentException exception) {
+      throw new InvalidEventException(
+          "packed column %s is malformed: %s".formatted(columnName, exception.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.ecstream.server.payload;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.PackedEvents;
+import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.Payload;
+
+/**
+ * The value of a payload record. Version 2 is a serialized {@link Payload}, with raw features.
+ * Version 1 is a serialized {@link EventColumns}, with standardized features; it has none of the
+ * fields of a {@code Payload}.
+ */
+public final class PayloadFormat {
+  private static final int VERSION = 2;
+
+  private PayloadFormat() {}
+
+  /**
+   * Returns the payload of one request. Payloads concatenate to the payload of all their events.
+   */
+  public static ByteString writePayload(PackedEvents events) {
+    return Payload.newBuilder()
+        .setFormatVersion(VERSION)
+        .addSegments(events)
+        .build()
+        .toByteString();
+  }
+
+  /** Returns the rows of {@code payloadBytes} that {@code position} has accepted. */
+  public static MicroBatch readMicroBatch(
+      OrderedBatch position, ByteString payloadBytes, int featureCount) {
+    Payload payload = Protobufs.parseMessage(Payload.parser(), payloadBytes);
+    if (payload.getFormatVersion() == 0) {
+      EventColumns events = Protobufs.parseMessage(EventColumns.parser(), payloadBytes);
+      return MicroBatch.fromColumns(selectAcceptedEvents(position, events), true);
+    }
+    if (payload.getFormatVersion() != VERSION) {
+      throw new FatalNodeException(
+          "the payload of micro-batch %d has format version %d, but this release reads up to %d; run a newer release"
+              .formatted(position.getBatch(), payload.getFormatVersion(), VERSION));
+    }
+    if (payload.getSegmentsCount() == 1 && position.getAcceptedRowsCount() == 0) {
+      return MicroBatch.fromPacked(payload.getSegments(0), featureCount);
+    }
+    EventColumns events =
+        Columns.concatenateEvents(
+            payload.getSegmentsList().stream()
+                .map(segment -> EventPacker.unpackEvents(segment, featureCount, Integer.MAX_VALUE))
+                .toList());
+    return MicroBatch.fromColumns(selectAcceptedEvents(position, events), false);
+  }
+
+  private static EventColumns selectAcceptedEvents(OrderedBatch position, EventColumns events) {
+    if (position.getAcceptedRowsCount() == 0) {
+      return events;
+    }
+    return Columns.concatenateEvents(
+        position.getAcceptedRowsList().stream()
+            .map(rows -> Columns.sliceEvents(events, rows.getFirstRow(), rows.getRowCount()))
+            .toList());
+  }
+}
