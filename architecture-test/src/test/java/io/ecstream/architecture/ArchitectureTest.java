@@ -52,7 +52,7 @@ class ArchitectureTest {
           List.of("files", "wire"),
           List.of("config"),
           List.of("runtime", "security"),
-          List.of("storage", "transport", "payload"), List.of("metadata", "consensus", "processor"),
+          List.of("storage", "transport", "payload"), List.of("metadata", "consensus", "processor", "training"),
           List.of("controller", "holder", "scoring"),
           List.of("results"),
           List.of("source", "sink"),

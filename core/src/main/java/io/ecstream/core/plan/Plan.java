@@ -6,6 +6,8 @@ public enum Plan {
   CODED,
   /** The sink receives the labelled rows in advance and computes the gradients itself. */
   LOOKAHEAD,
-  /** {@link #CODED} while it has spare capacity, else {@link #LOOKAHEAD}. */
+  /** A holder trains on the rows that it has, and passes the model to the next holder. */
+  HANDOFF,
+  /** {@link PlanSelector} chooses one of the others for each dispatch. */
   AUTO
 }

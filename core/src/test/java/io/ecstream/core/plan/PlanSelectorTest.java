@@ -3,33 +3,61 @@ package io.ecstream.core.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PlanSelectorTest {
-  private static final double ROUND_TRIP_NANOS = 1e6;
+  private static final long MILLI_NANOS = 1_000_000;
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  @Test
-  void usesCodedOnlyWhileRoundTripsKeepUp() {
-    PlanSelector selector = new PlanSelector(Plan.AUTO);
-    recordUpdates(selector, 0, 50);
-    assertThat(selector.selectPlan(1, ROUND_TRIP_NANOS, SECOND_NANOS)).isEqualTo(Plan.CODED);
-    assertThat(selector.selectPlan(50, ROUND_TRIP_NANOS, SECOND_NANOS)).isEqualTo(Plan.LOOKAHEAD);
+  private final PlanSelector selector = new PlanSelector(Plan.AUTO, 0);
+  private long nowNanos;
 
-    recordUpdates(selector, SECOND_NANOS, 3000);
-    assertThat(selector.selectPlan(1, ROUND_TRIP_NANOS, 2 * SECOND_NANOS))
-        .isEqualTo(Plan.LOOKAHEAD);
-    assertThat(selector.selectPlan(1, ROUND_TRIP_NANOS, 3 * SECOND_NANOS)).isEqualTo(Plan.CODED);
+  @ParameterizedTest
+  @CsvSource({
+    "50, 44000, 1, CODED",
+    "50, 44000, 20, LOOKAHEAD",
+    "3000, 880, 1, LOOKAHEAD",
+    "3000, 44000, 1, HANDOFF",
+    "3000, 44000, 20, HANDOFF",
+    "3000, 44000, 80, LOOKAHEAD"
+  })
+  void selectsTheLeastUtilizedResource(
+      int updatesPerSecond, int bytesPerUpdate, long roundTripMillis, Plan expected) {
+    recordSecond(updatesPerSecond, bytesPerUpdate, roundTripMillis);
+
+    assertThat(selector.selectPlan(1, (double) (roundTripMillis * MILLI_NANOS), nowNanos))
+        .isEqualTo(expected);
   }
 
   @Test
-  void keepsAConfiguredPlan() {
-    assertThat(new PlanSelector(Plan.CODED).selectPlan(1000, 1e9, 0)).isEqualTo(Plan.CODED);
-    assertThat(new PlanSelector(Plan.LOOKAHEAD).selectPlan(0, 1, 0)).isEqualTo(Plan.LOOKAHEAD);
+  void leavesCodedForABacklogAndReturnsWhenTheLoadEnds() {
+    assertThat(selector.selectPlan(50, 1e6, nowNanos)).isEqualTo(Plan.LOOKAHEAD);
+
+    recordSecond(3000, 44_000, 1);
+    assertThat(selector.selectPlan(1, 1e6, nowNanos + SECOND_NANOS)).isEqualTo(Plan.CODED);
   }
 
-  private static void recordUpdates(PlanSelector selector, long startNanos, int updateCount) {
+  @Test
+  void keepsHandoffThroughABriefQueue() {
+    recordSecond(3000, 44_000, 1);
+    selector.recordRoundTrip(300 * MILLI_NANOS, nowNanos);
+
+    assertThat(selector.selectPlan(500, 300e6, nowNanos)).isEqualTo(Plan.HANDOFF);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CODED", "LOOKAHEAD", "HANDOFF"})
+  void keepsAConfiguredPlan(Plan plan) {
+    assertThat(new PlanSelector(plan, 0).selectPlan(1000, 1e9, 0)).isEqualTo(plan);
+  }
+
+  private void recordSecond(int updateCount, int bytesPerUpdate, long roundTripMillis) {
     for (int index = 0; index < updateCount; index++) {
-      selector.recordUpdate(startNanos + index * SECOND_NANOS / updateCount);
+      nowNanos += SECOND_NANOS / updateCount;
+      selector.recordUpdate(bytesPerUpdate, nowNanos);
+      selector.recordRoundTrip(roundTripMillis * MILLI_NANOS, nowNanos);
     }
   }
 }

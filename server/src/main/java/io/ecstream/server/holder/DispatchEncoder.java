@@ -1,5 +1,6 @@
 package io.ecstream.server.holder;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.ErasureCode;
@@ -8,6 +9,7 @@ import io.ecstream.server.payload.MicroBatch;
 import io.ecstream.server.payload.PayloadFormat;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.Network;
+import io.ecstream.server.training.TrainingRun;
 import io.ecstream.server.wire.Dispatch;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
@@ -15,21 +17,28 @@ import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Piece;
 import io.ecstream.server.wire.Pieces;
+import io.ecstream.server.wire.Trainer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Turns the payloads of a dispatch into manifests and pieces, and sends them. Thread-safe. */
 final class DispatchEncoder {
   private final Network network;
   private final Learner learner;
 
-  private record LoadedBatch(OrderedBatch position, Rows rows) {}
+  private final Consumer<TrainingRun> trainer;
 
-  DispatchEncoder(Network network, Learner learner) {
+  private record LoadedBatch(OrderedBatch position, Rows rows, Supplier<Rows> standardizedRows) {}
+
+  /** {@code trainer} gets the labelled rows of dispatches that this node is to train on. */
+  DispatchEncoder(Network network, Learner learner, Consumer<TrainingRun> trainer) {
     this.network = network;
     this.learner = learner;
+    this.trainer = trainer;
   }
 
   void sendDispatch(String sinkId, Dispatch dispatch, Map<Long, ByteString> payloadsByBatch) {
@@ -42,19 +51,41 @@ final class DispatchEncoder {
         continue;
       }
       MicroBatch batch = PayloadFormat.readMicroBatch(position, payload, learner.getFeatureCount());
-      batches.add(new LoadedBatch(position, batch.rows()));
+      batches.add(
+          new LoadedBatch(
+              position,
+              batch.rows(),
+              Suppliers.memoize(() -> batch.rows().standardizeRows(learner))::get));
       Manifest.Builder manifest =
           Manifest.newBuilder().setBatch(position.getBatch()).setEvents(batch.resultColumns());
-      if (dispatch.getSendsTrainingRows() && position.getLabelledCount() > 0) {
+      if (dispatch.getTrainer() == Trainer.TRAINER_SINK && position.getLabelledCount() > 0) {
         manifest.setTrainingRows(batch.rows().selectLabelledRows().packRows());
       }
       manifests.addManifests(manifest);
     }
     // The manifests go first, so that the sink computes the updates while the pieces are encoded.
     network.send(sinkId, NodeMessage.newBuilder().setManifests(manifests).build());
+    if (dispatch.getTrainer() == Trainer.TRAINER_HOLDER) {
+      createTrainingRuns(sinkId, dispatch, batches).forEach(trainer);
+    }
     if (dispatch.getProcessorIdsCount() > 0 && !batches.isEmpty()) {
       sendPieces(sinkId, dispatch, batches);
     }
+  }
+
+  /** A hedge can skip micro-batches, so a dispatch may have several runs. */
+  private List<TrainingRun> createTrainingRuns(
+      String sinkId, Dispatch dispatch, List<LoadedBatch> batches) {
+    List<TrainingRun> runs = new ArrayList<>();
+    for (LoadedBatch batch : batches) {
+      long number = batch.position().getBatch();
+      if (runs.isEmpty() || runs.getLast().getEndBatch() != number) {
+        runs.add(
+            new TrainingRun(sinkId, dispatch.getDispatchId(), learner, number, new ArrayList<>()));
+      }
+      runs.getLast().rowsByBatch().add(batch.standardizedRows().get().selectLabelledRows());
+    }
+    return runs;
   }
 
   private void sendPieces(String sinkId, Dispatch dispatch, List<LoadedBatch> batches) {
@@ -66,7 +97,9 @@ final class DispatchEncoder {
     List<Piece> dataPieces = List.of();
     for (int pieceIndex = 0; pieceIndex < packedPieceCount; pieceIndex++) {
       if (pieceIndex < dataPieceCount) {
-        dataPieces = createDataPieces(code, pieceIndex, batches, !dispatch.getSendsTrainingRows());
+        dataPieces =
+            createDataPieces(
+                code, pieceIndex, batches, dispatch.getTrainer() == Trainer.TRAINER_PROCESSORS);
       }
       sendToProcessor(sinkId, dispatch, pieceIndex, dataPieces);
     }
@@ -96,7 +129,7 @@ final class DispatchEncoder {
       String sinkId, Dispatch dispatch, ErasureCode code, List<LoadedBatch> batches) {
     List<List<ByteBuffer>> parityByBatch = new ArrayList<>();
     for (LoadedBatch batch : batches) {
-      ByteString features = batch.rows().standardizeRows(learner).features();
+      ByteString features = batch.standardizedRows().get().features();
       parityByBatch.add(
           code.encodeParity(features.asReadOnlyByteBuffer(), learner.getFeatureCount()));
     }

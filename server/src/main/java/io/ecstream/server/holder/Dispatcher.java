@@ -3,6 +3,7 @@ package io.ecstream.server.holder;
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Learner;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.training.HandoffTrainer;
 import io.ecstream.server.wire.Dispatch;
 import io.ecstream.server.wire.OrderedBatch;
 import java.util.HashMap;
@@ -21,10 +22,14 @@ final class Dispatcher {
     int loadedCount;
   }
 
-  Dispatcher(Environment environment, Learner learner, PayloadStore store) {
+  Dispatcher(Environment environment, Learner learner, PayloadStore store, HandoffTrainer trainer) {
     this.environment = environment;
     this.store = store;
-    encoder = new DispatchEncoder(environment.getNetwork(), learner);
+    encoder =
+        new DispatchEncoder(
+            environment.getNetwork(),
+            learner,
+            run -> environment.execute(() -> trainer.addRun(run)));
   }
 
   /** Drops the request if too many are in progress; the sink then repeats it. */

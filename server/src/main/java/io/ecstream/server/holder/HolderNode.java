@@ -1,12 +1,15 @@
 package io.ecstream.server.holder;
 
 import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.training.HandoffTrainer;
 import io.ecstream.server.wire.NodeMessage;
+import java.util.Optional;
 
 /** What sources and sinks have in common: a metadata replica, payload records and peer tracking. */
 public final class HolderNode {
@@ -19,6 +22,7 @@ public final class HolderNode {
   private final NodeStorage storage;
   private final MetadataReplica replica;
   private final PayloadHolder holder;
+  private final HandoffTrainer trainer;
   private final PeerMonitor peers;
   private final NodeLiveness liveness;
   private final HolderReplacer replacer;
@@ -27,7 +31,13 @@ public final class HolderNode {
     this.environment = environment;
     this.storage = storage;
     replica = new MetadataReplica(environment, config, storage.historyLog());
-    holder = new PayloadHolder(environment, config, replica, storage.payloadLog());
+    trainer =
+        new HandoffTrainer(
+            environment.getNodeId(),
+            environment.getNetwork(),
+            environment.getMaxQueueBytes(),
+            this::findPreferredHolder);
+    holder = new PayloadHolder(environment, config, replica, storage.payloadLog(), trainer);
     peers = new PeerMonitor(environment.getNetwork());
     liveness = new NodeLiveness(environment.getNetwork());
     liveness.replaceNodes(
@@ -64,6 +74,7 @@ public final class HolderNode {
       case STORE_RECORD -> holder.handleStoreRecord(senderId, message.getStoreRecord());
       case FETCH_RECORD -> holder.handleFetchRecord(senderId, message.getFetchRecord().getId());
       case DISPATCH -> holder.handleDispatch(senderId, message.getDispatch());
+      case HANDOFF -> trainer.handleHandoff(message.getHandoff());
       case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
       default -> {}
     }
@@ -75,9 +86,18 @@ public final class HolderNode {
     if (storage.payloadLog().isWritable()) {
       replacer.poll(nowNanos);
     }
+    trainer.releaseRuns(replica.getState().getOrder().getCheckpoint().getNextBatch());
+    replica.setDefersProposals(trainer.hasWaitingRows());
     replica.poll(nowNanos);
     holder.poll(nowNanos);
     peers.poll(nowNanos);
     storage.poll();
+  }
+
+  private Optional<String> findPreferredHolder(long batch) {
+    BatchOrder order = replica.getState().getOrder();
+    return batch >= order.getCheckpoint().getNextBatch() && batch < order.getNextBatch()
+        ? order.getBatch(batch).getRecord().getHolderIdsList().stream().findFirst()
+        : Optional.empty();
   }
 }

@@ -8,6 +8,7 @@ import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.storage.RecordLog;
+import io.ecstream.server.training.HandoffTrainer;
 import io.ecstream.server.wire.Dispatch;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
@@ -48,12 +49,16 @@ public final class PayloadHolder {
   private long holderAdditionCount;
 
   public PayloadHolder(
-      Environment environment, ClusterConfig config, MetadataReplica replica, RecordLog log) {
+      Environment environment,
+      ClusterConfig config,
+      MetadataReplica replica,
+      RecordLog log,
+      HandoffTrainer trainer) {
     this.environment = environment;
     this.replica = replica;
     repair = new PayloadRepair(environment);
     store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleStoreChange);
-    dispatcher = new Dispatcher(environment, new Learner(config.job()), store);
+    dispatcher = new Dispatcher(environment, new Learner(config.job()), store, trainer);
     outcomeSender = new StoreOutcomeSender(environment);
     unorderedIds = new LinkedHashSet<>(store.getRecordIds());
   }

@@ -1,6 +1,7 @@
 package io.ecstream.server.metadata;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.core.plan.PlanSelector;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.runtime.Environment;
@@ -39,6 +40,7 @@ final class CommandChannel {
   private static final int PROPOSAL_MILLIS_PER_SOURCE = 4;
 
   private static final int MAX_PROPOSAL_MILLIS = 24;
+  private static final long MAX_DEFERRAL_NANOS = 72_000_000;
 
   private record PendingCommand(Command command, Consumer<Outcome> completion) {
     int getChargedBytes() {
@@ -57,11 +59,15 @@ final class CommandChannel {
   /** Fewer, larger commits cost the controllers less and give the sinks longer runs to dispatch. */
   private final Interval proposalInterval;
 
+  private final long maxDeferralNanos;
+
   private List<PendingCommand> inFlightCommands = List.of();
   private ByteString inFlightProposal = ByteString.EMPTY;
   private long inFlightSequence;
   private long queuedBytes;
   private long incarnation;
+  private boolean defersProposals;
+  private long lastProposalNanos;
 
   CommandChannel(Environment environment, ClusterConfig config) {
     this.environment = environment;
@@ -70,6 +76,9 @@ final class CommandChannel {
     proposalInterval =
         new Interval(Math.min(MAX_PROPOSAL_MILLIS, PROPOSAL_MILLIS_PER_SOURCE * sourceCount));
     limits = LimitSets.createCurrent(config.settings().maxBacklogBytes());
+    maxDeferralNanos =
+        Math.min(MAX_DEFERRAL_NANOS, PlanSelector.MAX_HANDOFF_INTERVAL_NANOS * sourceCount);
+    lastProposalNanos = environment.getNanoTime();
     token = environment.getRandom().nextLong() | 1;
     definition =
         ClusterDefinition.newBuilder()
@@ -83,6 +92,10 @@ final class CommandChannel {
   /** Returns this process's incarnation, or 0 until its session is open. */
   long getIncarnation() {
     return incarnation;
+  }
+
+  void setDefersProposals(boolean defersProposals) {
+    this.defersProposals = defersProposals;
   }
 
   void submitCommand(Command command, Consumer<Outcome> completion) {
@@ -129,7 +142,10 @@ final class CommandChannel {
       if (retryInterval.tryRestart(nowNanos)) {
         sendProposal(inFlightProposal, true);
       }
-    } else if (!queue.isEmpty() && proposalInterval.tryRestart(nowNanos)) {
+    } else if (!queue.isEmpty()
+        && (!defersProposals || nowNanos - lastProposalNanos >= maxDeferralNanos)
+        && proposalInterval.tryRestart(nowNanos)) {
+      lastProposalNanos = nowNanos;
       proposeQueuedCommands(session.getNextSequence());
       retryInterval.restart(nowNanos);
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.Model;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.server.wire.PackedRows;
@@ -64,6 +65,11 @@ public record Rows(
         standardizeRows(learner).features.asReadOnlyByteBuffer(),
         labels.asReadOnlyByteBuffer(),
         sampleWeights.asReadOnlyByteBuffer());
+  }
+
+  /** Returns the model after these rows, which are a micro-batch or its labelled rows. */
+  public Model updateModel(Learner learner, Model model) {
+    return learner.applyGradient(model, computeGradient(learner, model.getCoefficients()));
   }
 
   public Rows dropLabels() {

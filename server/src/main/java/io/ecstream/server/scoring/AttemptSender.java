@@ -4,17 +4,23 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.core.plan.Plan;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.wire.Dispatch;
+import io.ecstream.server.wire.Handoff;
 import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.Trainer;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the two halves of an attempt: the dispatch to a holder, and the models to processors. */
 final class AttemptSender {
@@ -30,12 +36,21 @@ final class AttemptSender {
   private final PeerMonitor peers;
   private final ProcessorPool pool;
   private final int dataPieceCount;
+  private final LongFunction<Plan> selectPlan;
   private final long firstDispatchId;
   private final Set<Attempt> attemptsWithNewModels = new LinkedHashSet<>();
   private long nextDispatchId;
+  private @Nullable Attempt handoffAttempt;
+  private long handoffBatch;
 
+  /** {@code selectPlan} returns the plan for a dispatch at a time in nanoseconds. */
   AttemptSender(
-      Environment environment, PeerMonitor peers, ProcessorPool pool, int dataPieceCount) {
+      Environment environment,
+      PeerMonitor peers,
+      ProcessorPool pool,
+      int dataPieceCount,
+      LongFunction<Plan> selectPlan) {
+    this.selectPlan = selectPlan;
     network = environment.getNetwork();
     this.peers = peers;
     this.pool = pool;
@@ -70,7 +85,7 @@ final class AttemptSender {
         runBytes += nextBytes;
       }
       Optional<List<String>> processorIds =
-          pool.selectProcessors(runBytes, tasks.get(start).attempt, nowNanos);
+          pool.selectProcessors(runBytes, tasks.get(start).findAttempt(), nowNanos);
       if (processorIds.isEmpty()) {
         break;
       }
@@ -82,21 +97,44 @@ final class AttemptSender {
 
   /** Has the sink train the waiting tasks of {@code attempt}, one of whose gradients is lost. */
   void fetchTrainingRows(Attempt attempt) {
-    List<BatchTask> tasks = attempt.getWaitingTasks();
-    tasks.forEach(task -> task.isTrainedAtSink = true);
-    sendDispatch(attempt.holderId, tasks, createDispatch().setSendsTrainingRows(true));
+    attempt.plan = Plan.LOOKAHEAD;
+    sendDispatch(
+        attempt.holderId,
+        attempt.getWaitingTasks(),
+        createDispatch().setTrainer(Trainer.TRAINER_SINK));
   }
 
   void handleScoringModel(BatchTask task) {
-    if (task.attempt != null) {
-      attemptsWithNewModels.add(task.attempt);
+    Attempt attempt = task.findAttempt();
+    if (attempt != null) {
+      attemptsWithNewModels.add(attempt);
+    }
+  }
+
+  /** Sends the holder of {@code blockedTask} its model, once, in case no other holder has. */
+  void sendHandoff(BatchTask blockedTask) {
+    Attempt attempt = blockedTask.findAttempt();
+    long batch = blockedTask.position.getBatch();
+    if (attempt == null
+        || attempt.plan != Plan.HANDOFF
+        || (attempt == handoffAttempt && batch == handoffBatch)) {
+      return;
+    }
+    Model model = Objects.requireNonNull(blockedTask.findScoringModel());
+    Handoff.Builder handoff =
+        Handoff.newBuilder()
+            .setBatch(batch)
+            .setModel(UnsafeByteOperations.unsafeWrap(model.toBytes()));
+    if (network.send(attempt.holderId, NodeMessage.newBuilder().setHandoff(handoff).build())) {
+      handoffAttempt = attempt;
+      handoffBatch = batch;
     }
   }
 
   void sendModels(long nowNanos) {
     for (Attempt attempt : attemptsWithNewModels) {
-      // Under lookahead no version waits for a processor, so a run's versions travel together.
-      if (!attempt.sendsTrainingRows || attempt.tasks.getLast().scoringModel != null) {
+      // Unless each version waits for the processors, a run's versions travel together.
+      if (attempt.plan == Plan.CODED || attempt.tasks.getLast().findScoringModel() != null) {
         sendModelsOfAttempt(attempt, nowNanos);
       }
     }
@@ -105,39 +143,41 @@ final class AttemptSender {
 
   /** Returns the first available holder; if there is none, attempts alternate between them. */
   String selectHolder(BatchTask task, long nowNanos) {
-    List<String> holderIds = task.holderIds;
+    List<String> holderIds = task.getHolderIds();
     for (String holderId : holderIds) {
       if (peers.isAvailable(holderId, nowNanos)) {
         return holderId;
       }
     }
-    int lastIndex = task.attempt == null ? -1 : holderIds.indexOf(task.attempt.holderId);
+    Attempt previous = task.findAttempt();
+    int lastIndex = previous == null ? -1 : holderIds.indexOf(previous.holderId);
     return holderIds.get((lastIndex + 1) % holderIds.size());
   }
 
   private void startAttempt(
       String holderId, List<String> processorIds, List<BatchTask> tasks, long nowNanos) {
-    boolean sendsTrainingRows = tasks.stream().anyMatch(task -> task.isTrainedAtSink);
+    Plan plan = selectPlan.apply(nowNanos);
     Dispatch.Builder dispatch =
-        createDispatch().addAllProcessorIds(processorIds).setSendsTrainingRows(sendsTrainingRows);
-    Attempt previous = tasks.getFirst().attempt;
+        createDispatch().addAllProcessorIds(processorIds).setTrainer(selectTrainer(plan, tasks));
+    Attempt previous = tasks.getFirst().findAttempt();
+    long firstStartNanos = previous == null ? nowNanos : previous.firstStartNanos;
     Attempt attempt =
-        new Attempt(
-            dispatch.getDispatchId(),
-            holderId,
-            processorIds,
-            tasks,
-            sendsTrainingRows,
-            previous == null ? nowNanos : previous.firstStartNanos);
-    for (BatchTask task : tasks) {
-      task.attempt = attempt;
-      task.attemptCount++;
-      task.waitStartNanos = nowNanos;
-      task.isModelSent = false;
-      task.isTrainedAtSink = sendsTrainingRows;
-    }
+        new Attempt(dispatch.getDispatchId(), holderId, processorIds, tasks, plan, firstStartNanos);
+    tasks.forEach(task -> task.startAttempt(attempt, nowNanos));
     attemptsWithNewModels.add(attempt);
     sendDispatch(holderId, tasks, dispatch);
+  }
+
+  private static Trainer selectTrainer(Plan plan, List<BatchTask> tasks) {
+    if (tasks.stream().noneMatch(BatchTask::lacksGradient)) {
+      return Trainer.TRAINER_NONE;
+    }
+    return switch (plan) {
+      case CODED -> Trainer.TRAINER_PROCESSORS;
+      case LOOKAHEAD -> Trainer.TRAINER_SINK;
+      case HANDOFF -> Trainer.TRAINER_HOLDER;
+      case AUTO -> throw new IllegalArgumentException("plan is auto, expected a resolved plan");
+    };
   }
 
   private Dispatch.Builder createDispatch() {
@@ -154,8 +194,8 @@ final class AttemptSender {
     ModelVersion.Builder version = null;
     long lastVersion = -1;
     for (BatchTask task : attempt.tasks) {
-      Model model = task.scoringModel;
-      if (model == null || task.isModelSent || task.attempt != attempt) {
+      Model model = task.findScoringModel();
+      if (model == null || task.isModelSent() || task.findAttempt() != attempt) {
         continue;
       }
       if (version == null || model.getVersion() != lastVersion) {
@@ -163,8 +203,7 @@ final class AttemptSender {
         lastVersion = model.getVersion();
       }
       version.addBatches(task.position.getBatch());
-      task.isModelSent = true;
-      task.waitStartNanos = nowNanos;
+      task.recordModelSent(nowNanos);
     }
     if (version != null) {
       NodeMessage message = NodeMessage.newBuilder().setModelVersions(versions).build();

@@ -1,76 +1,242 @@
 package io.ecstream.server.scoring;
 
+import com.google.common.base.Preconditions;
+import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Model;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One position of the order on its way to results. Each nullable field is set when that input
- * arrives. Pieces are a deterministic function of the micro-batch, so replies of different attempts
- * combine.
+ * One position of the order on its way to results. Pieces are a deterministic function of the
+ * micro-batch, so the replies of different attempts combine.
+ *
+ * <p>The predictions pass through each {@link Stage} once, in order; a model import starts at the
+ * last. Independently, the {@link UpdateChain} sets the scoring model and then the next model.
  */
 final class BatchTask {
+  enum Stage {
+    /** No attempt has started. */
+    UNDISPATCHED,
+    /** The manifest or some of the k replies are missing. */
+    DISPATCHED,
+    /** A worker has the manifest and k replies. */
+    DECODING,
+    /** The results are here. */
+    DECODED
+  }
+
   final OrderedBatch position;
 
   /** The larger of the packed and the unpacked size, which bounds the size of the pieces. */
   final long memoryBytes;
 
-  final @Nullable PieceReply[] replies;
-  int replyCount;
-  int attemptCount;
-
-  /** The current holders, including those added after {@code position} was read. */
-  List<String> holderIds;
-
-  /** The latest dispatch; null for a model import. */
-  @Nullable Attempt attempt;
-
-  /** When the latest attempt started, sent the model, or got its k-th reply: whichever is last. */
-  long waitStartNanos;
-
-  boolean isModelSent;
-
-  /** Whether the sink computes the gradient; otherwise the data processors do. */
-  boolean isTrainedAtSink;
-
-  boolean isDecodeStarted;
-
-  @Nullable PackedEvents events;
-  @Nullable PackedRows trainingRows;
-  @Nullable Model scoringModel;
-  @Nullable Model nextModel;
-  @Nullable ResultBatch results;
+  private final @Nullable PieceReply[] replies;
+  private List<String> holderIds;
+  private Stage stage;
+  private int replyCount;
+  private int attemptCount;
+  private @Nullable Attempt attempt;
+  private long waitStartNanos;
+  private boolean isModelSent;
+  private @Nullable PackedEvents events;
+  private @Nullable ResultBatch results;
+  private @Nullable PackedRows trainingRows;
+  private @Nullable ByteString trainedModel;
+  private @Nullable Model scoringModel;
+  private @Nullable Model nextModel;
 
   BatchTask(OrderedBatch position, int featureCount, int pieceCount) {
     this.position = position;
-    holderIds = position.getRecord().getHolderIdsList();
     memoryBytes =
         Math.max(
             position.getRecord().getPayloadBytes(),
             (long) position.getEventCount() * featureCount * Double.BYTES);
+    holderIds = position.getRecord().getHolderIdsList();
     replies = new PieceReply[pieceCount];
+    stage = position.hasRecord() ? Stage.UNDISPATCHED : Stage.DECODED;
+  }
+
+  /** Returns the current holders, including those added after {@link #position} was read. */
+  List<String> getHolderIds() {
+    return holderIds;
+  }
+
+  void setHolderIds(List<String> holderIds) {
+    this.holderIds = holderIds;
+  }
+
+  Stage getStage() {
+    return stage;
+  }
+
+  /** Returns the latest attempt, or null if there has been none. */
+  @Nullable Attempt findAttempt() {
+    return attempt;
+  }
+
+  Attempt getAttempt() {
+    return Objects.requireNonNull(attempt);
+  }
+
+  int getAttemptCount() {
+    return attemptCount;
+  }
+
+  /** Returns the time since the latest attempt started, sent the model, or got its k-th reply. */
+  long getWaitNanos(long nowNanos) {
+    return nowNanos - waitStartNanos;
+  }
+
+  /** Returns whether the processors of the latest attempt have been sent the scoring model. */
+  boolean isModelSent() {
+    return isModelSent;
+  }
+
+  int getPieceCount() {
+    return replies.length;
+  }
+
+  int getReplyCount() {
+    return replyCount;
+  }
+
+  @Nullable PieceReply findReply(int pieceIndex) {
+    return replies[pieceIndex];
+  }
+
+  @Nullable PackedEvents findEvents() {
+    return events;
+  }
+
+  @Nullable ResultBatch findResults() {
+    return results;
+  }
+
+  @Nullable PackedRows findTrainingRows() {
+    return trainingRows;
+  }
+
+  /**
+   * Returns the serialized next model, if a holder has computed it and the chain has not taken it.
+   */
+  @Nullable ByteString findTrainedModel() {
+    return trainedModel;
+  }
+
+  @Nullable Model findScoringModel() {
+    return scoringModel;
+  }
+
+  Model getNextModel() {
+    return Objects.requireNonNull(nextModel);
   }
 
   boolean isUpdate() {
-    return position.getLabelledCount() > 0 || position.hasImportedModel();
+    return position.getLabelledCount() > 0 || !position.hasRecord();
   }
 
-  /** Returns whether the update is still to be made and its rows are not here. */
+  /**
+   * Returns whether the update is still to be made, and neither its rows nor its result are here.
+   */
   boolean lacksGradient() {
-    return position.getLabelledCount() > 0 && nextModel == null && trainingRows == null;
+    return position.getLabelledCount() > 0
+        && nextModel == null
+        && trainingRows == null
+        && trainedModel == null;
   }
 
   /** Returns whether a holder or a processor still has to send something. */
   boolean lacksInput() {
-    return position.hasRecord() && (!isDecodeStarted || lacksGradient());
+    return stage.compareTo(Stage.DECODING) < 0 || lacksGradient();
   }
 
   boolean isFinished() {
-    return nextModel != null && (results != null || position.hasImportedModel());
+    return stage == Stage.DECODED && nextModel != null;
+  }
+
+  void startAttempt(Attempt newAttempt, long nowNanos) {
+    if (attemptCount++ == 0) {
+      enterStage(Stage.UNDISPATCHED, Stage.DISPATCHED);
+    }
+    attempt = newAttempt;
+    waitStartNanos = nowNanos;
+    isModelSent = false;
+  }
+
+  void recordModelSent(long nowNanos) {
+    isModelSent = true;
+    waitStartNanos = nowNanos;
+  }
+
+  void addManifest(Manifest manifest) {
+    Preconditions.checkState(
+        manifest.getEvents().getEventCount() == position.getEventCount()
+            && (!manifest.hasTrainingRows()
+                || manifest.getTrainingRows().getRowCount() == position.getLabelledCount()),
+        "the manifest of micro-batch %s has other row counts than its commit",
+        position.getBatch());
+    events = manifest.getEvents();
+    if (manifest.hasTrainingRows() && lacksGradient()) {
+      trainingRows = manifest.getTrainingRows();
+    }
+  }
+
+  void addTrainedModel(ByteString model) {
+    if (lacksGradient()) {
+      trainedModel = model;
+    }
+  }
+
+  /** Returns false if that piece has already been answered. */
+  boolean addReply(int pieceIndex, PieceReply reply) {
+    if (replies[pieceIndex] != null) {
+      return false;
+    }
+    replies[pieceIndex] = reply;
+    replyCount++;
+    return true;
+  }
+
+  boolean isDecodable(int dataPieceCount) {
+    return stage == Stage.DISPATCHED && events != null && replyCount >= dataPieceCount;
+  }
+
+  void startDecoding(long nowNanos) {
+    enterStage(Stage.DISPATCHED, Stage.DECODING);
+    waitStartNanos = nowNanos;
+  }
+
+  void finishDecoding(ResultBatch decodedResults) {
+    enterStage(Stage.DECODING, Stage.DECODED);
+    results = decodedResults;
+  }
+
+  void setScoringModel(Model model) {
+    scoringModel = model;
+  }
+
+  void setNextModel(Model model) {
+    long expectedVersion = Objects.requireNonNull(scoringModel).getVersion() + (isUpdate() ? 1 : 0);
+    Preconditions.checkState(
+        model.getVersion() == expectedVersion,
+        "the model after a micro-batch has version %s, expected %s",
+        model.getVersion(),
+        expectedVersion);
+    nextModel = model;
+    trainingRows = null;
+    trainedModel = null;
+  }
+
+  private void enterStage(Stage expected, Stage next) {
+    Preconditions.checkState(
+        stage == expected, "a micro-batch in stage %s cannot enter %s", stage, next);
+    stage = next;
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.server.scoring;
 
+import io.ecstream.core.plan.Plan;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.runtime.PeerMonitor;
 import java.util.ArrayList;
@@ -71,17 +72,14 @@ final class HedgeControl {
 
   /** Call before the manifest is stored in {@code task}. */
   void recordManifest(BatchTask task, long nowNanos) {
-    if (task.events == null) {
+    if (task.findEvents() == null) {
       latency.recordManifest(task, nowNanos);
     }
   }
 
   void recordDecodable(BatchTask task, long nowNanos) {
     latency.recordDecodable(task, nowNanos);
-    task.waitStartNanos = nowNanos;
-    if (task.attempt != null) {
-      deliveryNanosByHolder.put(task.attempt.holderId, nowNanos);
-    }
+    deliveryNanosByHolder.put(task.getAttempt().holderId, nowNanos);
     expectMissingReplies(task, nowNanos);
   }
 
@@ -111,7 +109,7 @@ final class HedgeControl {
     boolean isOutputStopped = nowNanos - lastProgressNanos >= delayNanos;
     Attempt checkedAttempt = null;
     for (BatchTask task : tasks) {
-      Attempt attempt = task.attempt;
+      Attempt attempt = task.findAttempt();
       if (attempt == null || attempt == checkedAttempt || !task.lacksInput()) {
         continue;
       }
@@ -119,16 +117,16 @@ final class HedgeControl {
       long backoffNanos =
           budgetBatches < 1 && !hasNoSlack
               ? maxDelayNanos << MAX_BACKOFF_SHIFT
-              : delayNanos << Math.min(task.attemptCount - 1, MAX_BACKOFF_SHIFT);
+              : delayNanos << Math.min(task.getAttemptCount() - 1, MAX_BACKOFF_SHIFT);
       boolean isOverdue =
           isOutputStopped
-              && nowNanos - task.waitStartNanos >= backoffNanos
-              && (isOldest || task.isModelSent || !attempt.hasManifests);
+              && task.getWaitNanos(nowNanos) >= backoffNanos
+              && (isOldest || task.isModelSent() || !attempt.hasManifests);
       checkTask(task, attempt, isOldest, isOverdue, nowNanos);
-      if (isOldest && isOverdue && task.attempt != attempt) {
+      if (isOldest && isOverdue && task.findAttempt() != attempt) {
         hedgeFollowingTasks(tasks, backoffNanos, nowNanos);
       }
-      checkedAttempt = task.attempt;
+      checkedAttempt = task.findAttempt();
     }
   }
 
@@ -147,7 +145,7 @@ final class HedgeControl {
   private long computeMinWaitNanos(BatchTask task, long nowNanos) {
     long congestionNanos =
         (long) (MIN_WAIT_ROUND_TRIPS * latency.getLatencyNanos(nowNanos)) - maxDelayNanos;
-    int shift = Math.min(task.attemptCount - IMMEDIATE_ATTEMPT_COUNT, MAX_MIN_WAIT_SHIFT);
+    int shift = Math.min(task.getAttemptCount() - IMMEDIATE_ATTEMPT_COUNT, MAX_MIN_WAIT_SHIFT);
     return Math.clamp(
         congestionNanos,
         shift < 0 ? 0 : maxDelayNanos << shift,
@@ -157,21 +155,21 @@ final class HedgeControl {
   /** Checks the first waiting task of an attempt; the outcome applies to all of them. */
   private void checkTask(
       BatchTask task, Attempt attempt, boolean isOldest, boolean isOverdue, long nowNanos) {
-    if (nowNanos - task.waitStartNanos >= GRADIENT_GRACE_NANOS) {
-      if (task.isDecodeStarted && !task.isTrainedAtSink) {
+    if (task.getWaitNanos(nowNanos) >= GRADIENT_GRACE_NANOS) {
+      if (task.getStage() != BatchTask.Stage.DISPATCHED && attempt.plan == Plan.CODED) {
         sender.fetchTrainingRows(attempt);
         return;
       }
-      if (task.isModelSent && attempt.hasManifests) {
+      if (task.isModelSent() && attempt.hasManifests) {
         expectMissingReplies(task, nowNanos);
       }
     }
-    if (nowNanos - task.waitStartNanos < computeMinWaitNanos(task, nowNanos)) {
+    if (task.getWaitNanos(nowNanos) < computeMinWaitNanos(task, nowNanos)) {
       return;
     }
     if (isOldest
         && isOverdue
-        && (!attempt.hasManifests || task.replyCount == 0)
+        && (!attempt.hasManifests || task.getReplyCount() == 0 || attempt.lacksTrainedModel(task))
         && !isHolderDelivering(attempt.holderId, nowNanos)) {
       penalizeHolder(attempt, nowNanos);
     }
@@ -196,9 +194,9 @@ final class HedgeControl {
     List<BatchTask> staleTasks = new ArrayList<>();
     long staleBytes = 0;
     for (BatchTask task : tasks) {
-      if (task.attempt != null
+      if (task.findAttempt() != null
           && task.lacksInput()
-          && nowNanos - task.waitStartNanos
+          && task.getWaitNanos(nowNanos)
               >= Math.max(minWaitNanos, computeMinWaitNanos(task, nowNanos))) {
         staleBytes += task.memoryBytes;
         if (staleTasks.size() == MAX_FOLLOWING_BATCHES || staleBytes > MAX_FOLLOWING_BYTES) {
@@ -222,7 +220,10 @@ final class HedgeControl {
   }
 
   private boolean isAttemptUnrecoverable(BatchTask task, Attempt attempt, long nowNanos) {
-    if (!attempt.hasManifests || !attempt.hasReplies || task.events == null) {
+    if (!attempt.hasManifests
+        || !attempt.hasReplies
+        || task.findEvents() == null
+        || attempt.lacksTrainedModel(task)) {
       String holderId = sender.selectHolder(task, nowNanos);
       if (!peers.isAvailable(attempt.holderId, nowNanos) && peers.isAvailable(holderId, nowNanos)) {
         return true;
@@ -233,15 +234,14 @@ final class HedgeControl {
 
   /** Returns whether the pieces have been delivered and failures have used up all the parity. */
   private boolean needsEveryAvailableProcessor(BatchTask task, long nowNanos) {
-    return task.attempt != null
-        && task.replyCount > 0
-        && countPossibleReplies(task, task.attempt, nowNanos) == dataPieceCount;
+    return task.getReplyCount() > 0
+        && countPossibleReplies(task, task.getAttempt(), nowNanos) == dataPieceCount;
   }
 
   private int countPossibleReplies(BatchTask task, Attempt attempt, long nowNanos) {
     int possibleReplyCount = 0;
-    for (int index = 0; index < task.replies.length; index++) {
-      if (task.replies[index] != null
+    for (int index = 0; index < task.getPieceCount(); index++) {
+      if (task.findReply(index) != null
           || peers.isAvailable(attempt.processorIds.get(index), nowNanos)) {
         possibleReplyCount++;
       }
@@ -250,9 +250,9 @@ final class HedgeControl {
   }
 
   private void expectMissingReplies(BatchTask task, long nowNanos) {
-    for (int index = 0; task.attempt != null && index < task.replies.length; index++) {
-      if (task.replies[index] == null) {
-        peers.expectReply(task.attempt.processorIds.get(index), nowNanos);
+    for (int index = 0; index < task.getPieceCount(); index++) {
+      if (task.findReply(index) == null) {
+        peers.expectReply(task.getAttempt().processorIds.get(index), nowNanos);
       }
     }
   }

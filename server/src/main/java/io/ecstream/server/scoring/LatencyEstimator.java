@@ -1,7 +1,5 @@
 package io.ecstream.server.scoring;
 
-import java.util.Objects;
-
 /** Estimates how long an attempt takes, which under congestion is mostly time in queues. */
 final class LatencyEstimator {
   private static final double GAIN = 1.0 / 16;
@@ -36,20 +34,22 @@ final class LatencyEstimator {
   }
 
   void recordManifest(BatchTask task, long nowNanos) {
-    Attempt attempt = Objects.requireNonNull(task.attempt);
+    Attempt attempt = task.getAttempt();
     // If an earlier attempt has answered, the time since the hedge would hide the congestion.
-    long startNanos = attempt.hasManifests ? task.waitStartNanos : attempt.firstStartNanos;
-    manifestLatencyNanos = addSample(manifestLatencyNanos, startNanos, nowNanos);
+    long waitNanos =
+        attempt.hasManifests ? task.getWaitNanos(nowNanos) : nowNanos - attempt.firstStartNanos;
+    manifestLatencyNanos = addSample(manifestLatencyNanos, waitNanos, nowNanos);
   }
 
   void recordDecodable(BatchTask task, long nowNanos) {
-    Attempt attempt = Objects.requireNonNull(task.attempt);
-    long startNanos = attempt.hasReplies ? task.waitStartNanos : attempt.firstStartNanos;
-    roundTripNanos = addSample(roundTripNanos, startNanos, nowNanos);
+    Attempt attempt = task.getAttempt();
+    long waitNanos =
+        attempt.hasReplies ? task.getWaitNanos(nowNanos) : nowNanos - attempt.firstStartNanos;
+    roundTripNanos = addSample(roundTripNanos, waitNanos, nowNanos);
   }
 
-  private double addSample(double meanNanos, long startNanos, long nowNanos) {
-    double sampleNanos = (double) (nowNanos - startNanos);
+  private double addSample(double meanNanos, long waitNanos, long nowNanos) {
+    double sampleNanos = (double) waitNanos;
     if (sampleNanos > minPeakNanos && sampleNanos > getPeakNanos(nowNanos)) {
       peakNanos = sampleNanos;
       peakTimeNanos = nowNanos;

@@ -9,7 +9,8 @@ public record ScoringMetrics(
     Counter hedgedBatches,
     Counter decodedErasures,
     Counter codedUpdates,
-    Counter lookaheadUpdates) {
+    Counter lookaheadUpdates,
+    Counter handoffUpdates) {
 
   public static ScoringMetrics register(MeterRegistry registry) {
     return new ScoringMetrics(
@@ -17,6 +18,7 @@ public record ScoringMetrics(
         registry.counter("ecstream.sink.hedged.batches"),
         registry.counter("ecstream.sink.decoded.erasures"),
         registry.counter("ecstream.sink.updates", "plan", "coded"),
-        registry.counter("ecstream.sink.updates", "plan", "lookahead"));
+        registry.counter("ecstream.sink.updates", "plan", "lookahead"),
+        registry.counter("ecstream.sink.updates", "plan", "handoff"));
   }
 }

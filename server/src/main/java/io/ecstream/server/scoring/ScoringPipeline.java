@@ -4,6 +4,7 @@ import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.core.plan.PlanSelector;
+import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.runtime.Environment;
@@ -11,13 +12,15 @@ import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PieceReplies;
 import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.ResultShipment;
+import io.ecstream.server.wire.TrainedModels;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +40,6 @@ public final class ScoringPipeline {
   /** Keeps the window of a small fleet within its processors' send queues. */
   private static final long WINDOW_BYTES_PER_PROCESSOR = 1500 << 10;
 
-  private static final int BATCHES_PER_DECODE_TASK = 8;
-
   private final Environment environment;
   private final ErasureCode code;
   private final Learner learner;
@@ -47,11 +48,12 @@ public final class ScoringPipeline {
   private final AttemptSender sender;
   private final HedgeControl hedgeControl;
   private final UpdateChain chain;
+  private final ResultDecoder decoder;
   private final ProcessorPool pool;
   private final int maxWindowBatches;
   private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
   private final List<BatchTask> undispatchedTasks = new ArrayList<>();
-  private final List<BatchTask> decodableTasks = new ArrayList<>();
+
   private long nextBatch;
   private long windowBytes;
   private long holderAdditionCount;
@@ -67,9 +69,10 @@ public final class ScoringPipeline {
     int dataPieceCount = config.dataPieceCount();
     code = ErasureCode.of(dataPieceCount, config.parityPieceCount());
     metrics = ScoringMetrics.register(environment.getMeterRegistry());
-    planSelector = new PlanSelector(config.settings().plan());
+    planSelector = new PlanSelector(config.settings().plan(), environment.getNanoTime());
+    decoder = new ResultDecoder(environment, code, learner, metrics);
     pool = new ProcessorPool(config, peers, environment.getNanoTime());
-    sender = new AttemptSender(environment, peers, pool, dataPieceCount);
+    sender = new AttemptSender(environment, peers, pool, dataPieceCount, this::selectPlan);
     hedgeControl = new HedgeControl(config, peers, sender, metrics, environment.getNanoTime());
     chain =
         new UpdateChain(
@@ -89,44 +92,13 @@ public final class ScoringPipeline {
     pool.replaceProcessors(config, environment.getNanoTime());
   }
 
-  public void handleManifests(Manifests manifests) {
-    for (Manifest manifest : manifests.getManifestsList()) {
-      BatchTask task = findTask(manifests.getDispatchId(), manifest.getBatch());
-      if (task == null) {
-        continue;
-      }
-      if (task.attempt != null && task.attempt.dispatchId == manifests.getDispatchId()) {
-        task.attempt.hasManifests = true;
-      }
-      hedgeControl.recordManifest(task, environment.getNanoTime());
-      if (manifest.hasTrainingRows() && task.lacksGradient()) {
-        task.trainingRows = manifest.getTrainingRows();
-      }
-      task.events = manifest.getEvents();
-      queueIfDecodable(task);
-    }
-    for (long batch : manifests.getMissingBatchesList()) {
-      BatchTask task = findTask(manifests.getDispatchId(), batch);
-      if (task != null
-          && task.attempt != null
-          && task.attempt.dispatchId == manifests.getDispatchId()) {
-        hedgeControl.penalizeHolder(task.attempt, environment.getNanoTime());
-      }
-    }
-  }
-
-  public void handleReplies(PieceReplies replies) {
-    for (PieceReply reply : replies.getRepliesList()) {
-      BatchTask task = findTask(replies.getDispatchId(), reply.getBatch());
-      if (task == null || task.replies[replies.getPieceIndex()] != null) {
-        continue;
-      }
-      if (task.attempt != null && task.attempt.dispatchId == replies.getDispatchId()) {
-        task.attempt.hasReplies = true;
-      }
-      task.replies[replies.getPieceIndex()] = reply;
-      task.replyCount++;
-      queueIfDecodable(task);
+  /** Takes a message from a holder or a processor. */
+  public void handleMessage(NodeMessage message) {
+    switch (message.getKindCase()) {
+      case MANIFESTS -> handleManifests(message.getManifests());
+      case TRAINED_MODELS -> handleTrainedModels(message.getTrainedModels());
+      case PIECE_REPLIES -> handleReplies(message.getPieceReplies());
+      default -> throw new IllegalArgumentException("unexpected message " + message.getKindCase());
     }
   }
 
@@ -137,7 +109,7 @@ public final class ScoringPipeline {
    * @param admitsBatches false while the owner has no capacity for more results
    */
   public Optional<ResultShipment> poll(BatchOrder order, boolean admitsBatches, long nowNanos) {
-    startDecoding();
+    decoder.startWorkers();
     updateHolders(order);
     if (admitsBatches) {
       admitBatches(order, nowNanos);
@@ -146,8 +118,49 @@ public final class ScoringPipeline {
     chain.advanceChain();
     Optional<ResultShipment> finished = takeFinishedResults(nowNanos);
     hedgeControl.checkTasks(window.sequencedValues(), nowNanos);
+    BatchTask blockedTask = chain.findBlockedTask();
+    if (blockedTask != null) {
+      sender.sendHandoff(blockedTask);
+    }
     sender.sendModels(environment.getNanoTime());
     return finished;
+  }
+
+  private void handleManifests(Manifests manifests) {
+    for (Manifest manifest : manifests.getManifestsList()) {
+      BatchTask task = findTask(manifests.getDispatchId(), manifest.getBatch());
+      if (task != null) {
+        task.getAttempt().hasManifests |= task.getAttempt().dispatchId == manifests.getDispatchId();
+        hedgeControl.recordManifest(task, environment.getNanoTime());
+        task.addManifest(manifest);
+        queueIfDecodable(task);
+      }
+    }
+    for (long batch : manifests.getMissingBatchesList()) {
+      BatchTask task = findTask(manifests.getDispatchId(), batch);
+      if (task != null && task.getAttempt().dispatchId == manifests.getDispatchId()) {
+        hedgeControl.penalizeHolder(task.getAttempt(), environment.getNanoTime());
+      }
+    }
+  }
+
+  private void handleTrainedModels(TrainedModels models) {
+    for (int index = 0; index < models.getNextModelsCount(); index++) {
+      BatchTask task = findTask(models.getDispatchId(), models.getFirstBatch() + index);
+      if (task != null) {
+        task.addTrainedModel(models.getNextModels(index));
+      }
+    }
+  }
+
+  private void handleReplies(PieceReplies replies) {
+    for (PieceReply reply : replies.getRepliesList()) {
+      BatchTask task = findTask(replies.getDispatchId(), reply.getBatch());
+      if (task != null && task.addReply(replies.getPieceIndex(), reply)) {
+        task.getAttempt().hasReplies |= task.getAttempt().dispatchId == replies.getDispatchId();
+        queueIfDecodable(task);
+      }
+    }
   }
 
   private @Nullable BatchTask findTask(long dispatchId, long batch) {
@@ -158,7 +171,7 @@ public final class ScoringPipeline {
     if (holderAdditionCount != order.getHolderAdditionCount()) {
       holderAdditionCount = order.getHolderAdditionCount();
       window.forEach(
-          (batch, task) -> task.holderIds = order.getBatch(batch).getRecord().getHolderIdsList());
+          (batch, task) -> task.setHolderIds(order.getBatch(batch).getRecord().getHolderIdsList()));
     }
   }
 
@@ -175,8 +188,11 @@ public final class ScoringPipeline {
       window.put(nextBatch++, task);
       windowBytes += task.memoryBytes;
       chain.submitTask(task);
-      if (task.isUpdate()) {
-        planSelector.recordUpdate(nowNanos);
+      OrderedBatch position = task.position;
+      if (position.getLabelledCount() > 0) {
+        long payloadBytes = position.getRecord().getPayloadBytes();
+        planSelector.recordUpdate(
+            payloadBytes * position.getLabelledCount() / position.getEventCount(), nowNanos);
       }
       if (task.position.hasRecord()) {
         undispatchedTasks.add(task);
@@ -184,45 +200,26 @@ public final class ScoringPipeline {
     }
   }
 
+  private Plan selectPlan(long nowNanos) {
+    return planSelector.selectPlan(
+        chain.getPendingUpdateCount(), hedgeControl.getRoundTripNanos(), nowNanos);
+  }
+
   private void dispatchNewTasks(long nowNanos) {
-    if (undispatchedTasks.isEmpty()) {
-      return;
-    }
-    Plan plan =
-        planSelector.selectPlan(
-            chain.getPendingUpdateCount(), hedgeControl.getRoundTripNanos(), nowNanos);
-    undispatchedTasks.forEach(task -> task.isTrainedAtSink = plan == Plan.LOOKAHEAD);
     int dispatchedCount = sender.dispatchTasks(undispatchedTasks, nowNanos);
     undispatchedTasks.subList(0, dispatchedCount).clear();
     metrics.dispatchedBatches().increment(dispatchedCount);
   }
 
   private void queueIfDecodable(BatchTask task) {
-    if (!task.isDecodeStarted
-        && task.events != null
-        && task.replyCount >= code.getDataPieceCount()) {
-      task.isDecodeStarted = true;
-      decodableTasks.add(task);
-      hedgeControl.recordDecodable(task, environment.getNanoTime());
+    if (task.isDecodable(code.getDataPieceCount())) {
+      long nowNanos = environment.getNanoTime();
+      if (task.getAttemptCount() == 1) {
+        planSelector.recordRoundTrip(task.getWaitNanos(nowNanos), nowNanos);
+      }
+      hedgeControl.recordDecodable(task, nowNanos);
+      decoder.queueTask(task, nowNanos);
     }
-  }
-
-  private void startDecoding() {
-    for (int start = 0; start < decodableTasks.size(); start += BATCHES_PER_DECODE_TASK) {
-      int end = Math.min(decodableTasks.size(), start + BATCHES_PER_DECODE_TASK);
-      List<DecodeJob> jobs =
-          decodableTasks.subList(start, end).stream().map(DecodeJob::new).toList();
-      environment.compute(
-          () -> jobs.stream().map(job -> job.decodeResults(code, learner)).toList(),
-          results -> {
-            for (int index = 0; index < jobs.size(); index++) {
-              DecodeJob job = jobs.get(index);
-              job.task.results = results.get(index);
-              metrics.decodedErasures().increment(job.countErasures(code.getDataPieceCount()));
-            }
-          });
-    }
-    decodableTasks.clear();
   }
 
   private Optional<ResultShipment> takeFinishedResults(long nowNanos) {
@@ -232,16 +229,16 @@ public final class ScoringPipeline {
       lastTask = window.pollFirstEntry().getValue();
       windowBytes -= lastTask.memoryBytes;
       hedgeControl.recordFinishedBatch(nowNanos);
-      if (lastTask.results != null) {
-        shipment.addBatches(lastTask.results);
+      ResultBatch results = lastTask.findResults();
+      if (results != null) {
+        shipment.addBatches(results);
       }
     }
     if (lastTask == null) {
       return Optional.empty();
     }
     Checkpoint checkpoint =
-        ModelCodec.createCheckpointAfter(
-            lastTask.position, Objects.requireNonNull(lastTask.nextModel));
+        ModelCodec.createCheckpointAfter(lastTask.position, lastTask.getNextModel());
     return Optional.of(shipment.setCheckpoint(checkpoint).build());
   }
 }

@@ -1,25 +1,33 @@
 package io.ecstream.server.scoring;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
-import io.ecstream.core.plan.DependenceScheduler;
-import io.ecstream.core.plan.Tag;
 import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The only serial part of the computation: gives each task its model version, in order. */
+/**
+ * The only serial part of the computation: gives each task its model version, in order. A version
+ * is immutable, so a task's predictions delay nothing once it has one.
+ */
 final class UpdateChain {
   private final Learner learner;
   private final int dataPieceCount;
   private final ScoringMetrics metrics;
   private final Consumer<BatchTask> scoringModelListener;
-  private final DependenceScheduler<BatchTask> scheduler = new DependenceScheduler<>();
+
+  /** The tasks without a next model. Only the first can have its scoring model. */
+  private final Deque<BatchTask> tasks = new ArrayDeque<>();
+
   private Model model;
   private int pendingUpdateCount;
 
@@ -40,60 +48,57 @@ final class UpdateChain {
     return pendingUpdateCount;
   }
 
-  void submitTask(BatchTask task) {
-    scheduler.submitStep(Tag.PREDICT, task);
-    if (task.isUpdate()) {
-      scheduler.submitStep(Tag.UPDATE, task);
-      pendingUpdateCount++;
-    }
+  /** Returns the task whose update {@link #advanceChain} could not make, if any. */
+  @Nullable BatchTask findBlockedTask() {
+    return tasks.peekFirst();
   }
 
-  /** Runs steps until an update lacks its gradient. */
+  void submitTask(BatchTask task) {
+    tasks.addLast(task);
+    pendingUpdateCount += task.isUpdate() ? 1 : 0;
+  }
+
+  /** Proceeds until an update lacks its input. */
   void advanceChain() {
-    while (true) {
-      BatchTask updatingTask = scheduler.findRunningUpdate();
-      if (updatingTask != null) {
-        tryCompleteUpdate(updatingTask);
-      }
-      DependenceScheduler.Step<BatchTask> step = scheduler.startNextStep();
-      if (step == null) {
-        return;
-      }
-      if (step.tag() == Tag.PREDICT) {
-        BatchTask task = step.batch();
-        task.scoringModel = model;
-        task.nextModel = task.isUpdate() ? null : model;
+    while (!tasks.isEmpty()) {
+      BatchTask task = tasks.getFirst();
+      if (task.findScoringModel() == null) {
+        task.setScoringModel(model);
         scoringModelListener.accept(task);
       }
-    }
-  }
-
-  private void tryCompleteUpdate(BatchTask task) {
-    if (task.position.hasImportedModel()) {
-      model =
-          learner.importCoefficients(
-              model, CoefficientArrays.toArray(task.position.getImportedModel()));
-    } else {
-      Gradient gradient = findGradient(task);
-      if (gradient == null) {
-        return;
+      if (task.isUpdate()) {
+        Model nextModel = tryComputeUpdate(task);
+        if (nextModel == null) {
+          return;
+        }
+        model = nextModel;
+        pendingUpdateCount--;
       }
-      model = learner.applyGradient(model, gradient);
+      tasks.removeFirst().setNextModel(model);
     }
-    task.nextModel = model;
-    task.trainingRows = null;
-    pendingUpdateCount--;
-    scheduler.completeUpdate();
   }
 
-  private @Nullable Gradient findGradient(BatchTask task) {
-    PackedRows rows = task.trainingRows;
-    if (rows == null) {
-      return task.isTrainedAtSink ? null : sumPartialGradients(task);
+  private @Nullable Model tryComputeUpdate(BatchTask task) {
+    if (task.position.hasImportedModel()) {
+      return learner.importCoefficients(
+          model, CoefficientArrays.toArray(task.position.getImportedModel()));
     }
-    metrics.lookaheadUpdates().increment();
-    return Rows.unpackRows(rows, learner.getFeatureCount())
-        .computeGradient(learner, model.getCoefficients());
+    ByteString trainedModel = task.findTrainedModel();
+    if (trainedModel != null) {
+      metrics.handoffUpdates().increment();
+      return Model.fromBytes(trainedModel.asReadOnlyByteBuffer());
+    }
+    PackedRows rows = task.findTrainingRows();
+    if (rows != null) {
+      metrics.lookaheadUpdates().increment();
+      return Rows.unpackRows(rows, learner.getFeatureCount()).updateModel(learner, model);
+    }
+    Gradient gradient = sumPartialGradients(task);
+    if (gradient == null) {
+      return null;
+    }
+    metrics.codedUpdates().increment();
+    return learner.applyGradient(model, gradient);
   }
 
   /**
@@ -101,22 +106,19 @@ final class UpdateChain {
    * {@link HedgeControl} then fetches those rows. A piece without rows has no gradient.
    */
   private @Nullable Gradient sumPartialGradients(BatchTask task) {
+    List<ByteString> parts = new ArrayList<>();
     for (int index = 0; index < dataPieceCount; index++) {
-      if (task.replies[index] == null) {
+      PieceReply reply = task.findReply(index);
+      if (reply == null) {
         return null;
       }
+      parts.add(reply.getGradient());
     }
-    Gradient sum = null;
-    for (PieceReply reply : Arrays.copyOf(task.replies, dataPieceCount)) {
-      if (reply != null && !reply.getGradient().isEmpty()) {
-        Gradient part = Gradient.fromBytes(reply.getGradient().asReadOnlyByteBuffer());
-        sum = sum == null ? part : sum.add(part);
-      }
-    }
-    if (sum == null || sum.getLabelledCount() != task.position.getLabelledCount()) {
-      return null;
-    }
-    metrics.codedUpdates().increment();
-    return sum;
+    return parts.stream()
+        .filter(part -> !part.isEmpty())
+        .map(part -> Gradient.fromBytes(part.asReadOnlyByteBuffer()))
+        .reduce(Gradient::add)
+        .filter(sum -> sum.getLabelledCount() == task.position.getLabelledCount())
+        .orElse(null);
   }
 }

@@ -99,10 +99,8 @@ final class ScoringDriver {
   }
 
   void handleProcessingMessage(NodeMessage message) {
-    if (pipeline != null && message.hasManifests()) {
-      pipeline.handleManifests(message.getManifests());
-    } else if (pipeline != null) {
-      pipeline.handleReplies(message.getPieceReplies());
+    if (pipeline != null) {
+      pipeline.handleMessage(message);
     }
   }
 

@@ -108,7 +108,7 @@ public final class SinkRole implements Role {
     }
     long nowNanos = environment.getNanoTime();
     switch (message.getKindCase()) {
-      case MANIFESTS, PIECE_REPLIES -> driver.handleProcessingMessage(message);
+      case MANIFESTS, TRAINED_MODELS, PIECE_REPLIES -> driver.handleProcessingMessage(message);
       case RESULT_SHIPMENT -> driver.handleShipment(message.getResultShipment(), nowNanos);
       case DRIVER_HEARTBEAT -> driver.handleHeartbeat(message.getDriverHeartbeat(), nowNanos);
       case FETCH_RESULTS -> fetchHandler.handleRequest(senderId, message.getFetchResults());

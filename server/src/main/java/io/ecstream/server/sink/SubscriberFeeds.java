@@ -105,7 +105,7 @@ final class SubscriberFeeds {
       responseBytes += batch.getSerializedSize();
       feed.nextOffset = ResultStore.getEndOffset(batch);
     }
-    
+
     feed.stream.send(response.setNextOffset(feed.nextOffset).setEndOffset(feed.endOffset).build());
   }
 }

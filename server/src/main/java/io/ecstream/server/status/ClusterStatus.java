@@ -40,6 +40,7 @@ public record ClusterStatus(
       double resultsPerSecond,
       double codedUpdatesPerSecond,
       double lookaheadUpdatesPerSecond,
+      double handoffUpdatesPerSecond,
       double erasuresPerSecond,
       double hedgesPerSecond,
       @Nullable Double latencyP50Ms,

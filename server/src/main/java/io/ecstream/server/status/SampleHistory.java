@@ -50,6 +50,7 @@ final class SampleHistory {
         ScoringRates.newBuilder()
             .setCodedUpdates(takeIncrease(scoring.codedUpdates()) / seconds)
             .setLookaheadUpdates(takeIncrease(scoring.lookaheadUpdates()) / seconds)
+            .setHandoffUpdates(takeIncrease(scoring.handoffUpdates()) / seconds)
             .setDecodedErasures(takeIncrease(scoring.decodedErasures()) / seconds)
             .setHedgedBatches(takeIncrease(scoring.hedgedBatches()) / seconds)
             .build();
@@ -62,6 +63,7 @@ final class SampleHistory {
             takeIncrease(results) / seconds,
             ownRates.getCodedUpdates() + peerRates.getCodedUpdates(),
             ownRates.getLookaheadUpdates() + peerRates.getLookaheadUpdates(),
+            ownRates.getHandoffUpdates() + peerRates.getHandoffUpdates(),
             ownRates.getDecodedErasures() + peerRates.getDecodedErasures(),
             ownRates.getHedgedBatches() + peerRates.getHedgedBatches(),
             latency.computeQuantileMs(0.5),

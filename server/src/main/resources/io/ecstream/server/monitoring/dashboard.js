@@ -40,13 +40,14 @@ function replaceContent(id, ...children) {
   }
 }
 
+const PLANS = ["coded", "lookahead", "handoff"];
+
 function describePlanShares(samples) {
   const sumRates = (key) => samples.reduce((sum, sample) => sum + sample[key], 0);
-  const coded = sumRates("coded_updates_per_second");
-  const total = coded + sumRates("lookahead_updates_per_second");
-  return total === 0
-    ? "No update in this period"
-    : `${percentFormat.format(coded / total)} coded, ${percentFormat.format(1 - coded / total)} lookahead in this period`;
+  const rates = PLANS.map((plan) => sumRates(`${plan}_updates_per_second`));
+  const total = rates.reduce((sum, rate) => sum + rate);
+  const shares = PLANS.map((plan, index) => `${percentFormat.format(rates[index] / total)} ${plan}`);
+  return total === 0 ? "No update in this period" : `${shares.join(", ")} in this period`;
 }
 
 function listCharts(status) {
@@ -74,7 +75,7 @@ function listCharts(status) {
     },
     {
       id: "plans", title: "Model updates by plan", format: formatRate,
-      series: { coded_updates_per_second: "coded/s", lookahead_updates_per_second: "lookahead/s" },
+      series: Object.fromEntries(PLANS.map((plan) => [`${plan}_updates_per_second`, `${plan}/s`])),
       note: describePlanShares(status.samples),
     },
     {

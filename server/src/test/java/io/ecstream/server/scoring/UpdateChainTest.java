@@ -12,7 +12,6 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PieceReply;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,7 +35,9 @@ class UpdateChainTest {
     BatchTask task =
         new BatchTask(
             OrderedBatch.newBuilder().setLabelledCount(labelledCount).build(), 1, DATA_PIECE_COUNT);
-    Arrays.fill(task.replies, createReplyOfOneLabelledRow());
+    for (int index = 0; index < DATA_PIECE_COUNT; index++) {
+      task.addReply(index, createReplyOfOneLabelledRow());
+    }
     chain.submitTask(task);
     chain.advanceChain();
     assertThat(chain.getPendingUpdateCount()).isEqualTo(expectedPendingCount);

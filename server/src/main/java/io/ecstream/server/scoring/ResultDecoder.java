@@ -1,0 +1,101 @@
+package io.ecstream.server.scoring;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.core.coding.ErasureCode;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.Model;
+import io.ecstream.protocol.v1.PackedEvents;
+import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.PieceReply;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the replies of micro-batches into results, on worker threads. */
+final class ResultDecoder {
+  private static final int BATCHES_PER_WORKER_TASK = 8;
+
+  /** What a worker needs of a task, which itself belongs to the role thread. */
+  private record Input(
+      OrderedBatch position,
+      PackedEvents events,
+      Model model,
+      List<@Nullable ByteBuffer> products) {}
+
+  private final Environment environment;
+  private final ErasureCode code;
+  private final Learner learner;
+  private final ScoringMetrics metrics;
+  private final List<BatchTask> queuedTasks = new ArrayList<>();
+
+  ResultDecoder(
+      Environment environment, ErasureCode code, Learner learner, ScoringMetrics metrics) {
+    this.environment = environment;
+    this.code = code;
+    this.learner = learner;
+    this.metrics = metrics;
+  }
+
+  /** Replies that arrive before {@link #startWorkers} still save decoding work. */
+  void queueTask(BatchTask task, long nowNanos) {
+    task.startDecoding(nowNanos);
+    queuedTasks.add(task);
+  }
+
+  void startWorkers() {
+    for (List<BatchTask> tasks :
+        Lists.partition(List.copyOf(queuedTasks), BATCHES_PER_WORKER_TASK)) {
+      List<Input> inputs = tasks.stream().map(this::collectInput).toList();
+      environment.compute(
+          () -> inputs.stream().map(this::decodeResults).toList(),
+          results -> {
+            for (int index = 0; index < tasks.size(); index++) {
+              tasks.get(index).finishDecoding(results.get(index));
+            }
+          });
+    }
+    queuedTasks.clear();
+  }
+
+  private Input collectInput(BatchTask task) {
+    List<@Nullable ByteBuffer> products = new ArrayList<>();
+    for (int index = 0; index < code.getPieceCount(); index++) {
+      PieceReply reply = task.findReply(index);
+      products.add(reply == null ? null : reply.getProducts().asReadOnlyByteBuffer());
+    }
+    metrics
+        .decodedErasures()
+        .increment(Collections.frequency(products.subList(0, code.getDataPieceCount()), null));
+    return new Input(
+        task.position,
+        Objects.requireNonNull(task.findEvents()),
+        Objects.requireNonNull(task.findScoringModel()),
+        products);
+  }
+
+  private ResultBatch decodeResults(Input input) {
+    double[] coefficients = input.model().getCoefficients();
+    double[] margins =
+        code.decodeMargins(
+            input.products().toArray(new ByteBuffer[0]),
+            input.position().getEventCount(),
+            coefficients[coefficients.length - 1]);
+    ResultBatch results =
+        ResultBatch.newBuilder()
+            .setBatch(input.position().getBatch())
+            .setFirstOffset(input.position().getFirstOffset())
+            .setModelVersion(input.model().getVersion())
+            .setPackedEvents(input.events())
+            .setPredictions(UnsafeByteOperations.unsafeWrap(learner.computePredictions(margins)))
+            .build();
+    // The events are a view of a message that also holds training rows, which results must not pin.
+    return Protobufs.parseMessage(ResultBatch.parser(), results.toByteString());
+  }
+}
