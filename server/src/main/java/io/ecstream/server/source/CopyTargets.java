@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The nodes that can hold a source's second copy. The one with the fewest unconfirmed bytes is
  * chosen, and a sink only if every other source is unavailable or far behind this source's own
- * disk.
+ * disk. But each of only two sources would then receive every event, so the standby sink shares
+ * their copies (journal/second-copy-placement.md).
  */
 final class CopyTargets {
   private static final long SINK_BIAS_BYTES = 8 << 20;
@@ -20,13 +21,13 @@ final class CopyTargets {
   /** One candidate. */
   static final class Target {
     final String nodeId;
-    private final long biasBytes;
+    private long biasBytes;
     long unconfirmedBytes;
     long lastSyncNanos;
 
-    private Target(String nodeId, long biasBytes, long nowNanos) {
+    private Target(String nodeId, long nowNanos) {
       this.nodeId = nodeId;
-      this.biasBytes = biasBytes;
+
       lastSyncNanos = nowNanos;
     }
 
@@ -37,6 +38,8 @@ final class CopyTargets {
 
   private final PeerMonitor peers;
   private final List<Target> targets = new ArrayList<>();
+  private final List<Target> sinks;
+  private final long standbyBiasBytes;
   private long localUnsyncedBytes;
 
   CopyTargets(String sourceId, ClusterConfig config, PeerMonitor peers, long nowNanos) {
@@ -44,14 +47,12 @@ final class CopyTargets {
     List<String> sourceIds = config.getNodeIds(NodeRole.SOURCE);
     for (int step = 1; step < sourceIds.size(); step++) {
       String nodeId = sourceIds.get((sourceIds.indexOf(sourceId) + step) % sourceIds.size());
-      targets.add(new Target(nodeId, 0, nowNanos));
+      targets.add(new Target(nodeId, nowNanos));
     }
-    // The last sink is normally the standby, which has the most capacity to spare.
-    long biasBytes = 0;
-    for (String sinkId : config.getNodeIds(NodeRole.SINK).reversed()) {
-      biasBytes += SINK_BIAS_BYTES;
-      targets.add(new Target(sinkId, biasBytes, nowNanos));
-    }
+    sinks = config.getNodeIds(NodeRole.SINK).stream().map(id -> new Target(id, nowNanos)).toList();
+    targets.addAll(sinks);
+    standbyBiasBytes = sourceIds.size() == 2 ? 0 : SINK_BIAS_BYTES;
+    recordDriver(sinks.getFirst().nodeId);
     List<String> eligibleIds = CopyPlacement.listEligibleIds(config, sourceId);
     targets.removeIf(target -> !eligibleIds.contains(target.nodeId));
   }
@@ -71,6 +72,13 @@ final class CopyTargets {
       }
     }
     return best;
+  }
+
+  /** Notes which sink drives the processors, and so has the least capacity to spare. */
+  void recordDriver(String sinkId) {
+    for (Target sink : sinks) {
+      sink.biasBytes = standbyBiasBytes + (sink.nodeId.equals(sinkId) ? SINK_BIAS_BYTES : 0);
+    }
   }
 
   void addLocalUnsyncedBytes(long byteCount) {

@@ -131,6 +131,10 @@ final class RecordReplicator {
     }
   }
 
+  void recordDriver(String sinkId) {
+    targets.recordDriver(sinkId);
+  }
+
   boolean isIdle() {
     return pendingRecords.isEmpty();
   }

@@ -1,10 +1,10 @@
 package io.ecstream.server.source;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.holder.HolderNode;
 import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.MetadataReplica;
@@ -118,6 +118,9 @@ public final class SourceRole implements Role {
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
     node.handleMessage(senderId, message);
+    if (message.hasDispatch()) {
+      replicator.recordDriver(senderId);
+    }
     resultBackup.handleMessage(senderId, message);
     if (message.hasStoreOutcome()) {
       replicator.handleStoreOutcome(senderId, message.getStoreOutcome());

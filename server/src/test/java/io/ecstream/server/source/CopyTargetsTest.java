@@ -2,12 +2,12 @@ package io.ecstream.server.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.core.model.Feature;
-import io.ecstream.core.model.Job;
 import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.config.Settings;
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.wire.NodeMessage;
@@ -16,7 +16,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CopyTargetsTest {
-  private static final Network NETWORK_WITHOUT_SOURCES =
+  private boolean areSourcesConnected;
+  private final Network network =
       new Network() {
         @Override
         public boolean send(String nodeId, NodeMessage message) {
@@ -25,7 +26,7 @@ class CopyTargetsTest {
 
         @Override
         public boolean isConnected(String nodeId) {
-          return nodeId.startsWith("sink");
+          return areSourcesConnected || nodeId.startsWith("sink");
         }
       };
 
@@ -40,8 +41,26 @@ class CopyTargetsTest {
     assertThat(selectTarget("a", "a", "a", "a")).isEqualTo("sink-1");
   }
 
+  @Test
+  void sharesCopiesBetweenTheOnlyOtherSourceAndTheCurrentStandby() {
+    areSourcesConnected = true;
+    CopyTargets targets = createTargets("a", "b", "c", "d");
+    CopyTargets.Target first = targets.selectTarget(null, 0);
+    assertThat(first.nodeId).isEqualTo("source-1");
+
+    first.unconfirmedBytes = 1;
+    assertThat(targets.selectTarget(null, 0).nodeId).isEqualTo("sink-1");
+
+    targets.recordDriver("sink-1");
+    assertThat(targets.selectTarget(null, 0).nodeId).isEqualTo("sink-0");
+  }
+
   /** Returns the target of source-0 while source-1 is down. */
-  private static String selectTarget(String... hosts) {
+  private String selectTarget(String... hosts) {
+    return createTargets(hosts).selectTarget(null, 0).nodeId;
+  }
+
+  private CopyTargets createTargets(String... hosts) {
     List<NodeConfig> nodes =
         List.of(
             createNode("source-0", NodeRole.SOURCE, hosts[0]),
@@ -51,9 +70,7 @@ class CopyTargetsTest {
     Job job = Job.withDefaults(List.of(new Feature("x", 0, 1)));
     ClusterConfig config =
         new ClusterConfig("test", job, 1, 0, List.of(), Settings.DEFAULTS, null, nodes);
-    return new CopyTargets("source-0", config, new PeerMonitor(NETWORK_WITHOUT_SOURCES), 0)
-        .selectTarget(null, 0)
-        .nodeId;
+    return new CopyTargets("source-0", config, new PeerMonitor(network), 0);
   }
 
   private static NodeConfig createNode(String id, NodeRole role, String host) {
