@@ -3,7 +3,6 @@ package io.ecstream.architecture;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -34,25 +33,30 @@ class ArchitectureTest {
 
   /** The modules that each module may use. */
   private static final Map<String, List<String>> MODULE_DEPENDENCIES =
-      Map.of(
-          "packing", List.of(),
-"core", List.of("packing"),
-"protocol", List.of("packing"),
-"microbench", List.of("packing", "core"),
-          "client", List.of("protocol"),
-          "kafka", List.of("protocol", "client"),
-          "server", List.of("core", "protocol"),
-          "launcher", List.of("core", "protocol", "client", "server"),
-          "bench", List.of("core", "protocol", "client", "server", "launcher"),
-          "cli", List.of("core", "protocol", "client", "kafka", "server", "launcher", "bench"));
+      Map.ofEntries(
+          Map.entry("packing", List.of()),
+          Map.entry("files", List.of()),
+          Map.entry("core", List.of("packing")),
+          Map.entry("protocol", List.of("packing")),
+          Map.entry("microbench", List.of("packing", "core")),
+          Map.entry("client", List.of("protocol")),
+          Map.entry("kafka", List.of("protocol", "client")),
+          Map.entry("config", List.of("core", "protocol", "files")),
+          Map.entry("server", List.of("core", "protocol", "files", "config")),
+          Map.entry("launcher", List.of("core", "protocol", "client", "config", "server")),
+          Map.entry("bench", List.of("core", "protocol", "client", "config", "server", "launcher")),
+          Map.entry(
+              "cli",
+              List.of(
+                  "core", "protocol", "files", "client", "config", "kafka", "launcher", "bench")));
 
   /** The server's packages, lowest layer first. A package may use only those of lower layers. */
   private static final List<List<String>> SERVER_LAYERS =
       List.of(
-          List.of("files", "wire"),
-          List.of("config"),
+          List.of("wire"),
           List.of("runtime", "security"),
-          List.of("storage", "transport", "payload"), List.of("metadata", "consensus", "processor", "training"),
+          List.of("storage", "transport", "payload"),
+          List.of("metadata", "consensus", "processor", "training"),
           List.of("controller", "holder", "scoring"),
           List.of("results"),
           List.of("source", "sink"),
@@ -94,7 +98,7 @@ class ArchitectureTest {
           "files or sockets",
           "java.io.(RandomAccess)?File\\w*\\..*",
           "java.nio.(file|channels)\\..*",
-          "io.ecstream.server.files\\..*",
+          "io.ecstream.files\\..*",
           "java.net\\..*",
           "java.lang.System.(in|out|err)");
   private static final DescribedPredicate<JavaAccess<?>> UNSEEDED_RANDOMNESS =
@@ -123,16 +127,13 @@ class ArchitectureTest {
 
   /** The launcher starts {@link NodeMain} and sizes a processor's heap; bench reads memory use. */
   @Test
-  void otherModulesUseOnlyTheConfigurationFilesAndCertificatesOfTheServer() {
+  void otherModulesUseOnlyThreeClassesOfTheServer() {
     noClasses()
         .that()
         .resideOutsideOfPackage(SERVER + "..")
         .should()
         .dependOnClassesThat(
             resideInAPackage(SERVER + "..")
-                .and(
-                    resideOutsideOfPackages(
-                        SERVER + ".config..", SERVER + ".files..", SERVER + ".security.."))
                 .and(not(belongToAnyOf(NodeMain.class, ProcessorRole.class, ProcessMetrics.class))))
         .check(CLASSES);
   }
@@ -170,7 +171,12 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideOutsideOfPackages(
-            CORE, "io.ecstream.packing..", "java..", "jdk.incubator.vector..", "com.sun.management..", "org.jspecify..")
+            CORE,
+            "io.ecstream.packing..",
+            "java..",
+            "jdk.incubator.vector..",
+            "com.sun.management..",
+            "org.jspecify..")
         .check(CLASSES);
   }
 

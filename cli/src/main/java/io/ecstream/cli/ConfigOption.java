@@ -1,8 +1,8 @@
 package io.ecstream.cli;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.launcher.ClusterDirectory;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ClusterConfigFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;

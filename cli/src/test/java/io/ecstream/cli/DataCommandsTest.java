@@ -8,7 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.ecstream.server.config.JobFile;
+import io.ecstream.config.JobFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

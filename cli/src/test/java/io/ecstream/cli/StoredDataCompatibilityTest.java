@@ -4,12 +4,12 @@ import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ClusterConfigFile;
-import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.ecstream.launcher;
 
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.TlsFiles;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.security.Identity;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.certificates.Identity;
 import java.util.List;
 import java.util.Objects;
 
@@ -27,7 +27,7 @@ public final class ClientConfigs {
         new ClientConfig(
                 getApiAddresses(config, NodeRole.SOURCE), getApiAddresses(config, NodeRole.SINK))
             .withClusterId(config.clusterId());
-    var files = io.ecstream.server.security.TlsFiles.findFiles(config, identity.name());
+    var files = io.ecstream.config.certificates.TlsFiles.findFiles(config, identity.name());
     if (files == null) {
       return plaintext;
     }

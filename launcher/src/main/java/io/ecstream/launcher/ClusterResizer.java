@@ -1,14 +1,14 @@
 package io.ecstream.launcher;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.launcher.process.ExclusiveFileLock;
 import io.ecstream.launcher.process.ProcessSet;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ClusterConfigFile;
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.security.CertificateGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.ecstream.launcher;
 
+import io.ecstream.config.ClusterConfigValidator;
+import io.ecstream.config.ConfigException;
 import io.ecstream.core.model.Job;
-import io.ecstream.server.config.ClusterConfigValidator;
-import io.ecstream.server.config.ConfigException;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package io.ecstream.launcher;
 
-import io.ecstream.server.config.ClusterConfigValidator;
-import io.ecstream.server.config.ConfigException;
+import io.ecstream.config.ClusterConfigValidator;
+import io.ecstream.config.ConfigException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

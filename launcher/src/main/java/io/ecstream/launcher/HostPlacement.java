@@ -1,10 +1,10 @@
 package io.ecstream.launcher;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.EnumNames;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.EnumNames;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

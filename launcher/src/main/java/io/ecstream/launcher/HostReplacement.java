@@ -1,13 +1,13 @@
 package io.ecstream.launcher;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ClusterConfigFile;
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.HostPort;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.security.CertificateGenerator;
-import io.ecstream.server.security.TlsFiles;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.HostPort;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.certificates.CertificateGenerator;
+import io.ecstream.config.certificates.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

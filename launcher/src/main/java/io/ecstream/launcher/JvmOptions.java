@@ -1,10 +1,10 @@
 package io.ecstream.launcher;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Job;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.processor.ProcessorRole;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -45,8 +45,6 @@ final class JvmOptions {
 
   /** The heap that a parity piece needs per byte of its micro-batch, if no value is on a grid. */
   private static final int MAX_PARITY_EXPANSION = 10;
-
-  
 
   private JvmOptions() {}
 
@@ -126,7 +124,7 @@ final class JvmOptions {
   private static long computeProcessorHeapMib(ClusterConfig config) {
     Job job = config.job();
     long batchBytes = (long) job.getBatchEventLimit() * job.getFeatureCount() * Double.BYTES;
- long variableBytes = ProcessorRole.MAX_WAITING_BYTES + MAX_PARITY_EXPANSION * batchBytes;
+    long variableBytes = ProcessorRole.MAX_WAITING_BYTES + MAX_PARITY_EXPANSION * batchBytes;
     return PROCESSOR_BASE_HEAP_MIB + Math.ceilDiv(variableBytes, 1 << 20);
   }
 

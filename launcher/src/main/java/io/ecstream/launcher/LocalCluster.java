@@ -1,15 +1,15 @@
 package io.ecstream.launcher;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.EnumNames;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.Settings;
+import io.ecstream.config.SettingsFormat;
 import io.ecstream.launcher.process.ProcessSet;
 import io.ecstream.launcher.process.Signal;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ClusterConfigFile;
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.EnumNames;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.config.Settings;
-import io.ecstream.server.config.SettingsFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

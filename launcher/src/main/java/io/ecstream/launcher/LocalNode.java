@@ -1,8 +1,8 @@
 package io.ecstream.launcher;
 
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.launcher.process.DetachedProcess;
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.node.LogRotator;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -1,7 +1,7 @@
 package io.ecstream.launcher;
 
+import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.process.ExclusiveFileLock;
-import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;

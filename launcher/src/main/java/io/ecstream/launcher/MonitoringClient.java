@@ -1,12 +1,12 @@
 package io.ecstream.launcher;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.security.Identity;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.certificates.Identity;
+import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.security.TlsContexts;
-import io.ecstream.server.security.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;

@@ -1,8 +1,8 @@
 package io.ecstream.launcher;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.node.NodeMain;
 import java.nio.file.Path;
 import java.util.ArrayList;

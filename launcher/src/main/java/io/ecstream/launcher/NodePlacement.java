@@ -1,6 +1,6 @@
 package io.ecstream.launcher;
 
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.NodeRole;
 
 /** Assigns hosts and ports to the nodes of a generated configuration. */
 public interface NodePlacement {

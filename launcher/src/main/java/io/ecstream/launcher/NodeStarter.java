@@ -1,8 +1,8 @@
 package io.ecstream.launcher;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.process.ExclusiveFileLock;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.ecstream.launcher;
 
-import io.ecstream.server.config.NodeConfig;
+import io.ecstream.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
 /**

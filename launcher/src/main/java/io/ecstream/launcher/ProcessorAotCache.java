@@ -1,10 +1,10 @@
 package io.ecstream.launcher;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.launcher.process.ProcessSet;
 import io.ecstream.launcher.process.Signal;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package io.ecstream.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
-import io.ecstream.server.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

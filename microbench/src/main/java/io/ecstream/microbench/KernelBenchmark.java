@@ -10,7 +10,6 @@ import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;

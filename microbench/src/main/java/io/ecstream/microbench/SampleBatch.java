@@ -8,7 +8,6 @@ import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -45,9 +44,8 @@ final class SampleBatch {
       pieces[piece] = rows.slice(start, CODE.getFirstRow(piece + 1, ROW_COUNT) * rowBytes - start);
       replies[piece] = PieceProducts.computeDataProducts(pieces[piece], coefficients);
     }
-    List<ByteBuffer> parityPieces =
-        CODE.encodeParity(rows, featureCount);
-    for (Optional<ByteBuffer> parityPiece : parityPieces) {
+    List<ByteBuffer> parityPieces = CODE.encodeParity(rows, featureCount);
+    for (ByteBuffer parityPiece : parityPieces) {
       pieces[piece] = parityPiece.asReadOnlyBuffer();
       replies[piece] = PieceProducts.computeParityProducts(pieces[piece], coefficients);
       piece++;

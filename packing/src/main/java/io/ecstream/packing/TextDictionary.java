@@ -76,6 +76,6 @@ final class TextDictionary {
       hash = (hash ^ (word & (-1L >>> excessBitCount))) * HASH_MULTIPLIER;
       hash ^= hash >>> 32;
     }
-    return (int) (hash * HASH_MULTIPLIER >>> 32);
+    return (int) ((hash * HASH_MULTIPLIER) >>> 32);
   }
 }

@@ -30,7 +30,7 @@ final class ValueTable {
   }
 
   void addRow(int row, long bits) {
-    int hash = (int) ((bits ^ (bits >>> 32)) * HASH_MULTIPLIER >>> (Long.SIZE - SLOT_BITS));
+    int hash = (int) (((bits ^ (bits >>> 32)) * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
     int entryIndex = entryIndexesByHash[hash];
     if (entryIndex >= size || entries[entryIndex] != bits) {
       entryIndex = size++;

@@ -1,6 +1,6 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.ecstream.bench.chaos;
 
 import io.ecstream.bench.run.FaultSpec;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;

@@ -1,7 +1,7 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

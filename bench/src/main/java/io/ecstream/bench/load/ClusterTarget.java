@@ -1,12 +1,14 @@
 package io.ecstream.bench.load;
 
 import io.ecstream.bench.check.StartState;
+import io.ecstream.bench.load.LoadTarget.Acknowledgement;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerOptions;
 import io.ecstream.client.Subscriber;
 import io.ecstream.client.UnknownOutcomeException;
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.model.OptimizerSettings;
@@ -15,7 +17,6 @@ import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.config.ClusterConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.ecstream.bench.measure;
 
+import io.ecstream.config.NodeConfig;
 import io.ecstream.launcher.MonitoringClient;
-import io.ecstream.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

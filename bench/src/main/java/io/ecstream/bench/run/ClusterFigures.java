@@ -3,10 +3,10 @@ package io.ecstream.bench.run;
 import static io.ecstream.bench.run.BenchReport.roundFigure;
 
 import io.ecstream.bench.measure.NodeCounters;
+import io.ecstream.config.EnumNames;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.core.plan.Plan;
-import io.ecstream.server.config.EnumNames;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;

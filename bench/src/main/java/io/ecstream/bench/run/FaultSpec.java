@@ -1,6 +1,6 @@
 package io.ecstream.bench.run;
 
-import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.config.ClusterConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -6,7 +6,7 @@ import io.ecstream.bench.check.ResultChecker;
 import io.ecstream.bench.check.Violations;
 import io.ecstream.bench.measure.LatencyDistribution;
 import io.ecstream.bench.measure.OutputRecorder;
-import io.ecstream.server.config.EnumNames;
+import io.ecstream.config.EnumNames;
 import java.math.BigDecimal;
 
 /** What the clients observed during a completed {@link LoadRun}. */

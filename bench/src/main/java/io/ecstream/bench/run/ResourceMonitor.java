@@ -4,8 +4,8 @@ import static io.ecstream.bench.run.BenchReport.roundFigure;
 
 import io.ecstream.bench.measure.ProcessUsage;
 import io.ecstream.bench.measure.RunClock;
+import io.ecstream.config.EnumNames;
 import io.ecstream.launcher.NodeStatus;
-import io.ecstream.server.config.EnumNames;
 import io.ecstream.server.monitoring.ProcessMetrics;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.ecstream.cli.cluster;
 
 import io.ecstream.cli.ConfigOption;
-import io.ecstream.server.security.CertificateGenerator;
+import io.ecstream.config.certificates.CertificateGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -1,12 +1,12 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigValidator;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.JobFile;
+import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ClusterConfigValidator;
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.JobFile;
-import io.ecstream.server.config.NodeRole;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.launcher.ConfigGenerator;
 import io.ecstream.launcher.HostPlacement;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

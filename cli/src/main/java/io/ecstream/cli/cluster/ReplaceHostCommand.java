@@ -1,7 +1,7 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.config.NodeConfig;
 import io.ecstream.launcher.HostReplacement;
-import io.ecstream.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

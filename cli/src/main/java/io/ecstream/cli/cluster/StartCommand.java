@@ -1,9 +1,9 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.launcher.LocalCluster;
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;

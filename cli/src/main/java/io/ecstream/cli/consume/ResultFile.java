@@ -2,10 +2,10 @@ package io.ecstream.cli.consume;
 
 import io.ecstream.cli.csv.FormulaEscaping;
 import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.files.FileIdentity;
+import io.ecstream.files.FileLostException;
+import io.ecstream.files.FileSync;
 import io.ecstream.protocol.v1.Subscription;
-import io.ecstream.server.files.FileIdentity;
-import io.ecstream.server.files.FileLostException;
-import io.ecstream.server.files.FileSync;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -2,7 +2,7 @@ package io.ecstream.cli.job;
 
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvOptions;
-import io.ecstream.server.config.JobFile;
+import io.ecstream.config.JobFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

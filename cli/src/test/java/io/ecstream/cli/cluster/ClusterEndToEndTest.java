@@ -5,13 +5,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.ecstream.config.HostPort;
+import io.ecstream.config.JobFile;
 import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.NodeState;
-import io.ecstream.server.config.HostPort;
-import io.ecstream.server.config.JobFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ecstream.bench.measure.MetricsSnapshot;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.MonitoringClient;
 import io.ecstream.launcher.NodeStatus;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ClusterConfigFile;
-import io.ecstream.server.config.NodeRole;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Writer;

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.ecstream.cli.CommandResult;
+import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.numeric.LittleEndian;
-import io.ecstream.server.config.JobFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -28,7 +28,7 @@ final class ColumnDictionary {
     int size = 0;
     for (int row = 0; row < count; row++) {
       long bits = Double.doubleToRawLongBits(values[row]);
-      int slot = (int) ((bits ^ (bits >>> 32)) * HASH_MULTIPLIER >>> (Long.SIZE - SLOT_BITS));
+      int slot = (int) (((bits ^ (bits >>> 32)) * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
       while (slotValues[slot] != bits) {
         if (slotValues[slot] != EMPTY_SLOT) {
           slot = (slot + 1) % slotValues.length;

@@ -1,5 +1,6 @@
 package io.ecstream.server.api;
 
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.JobDescription;
@@ -7,7 +8,6 @@ import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.source.RequestPreparer;
 import io.ecstream.server.source.SourceRole;

@@ -1,8 +1,8 @@
 package io.ecstream.server.consensus;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.config.Witnesses;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.Witnesses;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.HistoryPosition;

@@ -1,6 +1,6 @@
 package io.ecstream.server.consensus;
 
-import io.ecstream.server.files.FileSync;
+import io.ecstream.files.FileSync;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

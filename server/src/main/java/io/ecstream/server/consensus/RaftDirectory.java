@@ -2,7 +2,7 @@ package io.ecstream.server.consensus;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.ecstream.server.files.FileSync;
+import io.ecstream.files.FileSync;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

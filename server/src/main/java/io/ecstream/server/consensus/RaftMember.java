@@ -1,7 +1,7 @@
 package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.files.FileIdentity;
+import io.ecstream.files.FileIdentity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

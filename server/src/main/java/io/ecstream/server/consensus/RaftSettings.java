@@ -1,9 +1,9 @@
 package io.ecstream.server.consensus;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.HostPort;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.HostPort;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.ecstream.server.files.FileSync;
+import io.ecstream.files.FileSync;
 import io.ecstream.server.wire.ConsensusSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;

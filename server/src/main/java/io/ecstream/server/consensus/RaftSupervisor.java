@@ -1,6 +1,6 @@
 package io.ecstream.server.consensus;
 
-import io.ecstream.server.files.FileIdentity;
+import io.ecstream.files.FileIdentity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package io.ecstream.server.consensus;
 
-import io.ecstream.server.security.Identity;
+import io.ecstream.config.certificates.Identity;
 import java.nio.file.Path;
 import java.util.List;
 import javax.net.ssl.SSLSession;

@@ -1,9 +1,9 @@
 package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,9 +1,9 @@
 package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.files.FileIdentity;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.files.FileIdentity;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Protobufs;
@@ -13,6 +13,7 @@ import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.WitnessReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.apache.ratis.statemachine.StateMachine;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

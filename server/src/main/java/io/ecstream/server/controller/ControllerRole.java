@@ -1,9 +1,9 @@
 package io.ecstream.server.controller;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.config.Witnesses;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.Witnesses;
 import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;

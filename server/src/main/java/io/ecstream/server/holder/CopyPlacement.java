@@ -1,8 +1,8 @@
 package io.ecstream.server.holder;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import java.util.List;
 
 /** The rule for which nodes may store the second copy of another node's payload or results. */

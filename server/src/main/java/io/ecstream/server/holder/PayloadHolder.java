@@ -1,7 +1,7 @@
 package io.ecstream.server.holder;
 
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.model.Learner;
-import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Checksums;

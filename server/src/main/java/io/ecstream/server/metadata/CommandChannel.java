@@ -1,9 +1,9 @@
 package io.ecstream.server.metadata;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.core.plan.PlanSelector;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Interval;

@@ -1,7 +1,7 @@
 package io.ecstream.server.metadata;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Interval;

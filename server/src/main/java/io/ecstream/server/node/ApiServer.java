@@ -1,13 +1,13 @@
 package io.ecstream.server.node;
 
+import io.ecstream.config.HostPort;
+import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.api.ApiLimits;
 import io.ecstream.server.api.ApiTrafficMetrics;
 import io.ecstream.server.api.CallLimiter;
 import io.ecstream.server.api.ClusterIdInterceptor;
-import io.ecstream.server.config.HostPort;
 import io.ecstream.server.security.AuthorizationInterceptor;
 import io.ecstream.server.security.TlsContexts;
-import io.ecstream.server.security.TlsFiles;
 import io.ecstream.server.transport.EventLoops;
 import io.grpc.BindableService;
 import io.grpc.Server;

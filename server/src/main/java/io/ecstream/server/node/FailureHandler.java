@@ -1,6 +1,6 @@
 package io.ecstream.server.node;
 
-import io.ecstream.server.config.ConfigException;
+import io.ecstream.config.ConfigException;
 import io.ecstream.server.runtime.FatalNodeException;
 import java.io.UncheckedIOException;
 

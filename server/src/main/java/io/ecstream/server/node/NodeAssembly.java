@@ -1,12 +1,12 @@
 package io.ecstream.server.node;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.core.KernelWarmUp;
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.server.api.AdminService;
 import io.ecstream.server.api.IngestService;
 import io.ecstream.server.api.ResultsService;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.consensus.RatisConsensus;
 import io.ecstream.server.controller.ControllerRole;
 import io.ecstream.server.monitoring.Dashboard;

@@ -1,8 +1,8 @@
 package io.ecstream.server.node;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ClusterConfigFile;
-import io.ecstream.server.config.NodeConfig;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,9 @@
 package io.ecstream.server.node;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.monitoring.Endpoint;
 import io.ecstream.server.monitoring.HealthEndpoint;
 import io.ecstream.server.monitoring.MetricsEndpoint;
@@ -13,7 +14,6 @@ import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.security.TlsContexts;
-import io.ecstream.server.security.TlsFiles;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.NettyNetwork;
 import io.micrometer.prometheusmetrics.PrometheusConfig;

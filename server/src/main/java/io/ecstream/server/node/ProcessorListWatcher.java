@@ -1,11 +1,11 @@
 package io.ecstream.server.node;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ClusterConfigFile;
-import io.ecstream.server.config.ClusterConfigValidator;
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.ClusterConfigValidator;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.ecstream.server.node;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.transport.NettyNetwork;
 import java.util.List;
 import java.util.concurrent.Executors;

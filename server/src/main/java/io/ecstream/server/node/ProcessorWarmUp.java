@@ -1,10 +1,10 @@
 package io.ecstream.server.node;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.numeric.LittleEndian;
-import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.runtime.Network;

@@ -1,10 +1,10 @@
 package io.ecstream.server.processor;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.numeric.LittleEndian;
-import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;

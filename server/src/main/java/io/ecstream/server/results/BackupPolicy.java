@@ -1,7 +1,7 @@
 package io.ecstream.server.results;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.holder.CopyPlacement;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.NodeLiveness;

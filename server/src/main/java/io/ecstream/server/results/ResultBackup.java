@@ -1,6 +1,6 @@
 package io.ecstream.server.results;
 
-import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.server.holder.HolderNode;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;

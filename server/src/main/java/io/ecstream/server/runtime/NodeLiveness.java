@@ -1,6 +1,6 @@
 package io.ecstream.server.runtime;
 
-import io.ecstream.server.config.NodeConfig;
+import io.ecstream.config.NodeConfig;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.ecstream.server.scoring;
 
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.plan.Plan;
-import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.runtime.PeerMonitor;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,6 +1,6 @@
 package io.ecstream.server.scoring;
 
-import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.PeerMonitor;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.ecstream.server.scoring;
 
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.core.plan.PlanSelector;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.config.ClusterConfig;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;

@@ -1,5 +1,6 @@
 package io.ecstream.server.security;
 
+import io.ecstream.config.certificates.Identity;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.grpc.Grpc;
 import io.grpc.Metadata;

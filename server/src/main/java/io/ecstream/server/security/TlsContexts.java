@@ -1,6 +1,8 @@
 package io.ecstream.server.security;
 
-import io.ecstream.server.config.ConfigException;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.certificates.Credential;
+import io.ecstream.config.certificates.TlsFiles;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;

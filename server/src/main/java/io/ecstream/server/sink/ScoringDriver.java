@@ -1,8 +1,8 @@
 package io.ecstream.server.sink;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Learner;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.results.ResultChecksums;
 import io.ecstream.server.results.ResultStore;

@@ -1,5 +1,6 @@
 package io.ecstream.server.sink;
 
+import io.ecstream.config.Names;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.protocol.CoefficientArrays;
@@ -18,7 +19,6 @@ import io.ecstream.protocol.v1.ProducerDescription;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
-import io.ecstream.server.config.Names;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.Outcome;

@@ -1,9 +1,9 @@
 package io.ecstream.server.sink;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.holder.HolderNode;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.results.ResultChecksums;

@@ -1,7 +1,7 @@
 package io.ecstream.server.source;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.holder.CopyPlacement;
 import io.ecstream.server.runtime.PeerMonitor;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.ecstream.server.source;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.server.holder.HolderNode;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;

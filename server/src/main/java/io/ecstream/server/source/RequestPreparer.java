@@ -2,6 +2,8 @@ package io.ecstream.server.source;
 
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.config.Names;
 import io.ecstream.core.model.Job;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.Cursors;
@@ -12,8 +14,6 @@ import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ProduceRequest;
-import io.ecstream.server.config.JobDescriptions;
-import io.ecstream.server.config.Names;
 import io.ecstream.server.payload.PayloadFormat;
 import io.ecstream.server.wire.ProducerRange;
 

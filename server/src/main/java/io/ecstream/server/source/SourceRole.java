@@ -1,7 +1,7 @@
 package io.ecstream.server.source;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;

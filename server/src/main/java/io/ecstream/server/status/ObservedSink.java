@@ -1,8 +1,8 @@
 package io.ecstream.server.status;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.EnumNames;
-import io.ecstream.server.config.NodeConfig;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.EnumNames;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;

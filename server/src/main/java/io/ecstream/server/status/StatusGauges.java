@@ -1,8 +1,8 @@
 package io.ecstream.server.status;
 
+import io.ecstream.config.EnumNames;
+import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Loss;
-import io.ecstream.server.config.EnumNames;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.status.ClusterStatus.Sample;
 import io.ecstream.server.status.ClusterStatus.SubscriptionLag;

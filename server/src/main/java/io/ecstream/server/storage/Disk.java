@@ -1,7 +1,7 @@
 package io.ecstream.server.storage;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.files.FileLostException;
+import io.ecstream.files.FileLostException;
 import java.io.IOException;
 import java.util.List;
 

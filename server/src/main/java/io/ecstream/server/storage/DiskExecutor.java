@@ -1,6 +1,6 @@
 package io.ecstream.server.storage;
 
-import io.ecstream.server.files.FileLostException;
+import io.ecstream.files.FileLostException;
 import io.ecstream.server.runtime.Environment;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.ecstream.server.storage;
 
-import io.ecstream.server.files.FileLostException;
+import io.ecstream.files.FileLostException;
 import io.ecstream.server.runtime.FatalNodeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

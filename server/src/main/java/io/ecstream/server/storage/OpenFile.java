@@ -1,7 +1,7 @@
 package io.ecstream.server.storage;
 
-import io.ecstream.server.files.FileIdentity;
-import io.ecstream.server.files.FileLostException;
+import io.ecstream.files.FileIdentity;
+import io.ecstream.files.FileLostException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;

@@ -1,7 +1,7 @@
 package io.ecstream.server.transport;
 
-import io.ecstream.server.config.HostPort;
-import io.ecstream.server.config.NodeConfig;
+import io.ecstream.config.HostPort;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.server.wire.Handshake;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;

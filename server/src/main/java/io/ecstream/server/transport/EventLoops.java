@@ -1,7 +1,7 @@
 package io.ecstream.server.transport;
 
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.HostPort;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.HostPort;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

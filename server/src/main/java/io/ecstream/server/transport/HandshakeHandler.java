@@ -1,7 +1,7 @@
 package io.ecstream.server.transport;
 
+import io.ecstream.config.certificates.Identity;
 import io.ecstream.server.runtime.Checksums;
-import io.ecstream.server.security.Identity;
 import io.ecstream.server.wire.Handshake;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,6 +1,6 @@
 package io.ecstream.server.transport;
 
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.NodeRole;
 
 /** The topology of the cluster, and the limits of the connections between two nodes. */
 enum LinkType {

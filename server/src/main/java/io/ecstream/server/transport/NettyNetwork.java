@@ -1,7 +1,7 @@
 package io.ecstream.server.transport;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,11 +1,11 @@
 package io.ecstream.server.transport;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.HostPort;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.HostPort;
+import io.ecstream.config.certificates.Identity;
+import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.runtime.Network;
-import io.ecstream.server.security.Identity;
 import io.ecstream.server.security.TlsContexts;
-import io.ecstream.server.security.TlsFiles;
 import io.ecstream.server.wire.Handshake;
 import io.ecstream.server.wire.NodeMessage;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;

@@ -5,13 +5,13 @@ import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;

@@ -4,12 +4,12 @@ import static io.ecstream.server.transport.SocketFixtures.allocateAddress;
 import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.Network;
-import io.ecstream.server.security.CertificateGenerator;
 import io.ecstream.server.transport.SocketFixtures;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.NodeMessage;

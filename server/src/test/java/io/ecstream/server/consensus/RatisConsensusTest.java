@@ -6,7 +6,7 @@ import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ecstream.server.config.HostPort;
+import io.ecstream.config.HostPort;
 import io.ecstream.server.runtime.FatalNodeException;
 import java.io.IOException;
 import java.net.InetAddress;

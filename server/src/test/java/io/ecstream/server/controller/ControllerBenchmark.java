@@ -1,9 +1,9 @@
 package io.ecstream.server.controller;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ClusterConfigFile;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.runtime.RoleThread;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.config.NodeConfig;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Network;

@@ -4,7 +4,7 @@ import static io.ecstream.server.transport.SocketFixtures.createConfig;
 import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.server.config.Witnesses;
+import io.ecstream.config.Witnesses;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.WitnessReport;
 import org.junit.jupiter.api.Test;

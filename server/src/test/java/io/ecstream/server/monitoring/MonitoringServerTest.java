@@ -5,10 +5,10 @@ import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ecstream.config.certificates.CertificateGenerator;
+import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.runtime.Role;
-import io.ecstream.server.security.CertificateGenerator;
 import io.ecstream.server.security.TlsContexts;
-import io.ecstream.server.security.TlsFiles;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.SocketFixtures;
 import io.ecstream.server.wire.NodeMessage;

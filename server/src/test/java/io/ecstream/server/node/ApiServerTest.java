@@ -5,11 +5,11 @@ import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
+import io.ecstream.config.certificates.CertificateGenerator;
+import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.protocol.ClusterIdHeader;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.ResultsGrpc;
-import io.ecstream.server.security.CertificateGenerator;
-import io.ecstream.server.security.TlsFiles;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.SocketFixtures;
 import io.grpc.BindableService;

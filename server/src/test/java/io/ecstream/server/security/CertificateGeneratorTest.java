@@ -5,8 +5,11 @@ import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.NodeConfig;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.certificates.CertificateGenerator;
+import io.ecstream.config.certificates.Identity;
+import io.ecstream.config.certificates.TlsFiles;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,13 +2,13 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.Settings;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.config.Settings;
 import io.ecstream.server.wire.NodeMessage.KindCase;
 import java.time.Duration;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package io.ecstream.server.simulation;
 
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.NodeRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;

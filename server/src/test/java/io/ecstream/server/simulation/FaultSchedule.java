@@ -1,6 +1,6 @@
 package io.ecstream.server.simulation;
 
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.simulation.Scenario.Kind;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.ecstream.server.simulation;
 
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.sink.SinkRole;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,10 +1,10 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.sink.SinkRole;
 import io.grpc.Status;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.simulation.SubmittedRequest.Attempts;
 import io.ecstream.server.source.PreparedRequest;
 import io.ecstream.server.source.ProduceCall;

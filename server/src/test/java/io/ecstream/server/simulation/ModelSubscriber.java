@@ -1,12 +1,12 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.sink.SinkRole;
 import io.grpc.Status;
 

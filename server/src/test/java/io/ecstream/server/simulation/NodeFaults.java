@@ -1,6 +1,6 @@
 package io.ecstream.server.simulation;
 
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.simulation.SimulatedNetwork.Conditions;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.simulation.LoadedCluster.Figures;
 import java.time.Duration;
 import java.util.ArrayList;

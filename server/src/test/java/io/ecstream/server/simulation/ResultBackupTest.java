@@ -2,9 +2,9 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.storage.Disk;
 import java.io.IOException;
 import java.util.List;

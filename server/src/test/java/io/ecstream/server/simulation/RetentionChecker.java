@@ -1,8 +1,8 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;

@@ -1,14 +1,14 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.Settings;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.core.plan.Plan;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.config.Settings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.ecstream.server.simulation;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeRole;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.ecstream.server.simulation;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.files.FileLostException;
+import io.ecstream.files.FileLostException;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.storage.Disk;
 import java.io.EOFException;

@@ -1,6 +1,6 @@
 package io.ecstream.server.simulation;
 
-import io.ecstream.server.config.NodeConfig;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.server.controller.ControllerRole;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.runtime.FatalNodeException;

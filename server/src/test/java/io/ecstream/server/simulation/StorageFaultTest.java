@@ -3,11 +3,11 @@ package io.ecstream.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.simulation.Scenario.Kind;
 import io.ecstream.server.sink.SinkRole;

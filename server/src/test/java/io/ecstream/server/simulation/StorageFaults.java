@@ -1,8 +1,8 @@
 package io.ecstream.server.simulation;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.config.NodeRole;
 import io.ecstream.server.wire.NodeMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,10 +2,10 @@ package io.ecstream.server.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.config.Settings;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.Settings;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.server.runtime.Network;

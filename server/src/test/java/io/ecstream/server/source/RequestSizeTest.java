@@ -3,6 +3,7 @@ package io.ecstream.server.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
@@ -10,7 +11,6 @@ import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.server.config.JobDescriptions;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.wire.ProducerRange;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.files.FileLostException;
+import io.ecstream.files.FileLostException;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import java.io.EOFException;

@@ -7,13 +7,13 @@ import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.HostPort;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.HostPort;
-import io.ecstream.server.config.NodeConfig;
 import io.ecstream.server.runtime.Checksums;
-import io.ecstream.server.security.CertificateGenerator;
 import io.ecstream.server.wire.Handshake;
 import java.io.DataInputStream;
 import java.io.IOException;

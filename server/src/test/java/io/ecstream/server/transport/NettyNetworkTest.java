@@ -7,10 +7,10 @@ import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.ConfigException;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.security.CertificateGenerator;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.server.transport.NetworkNode.Delivery;
 import io.ecstream.server.wire.NodeMessage;
 import java.nio.file.Path;

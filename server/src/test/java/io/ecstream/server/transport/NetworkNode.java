@@ -1,7 +1,7 @@
 package io.ecstream.server.transport;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.config.ClusterConfig;
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.StoreRecord;
 import io.micrometer.core.instrument.MeterRegistry;

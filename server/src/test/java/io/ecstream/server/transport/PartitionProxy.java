@@ -1,6 +1,6 @@
 package io.ecstream.server.transport;
 
-import io.ecstream.server.config.HostPort;
+import io.ecstream.config.HostPort;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -2,12 +2,12 @@ package io.ecstream.server.transport;
 
 import static org.awaitility.Awaitility.await;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.Settings;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.config.NodeRole;
-import io.ecstream.server.config.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;

@@ -1,8 +1,8 @@
 package io.ecstream.server.transport;
 
-import io.ecstream.server.config.ClusterConfig;
-import io.ecstream.server.config.NodeConfig;
-import io.ecstream.server.security.CertificateGenerator;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;

@@ -1,0 +1,195 @@
+package io.ecstream.config;
+
+import io.ecstream.files.FileSync;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes {@code cluster.yaml}, which docs/configuration.md describes. */
+public final class ClusterConfigFile {
+  public static final List<String> DEFAULT_SUBSCRIPTIONS = List.of("default");
+
+  private static final int FORMAT_VERSION = 1;
+  private static final List<String> KEYS =
+      List.of(
+          "format_version",
+          "cluster_id",
+          "code",
+          "subscriptions",
+          "settings",
+          "tls_directory",
+          "allow_plaintext",
+          "job",
+          "nodes");
+  private static final List<String> NODE_KEYS =
+      List.of(
+          "id",
+          "role",
+          "group",
+          "address",
+          "api_address",
+          "raft_address",
+          "http_address",
+          "data_directory");
+
+  private ClusterConfigFile() {}
+
+  /**
+   * Reads and validates a configuration. Its paths are absolute.
+   *
+   * @throws ConfigException if the file is unreadable or invalid
+   */
+  public static ClusterConfig read(Path file) {
+    YamlMapping root = YamlValue.read(file).asMapping(KEYS);
+    YamlValue version = root.getRequired("format_version");
+    if (version.asInt() != FORMAT_VERSION) {
+      throw version.createError(
+          "this release reads version " + FORMAT_VERSION + ", found " + version.asInt());
+    }
+    YamlMapping code = root.getRequired("code").asMapping(List.of("data_pieces", "parity_pieces"));
+    ClusterConfig config =
+        new ClusterConfig(
+            root.getRequired("cluster_id").asText(),
+            JobFile.parseJob(root.getRequired("job")),
+            code.getRequired("data_pieces").asInt(),
+            code.getRequired("parity_pieces").asInt(),
+            root.getOptional("subscriptions")
+                .map(names -> names.asList().stream().map(YamlValue::asText).toList())
+                .filter(names -> !names.isEmpty())
+                .orElse(DEFAULT_SUBSCRIPTIONS),
+            root.getOptional("settings")
+                .map(ClusterConfigFile::parseSettings)
+                .orElse(Settings.DEFAULTS),
+            root.getOptional("tls_directory").map(YamlValue::asPath).orElse(null),
+            root.getRequired("nodes").asList().stream().map(ClusterConfigFile::parseNode).toList());
+    try {
+      ClusterConfigValidator.validate(config);
+    } catch (ConfigException e) {
+      throw new ConfigException(file + ": " + e.getMessage(), e);
+    }
+    boolean allowsPlaintext =
+        root.getOptional("allow_plaintext").map(YamlValue::asBoolean).orElse(false);
+    Optional<String> exposedAddress = findExposedPlaintextAddress(config);
+    if (exposedAddress.isPresent() && !allowsPlaintext) {
+      throw new ConfigException(
+          ("%s: %s is not a loopback address, so it requires mutual TLS: set tls_directory, or set"
+                  + " 'allow_plaintext: true' to run without encryption and authentication")
+              .formatted(file, exposedAddress.get()));
+    }
+    return config;
+  }
+
+  /**
+   * Validates {@code config} and replaces {@code file} atomically and durably. Paths below the
+   * file's directory are written relative to it, so that the directory can be moved. A
+   * configuration with non-loopback addresses and no TLS is written with {@code allow_plaintext}.
+   */
+  public static void write(ClusterConfig config, Path file) {
+    ClusterConfigValidator.validate(config);
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().normalize().getParent());
+    String text = YamlFormatter.format(toDocument(config, directory));
+    Path temporaryFile = directory.resolve(file.getFileName() + ".tmp");
+    try {
+      Files.writeString(temporaryFile, text);
+      FileSync.syncPath(temporaryFile);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      FileSync.syncPath(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Optional<String> findExposedPlaintextAddress(ClusterConfig config) {
+    if (config.tlsDirectory() != null) {
+      return Optional.empty();
+    }
+    return config.nodes().stream()
+        .flatMap(node -> node.getListenAddresses().stream())
+        .filter(address -> !HostPort.parse(address).isLoopback())
+        .findFirst();
+  }
+
+  private static Settings parseSettings(YamlValue mapping) {
+    Settings settings = Settings.DEFAULTS;
+    for (var entry : mapping.asMapping(SettingsFormat.KEYS).entries().entrySet()) {
+      Settings previous = settings;
+      YamlValue value = entry.getValue();
+      settings =
+          value.callWithLocation(
+              () -> SettingsFormat.applyValue(previous, entry.getKey(), value.asText()));
+    }
+    return settings;
+  }
+
+  private static NodeConfig parseNode(YamlValue value) {
+    YamlMapping node = value.asMapping(NODE_KEYS);
+    return new NodeConfig(
+        node.getRequired("id").asText(),
+        node.getRequired("role").asEnum(NodeRole.class),
+        parseAddress(node.getRequired("address")),
+        parseOptionalAddress(node, "api_address"),
+        parseOptionalAddress(node, "raft_address"),
+        parseOptionalAddress(node, "http_address"),
+        node.getRequired("data_directory").asPath(),
+        node.getOptional("group").map(YamlValue::asInt).orElse(null));
+  }
+
+  private static @Nullable String parseOptionalAddress(YamlMapping node, String key) {
+    return node.getOptional(key).map(ClusterConfigFile::parseAddress).orElse(null);
+  }
+
+  private static String parseAddress(YamlValue value) {
+    return value.callWithLocation(() -> HostPort.parse(value.asText()).toString());
+  }
+
+  private static Map<String, Object> toDocument(ClusterConfig config, Path directory) {
+    Map<String, Object> code = new LinkedHashMap<>();
+    code.put("data_pieces", config.dataPieceCount());
+    code.put("parity_pieces", config.parityPieceCount());
+    Map<String, Object> document = new LinkedHashMap<>();
+    document.put("format_version", FORMAT_VERSION);
+    document.put("cluster_id", config.clusterId());
+    document.put("code", code);
+    document.put("subscriptions", config.subscriptions());
+    document.put("settings", SettingsFormat.toDocument(config.settings()));
+    if (config.tlsDirectory() != null) {
+      document.put("tls_directory", formatPath(config.tlsDirectory(), directory));
+    }
+    if (findExposedPlaintextAddress(config).isPresent()) {
+      document.put("allow_plaintext", true);
+    }
+    document.put("job", JobFile.toDocument(config.job()));
+    document.put("nodes", config.nodes().stream().map(node -> toEntry(node, directory)).toList());
+    return document;
+  }
+
+  private static Map<String, @Nullable Object> toEntry(NodeConfig node, Path directory) {
+    Map<String, @Nullable Object> entry = new LinkedHashMap<>();
+    entry.put("id", node.id());
+    entry.put("role", EnumNames.format(node.role()));
+    entry.put("group", node.group());
+    entry.put("address", node.address());
+    entry.put("api_address", node.apiAddress());
+    entry.put("raft_address", node.raftAddress());
+    entry.put("http_address", node.httpAddress());
+    entry.put("data_directory", formatPath(node.dataDirectory(), directory));
+    entry.values().removeIf(Objects::isNull);
+    return entry;
+  }
+
+  private static String formatPath(Path path, Path directory) {
+    Path absolutePath = path.toAbsolutePath().normalize();
+    if (!absolutePath.startsWith(directory)) {
+      return absolutePath.toString();
+    }
+    return absolutePath.equals(directory) ? "." : directory.relativize(absolutePath).toString();
+  }
+}

@@ -1,0 +1,33 @@
+package io.ecstream.config;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.protocol.v1.JobDescription;
+
+/** Converts a job to its message in the public API. */
+public final class JobDescriptions {
+  /** This many of the longest stream names and 4 MiB of features fit the API's 8 MiB message. */
+  private static final int MAX_REQUEST_EVENTS = 3800;
+
+  private JobDescriptions() {}
+
+  /** Returns what clients need to know of {@code job}. */
+  public static JobDescription describeJob(Job job) {
+    JobDescription.Builder description =
+        JobDescription.newBuilder()
+            .setMaxRequestEvents(Math.min(job.getBatchEventLimit(), MAX_REQUEST_EVENTS))
+            .setLoss(
+                switch (job.loss()) {
+                  case LOGISTIC -> JobDescription.Loss.LOSS_LOGISTIC;
+                  case SQUARED -> JobDescription.Loss.LOSS_SQUARED;
+                });
+    for (Feature feature : job.features()) {
+      description
+          .addFeaturesBuilder()
+          .setName(feature.name())
+          .setOffset(feature.offset())
+          .setScale(feature.scale());
+    }
+    return description.build();
+  }
+}

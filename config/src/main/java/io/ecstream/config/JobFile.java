@@ -1,0 +1,122 @@
+package io.ecstream.config;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Loss;
+import io.ecstream.core.model.OptimizerSettings;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads and formats job files, which docs/configuration.md describes. */
+public final class JobFile {
+  private JobFile() {}
+
+  /**
+   * Reads a job from YAML or JSON.
+   *
+   * @throws ConfigException if the file is unreadable or invalid
+   */
+  public static Job read(Path file) {
+    return parseJob(YamlValue.read(file));
+  }
+
+  /** Returns YAML that {@link #read} parses to an equal job. */
+  public static String format(Job job) {
+    return YamlFormatter.format(toDocument(job));
+  }
+
+  static Job parseJob(YamlValue value) {
+    YamlMapping job =
+        value.asMapping(List.of("features", "loss", "initial_model", "optimizer", "batch"));
+    List<Feature> features =
+        job.getRequired("features").asList().stream().map(JobFile::parseFeature).toList();
+    Loss loss = job.getOptional("loss").map(name -> name.asEnum(Loss.class)).orElse(Loss.LOGISTIC);
+    Optional<YamlMapping> model =
+        job.getOptional("initial_model").map(v -> v.asMapping(List.of("intercept", "weights")));
+    double intercept = model.map(mapping -> mapping.getDouble("intercept", 0)).orElse(0.0);
+    List<Double> weights =
+        model
+            .flatMap(mapping -> mapping.getOptional("weights"))
+            .map(list -> list.asList().stream().map(YamlValue::asFiniteDouble).toList())
+            .orElse(Collections.nCopies(features.size(), 0.0));
+    OptimizerSettings optimizer =
+        job.getOptional("optimizer")
+            .map(JobFile::parseOptimizer)
+            .orElse(OptimizerSettings.DEFAULTS);
+    int maxBatchEvents =
+        job.getOptional("batch")
+            .flatMap(batch -> batch.asMapping(List.of("max_events")).getOptional("max_events"))
+            .map(YamlValue::asInt)
+            .orElse(Job.DEFAULT_MAX_BATCH_EVENTS);
+    return value.callWithLocation(
+        () -> new Job(features, weights, intercept, loss, optimizer, maxBatchEvents));
+  }
+
+  private static Feature parseFeature(YamlValue value) {
+    YamlMapping feature = value.asMapping(List.of("name", "offset", "scale"));
+    return value.callWithLocation(
+        () ->
+            new Feature(
+                feature.getRequired("name").asText(),
+                feature.getDouble("offset", 0),
+                feature.getDouble("scale", 1)));
+  }
+
+  private static OptimizerSettings parseOptimizer(YamlValue value) {
+    YamlMapping optimizer =
+        value.asMapping(List.of("type", "learning_rate", "l1", "l2", "gradient_clip"));
+    OptimizerSettings defaults = OptimizerSettings.DEFAULTS;
+    OptimizerSettings.Type type =
+        optimizer
+            .getOptional("type")
+            .map(name -> name.asEnum(OptimizerSettings.Type.class))
+            .orElse(defaults.type());
+    return value.callWithLocation(
+        () ->
+            new OptimizerSettings(
+                type,
+                optimizer.getDouble("learning_rate", type.getDefaultLearningRate()),
+                optimizer.getDouble("l1", defaults.l1()),
+                optimizer.getDouble("l2", defaults.l2()),
+                optimizer.getDouble("gradient_clip", defaults.gradientClip())));
+  }
+
+  static Map<String, Object> toDocument(Job job) {
+    Map<String, Object> document = new LinkedHashMap<>();
+    document.put("features", job.features().stream().map(JobFile::toEntry).toList());
+    document.put("loss", EnumNames.format(job.loss()));
+    Double zero = 0.0;
+    if (!zero.equals(job.initialIntercept())
+        || !job.initialWeights().stream().allMatch(zero::equals)) {
+      Map<String, Object> model = new LinkedHashMap<>();
+      model.put("intercept", job.initialIntercept());
+      model.put("weights", job.initialWeights());
+      document.put("initial_model", model);
+    }
+    document.put("optimizer", toEntry(job.optimizer()));
+    document.put("batch", Map.of("max_events", job.maxBatchEvents()));
+    return document;
+  }
+
+  private static Map<String, Object> toEntry(Feature feature) {
+    Map<String, Object> entry = new LinkedHashMap<>();
+    entry.put("name", feature.name());
+    entry.put("offset", feature.offset());
+    entry.put("scale", feature.scale());
+    return entry;
+  }
+
+  private static Map<String, Object> toEntry(OptimizerSettings optimizer) {
+    Map<String, Object> entry = new LinkedHashMap<>();
+    entry.put("type", EnumNames.format(optimizer.type()));
+    entry.put("learning_rate", optimizer.learningRate());
+    entry.put("l1", optimizer.l1());
+    entry.put("l2", optimizer.l2());
+    entry.put("gradient_clip", optimizer.gradientClip());
+    return entry;
+  }
+}

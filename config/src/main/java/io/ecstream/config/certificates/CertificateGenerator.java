@@ -1,0 +1,80 @@
+package io.ecstream.config.certificates;
+
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ConfigException;
+import io.ecstream.config.HostPort;
+import io.ecstream.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Fills the {@code tls_directory} of a cluster. */
+public final class CertificateGenerator {
+  private CertificateGenerator() {}
+
+  /**
+   * Creates the certificate authority if it is absent, and a certificate and key for each node,
+   * {@code client} and {@code admin} that has no certificate. Existing certificates are kept.
+   *
+   * @throws ConfigException if a certificate is missing and so is the key of the authority
+   */
+  public static void writeCertificates(ClusterConfig config) {
+    Path directory = config.tlsDirectory();
+    if (directory == null) {
+      throw new ConfigException("cannot write certificates: tls_directory is not set");
+    }
+    Map<Identity, List<String>> missingIdentities = listIdentitiesWithHosts(config);
+    missingIdentities
+        .keySet()
+        .removeIf(
+            identity ->
+                Files.exists(TlsFiles.locate(directory, identity.name()).certificateFile()));
+    if (missingIdentities.isEmpty()) {
+      return;
+    }
+    try {
+      Files.createDirectories(directory);
+      CertificateAuthority authority = openAuthority(directory, config.clusterId());
+      for (Map.Entry<Identity, List<String>> entry : missingIdentities.entrySet()) {
+        authority
+            .issueCredential(entry.getKey(), entry.getValue())
+            .write(TlsFiles.locate(directory, entry.getKey().name()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write certificates to " + directory + ": " + e, e);
+    }
+  }
+
+  private static Map<Identity, List<String>> listIdentitiesWithHosts(ClusterConfig config) {
+    Map<Identity, List<String>> identities = new LinkedHashMap<>();
+    identities.put(Identity.CLIENT, List.of());
+    identities.put(Identity.ADMIN, List.of());
+    for (NodeConfig node : config.nodes()) {
+      identities.put(
+          Identity.forNode(node.id()),
+          node.getListenAddresses().stream()
+              .map(address -> HostPort.parse(address).host())
+              .distinct()
+              .toList());
+    }
+    return identities;
+  }
+
+  private static CertificateAuthority openAuthority(Path directory, String clusterId)
+      throws IOException {
+    TlsFiles files = TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME);
+    if (!Files.exists(files.certificateFile())) {
+      CertificateAuthority.createRootCredential(clusterId).write(files);
+    } else if (!Files.exists(files.keyFile())) {
+      throw new ConfigException(
+          "cannot sign new certificates without "
+              + files.keyFile()
+              + ": restore it, or run this command on the machine that has it");
+    }
+    return new CertificateAuthority(Credential.read(files));
+  }
+}

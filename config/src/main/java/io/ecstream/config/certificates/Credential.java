@@ -1,0 +1,96 @@
+package io.ecstream.config.certificates;
+
+import io.ecstream.config.ConfigException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A certificate chain with its private key, and their PEM files. Only JDK classes parse them,
+ * because loading BouncyCastle would cost every processor a second of CPU time.
+ */
+public record Credential(List<X509Certificate> chain, PrivateKey key) {
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
+  private static final int PEM_LINE_LENGTH = 64;
+
+  /** Throws {@link ConfigException} if a file is missing or invalid. */
+  public static Credential read(TlsFiles files) {
+    List<X509Certificate> chain = readCertificates(files.certificateFile());
+    String algorithm = chain.getFirst().getPublicKey().getAlgorithm();
+    return new Credential(chain, readKey(files.keyFile(), algorithm));
+  }
+
+  /** Returns at least one certificate, or throws {@link ConfigException}. */
+  public static List<X509Certificate> readCertificates(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      List<X509Certificate> certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (certificates.isEmpty()) {
+        throw new CertificateException("the file is empty");
+      }
+      return certificates;
+    } catch (IOException | CertificateException e) {
+      throw createReadError(file, e);
+    }
+  }
+
+  private static PrivateKey readKey(Path file, String algorithm) {
+    try {
+      Matcher pem = KEY_PATTERN.matcher(Files.readString(file));
+      if (!pem.find()) {
+        throw new GeneralSecurityException("expected an unencrypted PKCS#8 key");
+      }
+      return KeyFactory.getInstance(algorithm)
+          .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw createReadError(file, e);
+    }
+  }
+
+  private static ConfigException createReadError(Path file, Exception cause) {
+    return new ConfigException(
+        "cannot read %s (%s): copy it from the tls_directory that 'ecstream cluster init' wrote"
+            .formatted(file, cause),
+        cause);
+  }
+
+  /** Writes the certificate last, so that its presence implies a complete key file. */
+  void write(TlsFiles files) throws IOException {
+    Files.deleteIfExists(files.keyFile());
+    Files.createFile(
+        files.keyFile(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(files.keyFile(), formatPem("PRIVATE KEY", key.getEncoded()));
+    StringBuilder certificates = new StringBuilder();
+    try {
+      for (X509Certificate certificate : chain) {
+        certificates.append(formatPem("CERTIFICATE", certificate.getEncoded()));
+      }
+    } catch (CertificateEncodingException e) {
+      throw new IOException(e);
+    }
+    Files.writeString(files.certificateFile(), certificates);
+  }
+
+  private static String formatPem(String label, byte[] content) {
+    String body = Base64.getMimeEncoder(PEM_LINE_LENGTH, new byte[] {'\n'}).encodeToString(content);
+    return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
+  }
+}

@@ -1,0 +1,24 @@
+package io.ecstream.config.certificates;
+
+import io.ecstream.config.ClusterConfig;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** The PEM files of one identity in a {@code tls_directory}. Keys are unencrypted PKCS#8. */
+public record TlsFiles(Path authorityFile, Path certificateFile, Path keyFile) {
+  static final String AUTHORITY_NAME = "ca";
+
+  /** Returns the files of {@code name}: a node id, {@code client} or {@code admin}. */
+  public static TlsFiles locate(Path tlsDirectory, String name) {
+    return new TlsFiles(
+        tlsDirectory.resolve(AUTHORITY_NAME + ".pem"),
+        tlsDirectory.resolve(name + ".pem"),
+        tlsDirectory.resolve(name + ".key"));
+  }
+
+  /** Returns the files of {@code name} in the cluster's directory, or null if it has no TLS. */
+  public static @Nullable TlsFiles findFiles(ClusterConfig config, String name) {
+    Path tlsDirectory = config.tlsDirectory();
+    return tlsDirectory == null ? null : locate(tlsDirectory, name);
+  }
+}

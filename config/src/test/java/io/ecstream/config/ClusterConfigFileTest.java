@@ -1,0 +1,130 @@
+package io.ecstream.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ecstream.core.plan.Plan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterConfigFileTest {
+  private static final String VALID_TEXT =
+      """
+      format_version: 1
+      cluster_id: test
+      code: {data_pieces: 1, parity_pieces: 1}
+      settings: {backlog.max_bytes: 64MiB, plan: coded}
+      job: {features: [{name: a}]}
+      nodes:
+        - {id: c0, role: controller, address: 'localhost:1', raft_address: 'localhost:2', data_directory: c0}
+        - {id: c1, role: controller, address: 'localhost:3', raft_address: 'localhost:4', data_directory: c1}
+        - {id: c2, role: controller, address: 'localhost:5', raft_address: 'localhost:6', data_directory: c2}
+        - {id: s0, role: source, address: '[::1]:7', api_address: '[::1]:8', data_directory: data/s0}
+        - {id: s1, role: source, address: 'localhost:9', api_address: 'localhost:10', data_directory: /var/s1}
+        - {id: k0, role: sink, address: 'localhost:11', api_address: 'localhost:12', data_directory: k0}
+        - {id: k1, role: sink, address: 'localhost:13', api_address: 'localhost:14', data_directory: k1}
+        - {id: p0, role: processor, group: 0, address: '127.0.0.2:15', data_directory: p0}
+        - {id: p1, role: processor, group: 0, address: '127.0.0.2:16', data_directory: p1}
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void resolvesPathsAgainstTheFileAndAppliesDefaults() throws IOException {
+    ClusterConfig config = readConfig(VALID_TEXT);
+
+    assertThat(config.getNode("s0").dataDirectory()).isEqualTo(directory.resolve("data/s0"));
+    assertThat(config.getNode("s1").dataDirectory()).isEqualTo(Path.of("/var/s1"));
+    assertThat(config.subscriptions()).containsExactly("default");
+    assertThat(config.settings().maxBacklogBytes()).isEqualTo(64 << 20);
+    assertThat(config.settings().plan()).isEqualTo(Plan.CODED);
+    assertThat(config.settings().maxHedgeDelay()).isEqualTo(Settings.DEFAULTS.maxHedgeDelay());
+  }
+
+  @Test
+  void writesAFileThatReadsBackEqualAndCanBeMoved() throws IOException {
+    ClusterConfig config = readConfig(VALID_TEXT + "tls_directory: tls\nsubscriptions: [a, 'no']");
+    Path file = directory.resolve("written.yaml");
+
+    ClusterConfigFile.write(config, file);
+
+    assertThat(ClusterConfigFile.read(file)).isEqualTo(config);
+    Path otherDirectory = Files.createDirectory(directory.resolve("other"));
+    ClusterConfig moved =
+        ClusterConfigFile.read(Files.move(file, otherDirectory.resolve("c.yaml")));
+    assertThat(moved.tlsDirectory()).isEqualTo(otherDirectory.resolve("tls"));
+    assertThat(moved.getNode("s0").dataDirectory()).isEqualTo(otherDirectory.resolve("data/s0"));
+    assertThat(moved.getNode("s1").dataDirectory()).isEqualTo(Path.of("/var/s1"));
+  }
+
+  @Test
+  void requiresTlsBeyondLoopbackUnlessPlaintextIsAllowed() throws IOException {
+    String text = VALID_TEXT.replace("localhost:12", "sink.example:12");
+
+    assertThatThrownBy(() -> readConfig(text))
+        .hasMessageContaining("sink.example:12 is not a loopback address");
+    assertThatThrownBy(() -> readConfig(text + "allow_plaintext: false"))
+        .hasMessageContaining("requires mutual TLS");
+    assertThat(readConfig(text + "tls_directory: tls").tlsDirectory()).isNotNull();
+    assertThat(readConfig(text + "allow_plaintext: true").tlsDirectory()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          format_version: 1 | format_version: 2  | line 1: format_version: this release reads version 1
+          data_pieces: 1    | data_pieces: 17    | code 17+1 is not supported
+          parity_pieces: 1  | parity_pieces: 5   | code 1+5 is not supported
+          parity_pieces: 1  | parity_pieces: 2   | group 0 has 2 processors, but code 1+2 needs 3
+          id: p1            | id: p0             | node id 'p0' is used twice
+          id: p1            | id: ../p1          | node id '../p1' must be
+          id: p1            | id: admin          | node id 'admin' is reserved
+          127.0.0.2:16      | 127.0.0.2:15       | 127.0.0.2:15 is used twice
+          127.0.0.2:16      | 127.0.0.2          | line 15: nodes[8].address: expected host:port
+          127.0.0.2:16      | 127.0.0.2:70000    | port from 1 to 65535
+          directory: p1     | directory: p0      | belongs to another node
+          "group: 0,"       | ""                 | a processor must have the key group
+          - {id: c2         | "# "               | exactly 3 controllers, found 2
+          - {id: s1         | "# "               | at least 2 sources, found 1
+          - {id: k1         | "# "               | exactly 2 sinks, found 1
+          - {id: p          | "# "               | at least one group
+          64MiB             | 1000               | backlog.max_bytes is 1000, but must be at least 144000
+          plan: coded       | plan: fast         | line 4: settings.plan: expected one of coded
+          plan: coded       | plans: coded       | line 4: settings: unknown key 'plans'
+          {name: a}         | {nam: a}           | line 5: job.features[0]: unknown key 'nam'
+          """)
+  void refusesAnInvalidConfiguration(String original, String replacement, String expectedMessage) {
+    assertThatThrownBy(() -> readConfig(VALID_TEXT.replace(original, replacement)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("cluster.yaml")
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void appliesSettingAssignments() {
+    Settings settings =
+        SettingsFormat.applyAssignments(
+            Settings.DEFAULTS, List.of("backlog.max_bytes=3GiB", "hedge.max_delay_ms=7"));
+
+    assertThat(settings.maxBacklogBytes()).isEqualTo(3L << 30);
+    assertThat(settings.maxHedgeDelay()).isEqualTo(Duration.ofMillis(7));
+    for (String invalid : List.of("plan", "x=1", "backlog.max_bytes=99999999TiB")) {
+      assertThatThrownBy(() -> SettingsFormat.applyAssignments(settings, List.of(invalid)))
+          .hasMessageStartingWith("setting '" + invalid + "'");
+    }
+  }
+
+  private ClusterConfig readConfig(String text) throws IOException {
+    return ClusterConfigFile.read(Files.writeString(directory.resolve("cluster.yaml"), text));
+  }
+}

@@ -1,0 +1,145 @@
+package io.ecstream.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Loss;
+import io.ecstream.core.model.OptimizerSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JobFileTest {
+  @TempDir Path directory;
+
+  @Test
+  void appliesDefaultsToEverythingButFeatures() throws IOException {
+    assertThat(readJob("features: [{name: distance}]"))
+        .isEqualTo(Job.withDefaults(List.of(new Feature("distance", 0, 1))));
+  }
+
+  @Test
+  void defaultsTheLearningRateByOptimizer() throws IOException {
+    for (String type : List.of("adagrad", "ftrl")) {
+      Job job = readJob("{features: [{name: x}], optimizer: {type: " + type + "}}");
+      assertThat(job.optimizer().learningRate()).isEqualTo(0.1);
+    }
+  }
+
+  @Test
+  void readsEveryKey() throws IOException {
+    Job job =
+        readJob(
+            """
+            features:
+              - {name: distance_km, offset: 815.4, scale: 879}
+            loss: squared
+            initial_model: {intercept: -1.2, weights: [0.3]}
+            optimizer: {type: ftrl, learning_rate: 1e-3, l1: 0.5, l2: 0.25, gradient_clip: 10}
+            batch: {max_events: 64}
+            """);
+
+    assertThat(job)
+        .isEqualTo(
+            new Job(
+                List.of(new Feature("distance_km", 815.4, 879)),
+                List.of(0.3),
+                -1.2,
+                Loss.SQUARED,
+                new OptimizerSettings(OptimizerSettings.Type.FTRL, 1e-3, 0.5, 0.25, 10),
+                64));
+  }
+
+  @Test
+  void readsJsonWithByteOrderMark() throws IOException {
+    assertThat(readJob("\uFEFF{\"features\":[{\"name\":\"a\",\"scale\":2E3}]}").features())
+        .containsExactly(new Feature("a", 0, 2000));
+  }
+
+  @Test
+  void readsJsonIndentedWithTabs() throws IOException {
+    assertThat(readJob("{\n\t\"features\": [\n\t\t{\"name\": \"a\"}\n\t]\n}\n").features())
+        .containsExactly(new Feature("a", 0, 1));
+  }
+
+  @Test
+  void roundTripsEveryBitAndAmbiguousNames() throws IOException {
+    List<Feature> features = new ArrayList<>();
+    for (String name : List.of("no", "1e3", "null", "a: b", "x #y", "größe", "[1]", "it's", "~")) {
+      features.add(new Feature(name, -0.0, Double.MIN_VALUE));
+    }
+    Random random = new Random(1);
+    while (features.size() < 1000) {
+      double value = Double.longBitsToDouble(random.nextLong());
+      if (Double.isFinite(value)) {
+        features.add(new Feature("f" + features.size(), value, value));
+      }
+    }
+    List<Double> weights = random.doubles(features.size()).boxed().toList();
+    Job job = new Job(features, weights, -0.0, Loss.LOGISTIC, OptimizerSettings.DEFAULTS, 500);
+
+    assertThat(readJob(JobFile.format(job))).isEqualTo(job);
+  }
+
+  @Test
+  void formatsScalarsSoThatYaml11ParsersResolveTheirTypes() {
+    String text = JobFile.format(Job.withDefaults(List.of(new Feature("no", 1e-7, 1e10))));
+
+    assertThat(text).contains("{name: 'no', offset: 1.0e-7, scale: 1.0e+10}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          optimiser: {}                  | line 2: unknown key 'optimiser'; expected one of features,
+          optimizer: {rate: 1}           | line 2: optimizer: unknown key 'rate'
+          optimizer: {type: adam}        | line 2: optimizer.type: expected one of sgd, adagrad, ftrl
+          optimizer: {l2: .nan}          | line 2: optimizer.l2: expected a finite number
+          optimizer: {l2: 1e999}         | line 2: optimizer.l2: 1e999 is outside the float64 range
+          optimizer: {l2: 1f}            | found '1f'
+          optimizer: {learning_rate: -1} | learning_rate
+          initial_model: {weights: [1, 2]} | weights
+          batch: {max_events: 1.5}       | line 2: batch.max_events: expected a 32-bit integer
+          batch: 5                       | line 2: batch: expected a mapping
+          features: []                   | line 2: duplicate key 'features'
+          loss: ]                        | line 2: invalid YAML
+          """)
+  void namesTheKeyAndLineOfAnError(String secondLine, String expectedMessage) {
+    assertThatThrownBy(() -> readJob("features: [{name: a}]\n" + secondLine))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("job.yaml")
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesZeroScaleAtItsLine() {
+    assertThatThrownBy(() -> readJob("features:\n- {name: a}\n- {name: b, scale: 0}"))
+        .hasMessageContaining("line 3: features[1]")
+        .hasMessageContaining("scale");
+  }
+
+  @Test
+  void refusesMissingAndEmptyFiles() {
+    assertThatThrownBy(() -> JobFile.read(directory.resolve("absent.yaml")))
+        .hasMessageEndingWith("absent.yaml: no such file");
+    assertThatThrownBy(() -> readJob("")).hasMessageEndingWith("the file is empty");
+    assertThatThrownBy(() -> readJob("loss: squared"))
+        .hasMessageContaining("missing key 'features'");
+  }
+
+  private Job readJob(String text) throws IOException {
+    return JobFile.read(Files.writeString(directory.resolve("job.yaml"), text));
+  }
+}

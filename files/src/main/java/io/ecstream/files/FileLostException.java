@@ -1,0 +1,12 @@
+package io.ecstream.files;
+
+import java.io.IOException;
+
+/** A file in use was deleted, replaced or truncated, so a restart would not find its data. */
+public final class FileLostException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  public FileLostException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,17 @@
+package io.ecstream.files;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** Syncs a file or directory that is not open. */
+public final class FileSync {
+  private FileSync() {}
+
+  /** Makes the content of a file, or the entries of a directory, survive power loss. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(/* metaData= */ true);
+    }
+  }
+}

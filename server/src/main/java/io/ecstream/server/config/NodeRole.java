@@ -1,9 +1,0 @@
-package io.ecstream.server.config;
-
-/** The role of a node; lower case in files. */
-public enum NodeRole {
-  CONTROLLER,
-  SOURCE,
-  PROCESSOR,
-  SINK
-}

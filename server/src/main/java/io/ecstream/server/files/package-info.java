@@ -1,2 +1,0 @@
-/** Durability of ordinary files, for the configuration, the storage and the commands. */
-package io.ecstream.server.files;
