@@ -14,6 +14,11 @@ import java.util.function.Function;
 
 /** Operations on {@link EventColumns} whose column lengths are consistent. */
 public final class Columns {
+  private static final ByteString DEFAULT_SAMPLE_WEIGHT = encodeDouble(1);
+  private static final ByteString NO_SERVED_PREDICTION = encodeDouble(Double.NaN);
+  private static final ByteString NO_TEXT_ID_LENGTH =
+      ByteString.copyFrom(new byte[Character.BYTES]);
+
   private Columns() {}
 
   /** Returns a read-only little-endian view of {@code column}; a concatenation is copied. */
@@ -48,7 +53,7 @@ public final class Columns {
 
   /**
    * Returns {@code rowCount} events from {@code firstRow}, sharing the bytes of {@code events}. An
-   * empty {@code sample_weights} or {@code features} column stays empty.
+   * empty column stays empty.
    */
   public static EventColumns sliceEvents(EventColumns events, int firstRow, int rowCount) {
     int eventCount = countEvents(events);
@@ -56,41 +61,49 @@ public final class Columns {
     if (rowCount == eventCount) {
       return events;
     }
-    return sliceRows(events, firstRow, rowCount, countNameBytes(events, 0, firstRow));
+    EventColumns skipped = sliceRows(events, 0, firstRow, 0, 0);
+    return sliceRows(
+        events, firstRow, rowCount, skipped.getStreamNames().size(), skipped.getTextIds().size());
   }
 
   /** Cuts {@code events} into consecutive slices of at most {@code maxRowCount} events. */
   public static List<EventColumns> splitEvents(EventColumns events, int maxRowCount) {
     int eventCount = countEvents(events);
     List<EventColumns> slices = new ArrayList<>();
-    int namePosition = 0;
+    int nameOffset = 0;
+    int textIdOffset = 0;
     for (int firstRow = 0; firstRow < eventCount; firstRow += maxRowCount) {
       int rowCount = Math.min(maxRowCount, eventCount - firstRow);
-      EventColumns slice = sliceRows(events, firstRow, rowCount, namePosition);
+      EventColumns slice = sliceRows(events, firstRow, rowCount, nameOffset, textIdOffset);
       slices.add(slice);
-      namePosition += slice.getStreamNames().size();
+      nameOffset += slice.getStreamNames().size();
+      textIdOffset += slice.getTextIds().size();
     }
     return slices;
   }
 
   /**
-   * Returns the events of {@code parts} in order, sharing their bytes. If only some parts have
-   * sample weights, the others get 1.
+   * Returns the events of {@code parts} in order, sharing their bytes. If only some parts have an
+   * optional column, the others get its default value.
    */
   public static EventColumns concatenateEvents(List<EventColumns> parts) {
     if (parts.size() == 1) {
       return parts.get(0);
     }
-    boolean hasSampleWeights = parts.stream().anyMatch(part -> !part.getSampleWeights().isEmpty());
+
     return EventColumns.newBuilder()
         .setStreamLengths(concatenateColumn(parts, EventColumns::getStreamLengths))
         .setStreamNames(concatenateColumn(parts, EventColumns::getStreamNames))
         .setEventIds(concatenateColumn(parts, EventColumns::getEventIds))
         .setLabels(concatenateColumn(parts, EventColumns::getLabels))
         .setSampleWeights(
-            hasSampleWeights
-                ? concatenateColumn(parts, Columns::getExplicitSampleWeights)
-                : ByteString.EMPTY)
+            concatenateOptionalColumn(parts, EventColumns::getSampleWeights, DEFAULT_SAMPLE_WEIGHT))
+        .setTextIdLengths(
+            concatenateOptionalColumn(parts, EventColumns::getTextIdLengths, NO_TEXT_ID_LENGTH))
+        .setTextIds(concatenateColumn(parts, EventColumns::getTextIds))
+        .setServedPredictions(
+            concatenateOptionalColumn(
+                parts, EventColumns::getServedPredictions, NO_SERVED_PREDICTION))
         .setFeatures(concatenateColumn(parts, EventColumns::getFeatures))
         .build();
   }
@@ -109,28 +122,32 @@ public final class Columns {
         .build();
   }
 
-  /** Returns the total length of the stream names of {@code rowCount} events. */
-  private static int countNameBytes(EventColumns events, int firstRow, int rowCount) {
-    ByteBuffer lengths = viewColumn(events.getStreamLengths());
-    int byteCount = 0;
-    for (int row = firstRow; row < firstRow + rowCount; row++) {
-      byteCount += lengths.getChar(row * Character.BYTES);
+  /** Returns the sum of a column of uint16 lengths. */
+  static long sumLengths(ByteString lengthColumn) {
+    ByteBuffer lengths = viewColumn(lengthColumn);
+    long byteCount = 0;
+    for (int offset = 0; offset < lengths.limit(); offset += Character.BYTES) {
+      byteCount += lengths.getChar(offset);
     }
     return byteCount;
   }
 
   private static EventColumns sliceRows(
-      EventColumns events, int firstRow, int rowCount, int namePosition) {
+      EventColumns events, int firstRow, int rowCount, int nameOffset, int textIdOffset) {
     int eventCount = countEvents(events);
     Function<ByteString, ByteString> sliceColumn =
         column -> {
           int rowBytes = column.size() / eventCount;
           return column.substring(firstRow * rowBytes, (firstRow + rowCount) * rowBytes);
         };
-    int nameEnd = namePosition + countNameBytes(events, firstRow, rowCount);
+    ByteString streamLengths = sliceColumn.apply(events.getStreamLengths());
+    ByteString textIdLengths = sliceColumn.apply(events.getTextIdLengths());
     return EventColumns.newBuilder()
-        .setStreamLengths(sliceColumn.apply(events.getStreamLengths()))
-        .setStreamNames(events.getStreamNames().substring(namePosition, nameEnd))
+        .setStreamLengths(streamLengths)
+        .setStreamNames(sliceText(events.getStreamNames(), nameOffset, streamLengths))
+        .setTextIdLengths(textIdLengths)
+        .setTextIds(sliceText(events.getTextIds(), textIdOffset, textIdLengths))
+        .setServedPredictions(sliceColumn.apply(events.getServedPredictions()))
         .setEventIds(sliceColumn.apply(events.getEventIds()))
         .setLabels(sliceColumn.apply(events.getLabels()))
         .setSampleWeights(sliceColumn.apply(events.getSampleWeights()))
@@ -144,15 +161,35 @@ public final class Columns {
     return ByteString.copyFrom(parts.stream().map(getColumn).toList());
   }
 
-  private static ByteString getExplicitSampleWeights(EventColumns events) {
-    if (!events.getSampleWeights().isEmpty()) {
-      return events.getSampleWeights();
+  private static ByteString concatenateOptionalColumn(
+      List<EventColumns> parts,
+      Function<EventColumns, ByteString> getColumn,
+      ByteString defaultValue) {
+    if (parts.stream().map(getColumn).allMatch(ByteString::isEmpty)) {
+      return ByteString.EMPTY;
     }
-    byte[] column = new byte[countEvents(events) * Double.BYTES];
-    ByteBuffer buffer = ByteBuffer.wrap(column).order(ByteOrder.LITTLE_ENDIAN);
-    while (buffer.hasRemaining()) {
-      buffer.putDouble(1);
+    return concatenateColumn(
+        parts,
+        part ->
+            getColumn.apply(part).isEmpty()
+                ? repeatValue(defaultValue, countEvents(part))
+                : getColumn.apply(part));
+  }
+
+  private static ByteString sliceText(ByteString text, int offset, ByteString lengths) {
+    return text.substring(offset, Math.toIntExact(offset + sumLengths(lengths)));
+  }
+
+  private static ByteString repeatValue(ByteString value, int count) {
+    ByteBuffer column = ByteBuffer.allocate(count * value.size());
+    while (column.hasRemaining()) {
+      value.copyTo(column);
     }
-    return UnsafeByteOperations.unsafeWrap(column);
+    return UnsafeByteOperations.unsafeWrap(column.array());
+  }
+
+  private static ByteString encodeDouble(double value) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(Double.BYTES).order(ByteOrder.LITTLE_ENDIAN).putDouble(0, value));
   }
 }

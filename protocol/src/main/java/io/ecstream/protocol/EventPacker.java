@@ -14,21 +14,23 @@ import java.util.function.Supplier;
 
 /** Converts between {@link EventColumns} and {@link PackedEvents}, without losing a bit. */
 public final class EventPacker {
-  /** The most bytes that the stream names of one request may have when they are unpacked. */
-  public static final int MAX_REQUEST_STREAM_BYTES = 8 << 20;
+  /** The most bytes that a text column of one request may have when it is unpacked. */
+  public static final int MAX_REQUEST_TEXT_BYTES = 8 << 20;
 
   private EventPacker() {}
 
   /** Packs events whose column lengths are consistent. An empty column stays empty. */
   public static PackedEvents packEvents(EventColumns events) {
     int eventCount = Columns.countEvents(events);
-    TextColumn streams =
-        new TextColumn(
-            events.getStreamLengths().asReadOnlyByteBuffer(),
-            events.getStreamNames().asReadOnlyByteBuffer());
+
     return PackedEvents.newBuilder()
         .setEventCount(eventCount)
-        .setStreams(UnsafeByteOperations.unsafeWrap(TextColumnCodec.packColumn(streams)))
+        .setStreams(packText(events.getStreamLengths(), events.getStreamNames()))
+        .setTextIds(
+            events.getTextIds().isEmpty()
+                ? ByteString.EMPTY
+                : packText(events.getTextIdLengths(), events.getTextIds()))
+        .setServedPredictions(packMatrix(events.getServedPredictions(), eventCount))
         .setEventIds(
             wrapBuffer(
                 IntegerColumnCodec.packColumn(events.getEventIds().asReadOnlyByteBuffer()),
@@ -43,19 +45,13 @@ public final class EventPacker {
    * Unpacks events whose {@code event_count} the caller has checked. With a {@code featureCount} of
    * 0, the features are left out.
    *
-   * @throws InvalidEventException if a column is malformed, or if the stream names have more than
-   *     {@code maxStreamBytes}
+   * @throws InvalidEventException if a column is malformed, or if a text column has more than
+   *     {@code maxTextBytes}
    */
-  public static EventColumns unpackEvents(
-      PackedEvents packed, int featureCount, int maxStreamBytes) {
+  public static EventColumns unpackEvents(PackedEvents packed, int featureCount, int maxTextBytes) {
     int eventCount = packed.getEventCount();
     ByteString eventIds = packed.getEventIds();
-    TextColumn streams =
-        unpackColumn(
-            "streams",
-            () ->
-                TextColumnCodec.unpackColumn(
-                    packed.getStreams().asReadOnlyByteBuffer(), eventCount, maxStreamBytes));
+    TextColumn streams = unpackText("streams", packed.getStreams(), eventCount, maxTextBytes);
     EventColumns.Builder events =
         EventColumns.newBuilder()
             .setStreamLengths(UnsafeByteOperations.unsafeWrap(streams.lengths()))
@@ -66,7 +62,17 @@ public final class EventPacker {
             .setSampleWeights(
                 unpackColumn(
                     "sample_weights",
-                    () -> unpackOptionalColumn(packed.getSampleWeights(), eventCount)));
+                    () -> unpackOptionalColumn(packed.getSampleWeights(), eventCount)))
+            .setServedPredictions(
+                unpackColumn(
+                    "served_predictions",
+                    () -> unpackOptionalColumn(packed.getServedPredictions(), eventCount)));
+    if (!packed.getTextIds().isEmpty()) {
+      TextColumn textIds = unpackText("text_ids", packed.getTextIds(), eventCount, maxTextBytes);
+      events
+          .setTextIdLengths(UnsafeByteOperations.unsafeWrap(textIds.lengths()))
+          .setTextIds(UnsafeByteOperations.unsafeWrap(textIds.bytes()));
+    }
     if (featureCount > 0) {
       events.setFeatures(
           unpackColumn(
@@ -104,6 +110,19 @@ public final class EventPacker {
   /** Unpacks one float64 column, or returns no bytes if it has none. */
   public static ByteString unpackOptionalColumn(ByteString packed, int rowCount) {
     return packed.isEmpty() ? packed : unpackMatrix(packed, rowCount, 1);
+  }
+
+  private static ByteString packText(ByteString lengths, ByteString bytes) {
+    return UnsafeByteOperations.unsafeWrap(
+        TextColumnCodec.packColumn(
+            new TextColumn(lengths.asReadOnlyByteBuffer(), bytes.asReadOnlyByteBuffer())));
+  }
+
+  private static TextColumn unpackText(
+      String columnName, ByteString packed, int rowCount, int maxBytes) {
+    return unpackColumn(
+        columnName,
+        () -> TextColumnCodec.unpackColumn(packed.asReadOnlyByteBuffer(), rowCount, maxBytes));
   }
 
   private static ByteString unpackIntegers(ByteString packed, int rowCount) {

@@ -1,6 +1,7 @@
 package io.ecstream.protocol;
 
-import com.google.common.base.Utf8;
+import static io.ecstream.protocol.InvalidEventException.throwIfFaulty;
+
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
@@ -10,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks events against a job. Thread-safe, and allocates nothing per valid event. */
 public final class EventValidator {
-  public static final int MAX_STREAM_BYTES = 1024;
+  /** The most UTF-8 bytes of a stream name. A text id counts against the same limit. */
+  public static final int MAX_STREAM_BYTES = TextValidator.MAX_TEXT_BYTES;
+
   public static final double MAX_SAMPLE_WEIGHT = 1e6;
 
   private final JobDescription job;
@@ -44,7 +47,7 @@ public final class EventValidator {
     validateEventCount(Integer.toUnsignedLong(packed.getEventCount()));
     EventColumns events =
         EventPacker.unpackEvents(
-            packed, job.getFeaturesCount(), EventPacker.MAX_REQUEST_STREAM_BYTES);
+            packed, job.getFeaturesCount(), EventPacker.MAX_REQUEST_TEXT_BYTES);
     validateColumns(events);
     return events;
   }
@@ -59,15 +62,24 @@ public final class EventValidator {
     validateLength("event_ids", events.getEventIds(), eventCount, Long.BYTES);
     validateLength("stream_lengths", events.getStreamLengths(), eventCount, Character.BYTES);
     validateLength("labels", events.getLabels(), eventCount, Double.BYTES);
-    if (!events.getSampleWeights().isEmpty()) {
-      validateLength("sample_weights", events.getSampleWeights(), eventCount, Double.BYTES);
-    }
+    validateOptionalLength("sample_weights", events.getSampleWeights(), eventCount, Double.BYTES);
+    validateOptionalLength(
+        "text_id_lengths", events.getTextIdLengths(), eventCount, Character.BYTES);
+    validateOptionalLength(
+        "served_predictions", events.getServedPredictions(), eventCount, Double.BYTES);
     validateLength(
         "features", events.getFeatures(), eventCount, job.getFeaturesCount() * Double.BYTES);
-    validateStreams(events, eventCount);
+    TextValidator.validateColumns(events);
     validateLabels(events, eventCount);
     validateSampleWeights(events);
+    validateServedPredictions(events);
     validateFeatures(events);
+  }
+
+  /** Checks one event that has an integer id and no served prediction. */
+  public void validateEvent(
+      String stream, long eventId, double label, double sampleWeight, double[] features) {
+    validateEvent(stream, eventId, label, sampleWeight, features, null, Double.NaN);
   }
 
   /**
@@ -76,8 +88,17 @@ public final class EventValidator {
    * @throws InvalidEventException if it is invalid
    */
   public void validateEvent(
-      String stream, long eventId, double label, double sampleWeight, double[] features) {
-    String fault = findStreamFault(stream);
+      String stream,
+      long eventId,
+      double label,
+      double sampleWeight,
+      double[] features,
+      @Nullable String textId,
+      double servedPrediction) {
+    String fault = TextValidator.findFault(stream, eventId, textId);
+    if (fault == null) {
+      fault = findServedPredictionFault(servedPrediction);
+    }
     if (fault == null) {
       fault = findLabelFault(label);
     }
@@ -92,7 +113,8 @@ public final class EventValidator {
       fault = findFeatureFault(index, features[index]);
     }
     if (fault != null) {
-      throw new InvalidEventException(0, stream, eventId, fault);
+      throw new InvalidEventException(
+          0, stream, textId == null ? Long.toString(eventId) : textId, fault);
     }
   }
 
@@ -120,36 +142,11 @@ public final class EventValidator {
     }
   }
 
-  private static void validateStreams(EventColumns events, int eventCount) {
-    ByteBuffer lengths = Columns.viewColumn(events.getStreamLengths());
-    long totalBytes = 0;
-    for (int row = 0; row < eventCount; row++) {
-      totalBytes += lengths.getChar(row * Character.BYTES);
+  private static void validateOptionalLength(
+      String columnName, ByteString column, int eventCount, int eventBytes) {
+    if (!column.isEmpty()) {
+      validateLength(columnName, column, eventCount, eventBytes);
     }
-    ByteString names = events.getStreamNames();
-    if (totalBytes != names.size()) {
-      throw new InvalidEventException(
-          "column stream_names has %d bytes, but stream_lengths adds up to %d"
-              .formatted(names.size(), totalBytes));
-    }
-    // A name within valid UTF-8 text is itself valid unless one of its ends splits a character.
-    boolean isColumnValid = names.isValidUtf8();
-    int start = 0;
-    for (int row = 0; row < eventCount; row++) {
-      int length = lengths.getChar(row * Character.BYTES);
-      throwIfFaulty(events, row, findStreamLengthFault(length));
-      int end = start + length;
-      boolean isValid =
-          isColumnValid
-              ? end == names.size() || !isContinuationByte(names.byteAt(end))
-              : names.substring(start, end).isValidUtf8();
-      throwIfFaulty(events, row, isValid ? null : "stream is not valid UTF-8");
-      start = end;
-    }
-  }
-
-  private static boolean isContinuationByte(byte value) {
-    return (value & 0xC0) == 0x80;
   }
 
   private void validateLabels(EventColumns events, int eventCount) {
@@ -166,6 +163,13 @@ public final class EventValidator {
     }
   }
 
+  private void validateServedPredictions(EventColumns events) {
+    ByteBuffer predictions = Columns.viewColumn(events.getServedPredictions());
+    for (int row = 0; predictions.hasRemaining(); row++) {
+      throwIfFaulty(events, row, findServedPredictionFault(predictions.getDouble()));
+    }
+  }
+
   private void validateFeatures(EventColumns events) {
     ByteBuffer values = Columns.viewColumn(events.getFeatures());
     int valueCount = values.limit() / Double.BYTES;
@@ -178,18 +182,13 @@ public final class EventValidator {
     }
   }
 
-  private static @Nullable String findStreamFault(String stream) {
-    try {
-      return findStreamLengthFault(Utf8.encodedLength(stream));
-    } catch (IllegalArgumentException unpairedSurrogate) {
-      return "stream has no UTF-8 encoding: " + unpairedSurrogate.getMessage();
-    }
-  }
-
-  private static @Nullable String findStreamLengthFault(int byteCount) {
-    return byteCount <= MAX_STREAM_BYTES
-        ? null
-        : "stream has %d bytes, the limit is %d".formatted(byteCount, MAX_STREAM_BYTES);
+  private @Nullable String findServedPredictionFault(double prediction) {
+    boolean isInvalid =
+        isLogistic ? prediction < 0 || prediction > 1 : Double.isInfinite(prediction);
+    return isInvalid
+        ? "served_prediction is %s, expected %s or none"
+            .formatted(prediction, isLogistic ? "0 to 1" : "a finite number")
+        : null;
   }
 
   private @Nullable String findLabelFault(double label) {
@@ -216,13 +215,5 @@ public final class EventValidator {
     }
     return "feature '%s' is %s, which gives an infinite (value - %s) / %s"
         .formatted(feature.getName(), value, feature.getOffset(), feature.getScale());
-  }
-
-  private static void throwIfFaulty(EventColumns events, int row, @Nullable String fault) {
-    if (fault != null) {
-      EventColumns event = Columns.sliceEvents(events, row, 1);
-      long eventId = Columns.viewColumn(event.getEventIds()).getLong(0);
-      throw new InvalidEventException(row, event.getStreamNames().toStringUtf8(), eventId, fault);
-    }
   }
 }

@@ -14,20 +14,17 @@ public final class EventColumnsBuilder {
   private final Column eventIds = new Column();
   private final Column labels = new Column();
   private final Column sampleWeights = new Column();
+  private final Column textIdLengths = new Column();
+  private final Column textIds = new Column();
+  private final Column servedPredictions = new Column();
   private final Column features = new Column();
   private boolean hasSampleWeights;
   private int eventCount;
 
   /** Copies {@code event} to the end of the columns, and returns the number of bytes it takes. */
   public int addEvent(Event event) {
-    byte[] name = event.stream().getBytes(StandardCharsets.UTF_8);
-    if (name.length > Character.MAX_VALUE) {
-      throw new InvalidEventException(
-          eventCount,
-          event.stream(),
-          event.eventId(),
-          "the length of stream, %d bytes, does not fit its column".formatted(name.length));
-    }
+    byte[] name = encodeText(event, "stream", event.stream(), 0);
+    int optionalBytes = addTextId(event) + addServedPrediction(event.servedPrediction());
     streamLengths.reserveBytes(Character.BYTES).putChar((char) name.length);
     streamNames.reserveBytes(name.length).put(name);
     eventIds.reserveBytes(Long.BYTES).putLong(event.eventId());
@@ -40,7 +37,12 @@ public final class EventColumnsBuilder {
       values.putDouble(value);
     }
     eventCount++;
-    return Character.BYTES + name.length + Long.BYTES + 2 * Double.BYTES + featureBytes;
+    return Character.BYTES
+        + name.length
+        + Long.BYTES
+        + 2 * Double.BYTES
+        + featureBytes
+        + optionalBytes;
   }
 
   public int getEventCount() {
@@ -57,11 +59,53 @@ public final class EventColumnsBuilder {
             .setEventIds(eventIds.takeBytes())
             .setLabels(labels.takeBytes())
             .setSampleWeights(hasSampleWeights ? weights : ByteString.EMPTY)
+            .setTextIdLengths(textIdLengths.takeBytes())
+            .setTextIds(textIds.takeBytes())
+            .setServedPredictions(servedPredictions.takeBytes())
             .setFeatures(features.takeBytes())
             .build();
     hasSampleWeights = false;
     eventCount = 0;
     return columns;
+  }
+
+  /** Returns the number of bytes added. The columns stay empty until an event has a text id. */
+  private int addTextId(Event event) {
+    String textId = event.textId();
+    if (textId == null && textIdLengths.getSize() == 0) {
+      return 0;
+    }
+    byte[] bytes = textId == null ? new byte[0] : encodeText(event, "event_id", textId, 1);
+    while (textIdLengths.getSize() < eventCount * Character.BYTES) {
+      textIdLengths.reserveBytes(Character.BYTES).putChar((char) 0);
+    }
+    textIdLengths.reserveBytes(Character.BYTES).putChar((char) bytes.length);
+    textIds.reserveBytes(bytes.length).put(bytes);
+    return Character.BYTES + bytes.length;
+  }
+
+  /** Returns the number of bytes added. The column stays empty until a value is not NaN. */
+  private int addServedPrediction(double prediction) {
+    if (Double.isNaN(prediction) && servedPredictions.getSize() == 0) {
+      return 0;
+    }
+    while (servedPredictions.getSize() < eventCount * Double.BYTES) {
+      servedPredictions.reserveBytes(Double.BYTES).putDouble(Double.NaN);
+    }
+    servedPredictions.reserveBytes(Double.BYTES).putDouble(prediction);
+    return Double.BYTES;
+  }
+
+  private byte[] encodeText(Event event, String field, String text, int minBytes) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    if (bytes.length < minBytes || bytes.length > Character.MAX_VALUE) {
+      throw new InvalidEventException(
+          eventCount,
+          event.stream(),
+          event.formatId(),
+          "the length of %s, %d bytes, does not fit its column".formatted(field, bytes.length));
+    }
+    return bytes;
   }
 
   /** A growing little-endian buffer. */
@@ -74,6 +118,10 @@ public final class EventColumnsBuilder {
         buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
       }
       return buffer;
+    }
+
+    int getSize() {
+      return buffer.position();
     }
 
     ByteString takeBytes() {

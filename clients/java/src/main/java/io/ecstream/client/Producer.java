@@ -234,8 +234,7 @@ public final class Producer implements AutoCloseable {
   }
 
   private Supplier<CompletableFuture<Long>> prepareEvent(Event event) {
-    validator.validateEvent(
-        event.stream(), event.eventId(), event.label(), event.sampleWeight(), event.features());
+    event.validateValues(validator);
     return () -> window.addEvent(event);
   }
 

@@ -1,24 +1,21 @@
 package io.ecstream.client;
 
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Consecutive results of one micro-batch. The numeric accessors allocate nothing. */
 public final class ResultColumns implements Iterable<Result> {
   private final ResultBatch message;
-  private final ByteBuffer eventIds;
-  private final ByteBuffer labels;
+  private final EventView events;
   private final ByteBuffer predictions;
-  private volatile int @Nullable [] streamPositions;
 
   public ResultColumns(ResultBatch message) {
     this.message = message;
-    this.eventIds = Columns.viewColumn(message.getEvents().getEventIds());
-    this.labels = Columns.viewColumn(message.getEvents().getLabels());
+    this.events = new EventView(message.getEvents());
     this.predictions = Columns.viewColumn(message.getPredictions());
   }
 
@@ -49,25 +46,35 @@ public final class ResultColumns implements Iterable<Result> {
   }
 
   public String getStream(int row) {
-    int[] positions = streamPositions;
-    if (positions == null) {
-      positions = computeStreamPositions();
-      streamPositions = positions;
-    }
-    return message
-        .getEvents()
-        .getStreamNames()
-        .substring(positions[row], positions[row + 1])
-        .toStringUtf8();
+    return events.getStream(row);
   }
 
+  /**
+   * Returns the integer id.
+   *
+   * @throws io.ecstream.protocol.TextIdException if the id is text
+   */
   public long getEventId(int row) {
-    return eventIds.getLong(row * Long.BYTES);
+    return events.getEventId(row);
+  }
+
+  public boolean hasTextId(int row) {
+    return events.hasTextId(row);
+  }
+
+  /** Returns the text id, or the integer id in decimal. */
+  public String formatId(int row) {
+    return events.formatId(row);
+  }
+
+  /** Returns the served prediction, or NaN if the event had none. */
+  public double getServedPrediction(int row) {
+    return events.getServedPrediction(row);
   }
 
   /** Returns the label, or NaN if the event had none. */
   public double getLabel(int row) {
-    return labels.getDouble(row * Double.BYTES);
+    return events.getLabel(row);
   }
 
   public double getPrediction(int row) {
@@ -80,22 +87,15 @@ public final class ResultColumns implements Iterable<Result> {
         getBatch(),
         getModelVersion(),
         getStream(row),
-        getEventId(row),
+        hasTextId(row) ? 0 : getEventId(row),
         getLabel(row),
-        getPrediction(row));
+        getPrediction(row),
+        events.findTextId(row),
+        getServedPrediction(row));
   }
 
   @Override
   public Iterator<Result> iterator() {
     return IntStream.range(0, getRowCount()).mapToObj(this::getResult).iterator();
-  }
-
-  private int[] computeStreamPositions() {
-    ByteBuffer lengths = Columns.viewColumn(message.getEvents().getStreamLengths());
-    int[] positions = new int[getRowCount() + 1];
-    for (int row = 0; row < getRowCount(); row++) {
-      positions[row + 1] = positions[row] + lengths.getChar(row * Character.BYTES);
-    }
-    return positions;
   }
 }

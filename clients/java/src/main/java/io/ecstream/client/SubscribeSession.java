@@ -52,7 +52,7 @@ final class SubscribeSession {
   SubscribeSession(NodeChannels channels, SubscribeRequest request) {
     this.channels = channels;
     this.queue = new ResultQueue(() -> channels.execute(this::requestResponse));
-    this.request = request.toBuilder().setAcceptsPackedEvents(true);
+    this.request = request.toBuilder().setAcceptsPackedEvents(true).setAcceptsTextIds(true);
   }
 
   ResultQueue getQueue() {

@@ -21,6 +21,7 @@ final class SubscriberFeeds {
   private static final class Feed {
     final String subscription;
     final boolean acceptsPackedEvents;
+    final boolean acceptsTextIds;
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval = new Interval(20);
     long nextOffset;
@@ -30,6 +31,7 @@ final class SubscriberFeeds {
     Feed(SubscribeRequest request, long nextOffset, ResponseStream<SubscribeResponse> stream) {
       subscription = request.getSubscription();
       acceptsPackedEvents = request.getAcceptsPackedEvents();
+      acceptsTextIds = request.getAcceptsTextIds();
       this.nextOffset = nextOffset;
       this.stream = stream;
     }
@@ -88,6 +90,11 @@ final class SubscriberFeeds {
     }
   }
 
+  private static boolean hasTextIds(ResultBatch batch) {
+    return !batch.getEvents().getTextIds().isEmpty()
+        || !batch.getPackedEvents().getTextIds().isEmpty();
+  }
+
   private static void sendBatches(Feed feed, List<ResultBatch> batches) {
     feed.isReading = false;
     if (batches.isEmpty()) {
@@ -101,6 +108,16 @@ final class SubscriberFeeds {
       ResultBatch remainder = Columns.sliceResults(batches.get(index), feed.nextOffset);
       ResultBatch batch =
           feed.acceptsPackedEvents ? remainder : EventPacker.unpackResults(remainder);
+      if (!feed.acceptsTextIds && hasTextIds(batch)) {
+        if (index > 0) {
+          break;
+        }
+        feed.stream.close(
+            Status.UNIMPLEMENTED.withDescription(
+                "the micro-batch at offset %d has a text event_id, and this subscriber did not set accepts_text_ids; upgrade its client"
+                    .formatted(feed.nextOffset)));
+        return;
+      }
       response.addBatches(batch);
       responseBytes += batch.getSerializedSize();
       feed.nextOffset = ResultStore.getEndOffset(batch);

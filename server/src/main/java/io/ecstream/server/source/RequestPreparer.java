@@ -66,6 +66,10 @@ public final class RequestPreparer {
               .setUnknownFields(UnknownFieldSet.getDefaultInstance())
               .build();
       events = validator.validatePackedEvents(packed);
+      if (events.getTextIds().isEmpty()) {
+        // A sink takes the presence of the packed column to mean that some id is text.
+        packed = packed.toBuilder().clearTextIds().build();
+      }
     } else {
       validator.validateEvents(events);
       packed = EventPacker.packEvents(events);
@@ -80,8 +84,16 @@ public final class RequestPreparer {
             .setCursor(UnsafeByteOperations.unsafeWrap(request.getCursor().toByteArray()))
             .setEventCount(eventCount)
             .setLabelledCount(Columns.countLabelled(events))
-            .setResultBytes(eventCount * RESULT_BYTES_PER_EVENT + events.getStreamNames().size())
+            .setResultBytes(countResultBytes(events))
             .build();
     return new PreparedRequest(range, PayloadFormat.writePayload(packed));
+  }
+
+  private static int countResultBytes(EventColumns events) {
+    return Columns.countEvents(events) * RESULT_BYTES_PER_EVENT
+        + events.getStreamNames().size()
+        + events.getTextIdLengths().size()
+        + events.getTextIds().size()
+        + events.getServedPredictions().size();
   }
 }

@@ -49,7 +49,7 @@ class RequestSizeTest {
             OptimizerSettings.DEFAULTS,
             Job.MAX_BATCH_EVENTS);
     long eventBytes =
-        EventValidator.MAX_STREAM_BYTES + Character.BYTES + (3L + featureCount) * Double.BYTES;
+        EventValidator.MAX_STREAM_BYTES + 2 * Character.BYTES + (4L + featureCount) * Double.BYTES;
     int cursorAndHeaderBytes = 8192;
 
     assertThat(

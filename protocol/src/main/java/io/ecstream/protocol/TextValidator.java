@@ -1,0 +1,95 @@
+package io.ecstream.protocol;
+
+import static io.ecstream.protocol.InvalidEventException.throwIfFaulty;
+
+import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.v1.EventColumns;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks stream names and text ids, whose rules do not depend on the job. */
+final class TextValidator {
+  /** The most UTF-8 bytes of an event's stream name and text id together. */
+  static final int MAX_TEXT_BYTES = 1024;
+
+  private TextValidator() {}
+
+  /** Checks the text of events whose fixed-width columns have consistent lengths. */
+  static void validateColumns(EventColumns events) {
+    validateSize(
+        "stream_names", events.getStreamNames(), "stream_lengths", events.getStreamLengths());
+    validateSize("text_ids", events.getTextIds(), "text_id_lengths", events.getTextIdLengths());
+    validateEncoding(
+        events, events.getStreamNames(), events.getStreamLengths(), "stream is not valid UTF-8");
+    validateEncoding(
+        events, events.getTextIds(), events.getTextIdLengths(), "event_id is not valid UTF-8");
+    ByteBuffer streamLengths = Columns.viewColumn(events.getStreamLengths());
+    ByteBuffer textIdLengths = Columns.viewColumn(events.getTextIdLengths());
+    ByteBuffer eventIds = Columns.viewColumn(events.getEventIds());
+    for (int row = 0; streamLengths.hasRemaining(); row++) {
+      int textIdBytes = textIdLengths.hasRemaining() ? textIdLengths.getChar() : 0;
+      throwIfFaulty(
+          events, row, findLengthFault(streamLengths.getChar(), eventIds.getLong(), textIdBytes));
+    }
+  }
+
+  /** Returns the fault in the text of one event, or null if it has none. */
+  static @Nullable String findFault(String stream, long eventId, @Nullable String textId) {
+    if (textId != null && textId.isEmpty()) {
+      return "event_id is empty text, expected at least 1 byte";
+    }
+    String field = "stream";
+    try {
+      int streamBytes = Utf8.encodedLength(stream);
+      field = "event_id";
+      return findLengthFault(streamBytes, eventId, textId == null ? 0 : Utf8.encodedLength(textId));
+    } catch (IllegalArgumentException unpairedSurrogate) {
+      return field + " has no UTF-8 encoding: " + unpairedSurrogate.getMessage();
+    }
+  }
+
+  private static @Nullable String findLengthFault(int streamBytes, long eventId, int textIdBytes) {
+    if (textIdBytes > 0 && eventId != 0) {
+      return "event_ids has %d beside a text id, expected 0".formatted(eventId);
+    }
+    return streamBytes + textIdBytes <= MAX_TEXT_BYTES
+        ? null
+        : "%s %d bytes, the limit is %d"
+            .formatted(
+                textIdBytes == 0 ? "stream has" : "stream and event_id together have",
+                streamBytes + textIdBytes,
+                MAX_TEXT_BYTES);
+  }
+
+  private static void validateSize(
+      String name, ByteString text, String lengthsName, ByteString lengths) {
+    long totalBytes = Columns.sumLengths(lengths);
+    if (totalBytes != text.size()) {
+      throw new InvalidEventException(
+          "column %s has %d bytes, but %s adds up to %d"
+              .formatted(name, text.size(), lengthsName, totalBytes));
+    }
+  }
+
+  private static void validateEncoding(
+      EventColumns events, ByteString text, ByteString lengthColumn, String fault) {
+    // A value within valid UTF-8 text is itself valid unless one of its ends splits a character.
+    boolean isColumnValid = text.isValidUtf8();
+    ByteBuffer lengths = Columns.viewColumn(lengthColumn);
+    int start = 0;
+    for (int row = 0; lengths.hasRemaining(); row++) {
+      int end = start + lengths.getChar();
+      boolean isValid =
+          isColumnValid
+              ? end == text.size() || !isContinuationByte(text.byteAt(end))
+              : text.substring(start, end).isValidUtf8();
+      throwIfFaulty(events, row, isValid ? null : fault);
+      start = end;
+    }
+  }
+
+  private static boolean isContinuationByte(byte value) {
+    return (value & 0xC0) == 0x80;
+  }
+}
