@@ -31,8 +31,8 @@ final class AdmissionExchange {
   private final List<String> controllerIds;
   private final AdmissionRule rule;
   private final long startToken;
-  private final Interval requestInterval = new Interval(20);
-  private final Interval warningInterval = new Interval(10_000);
+  private final Interval requestInterval = Interval.ofMillis(20);
+  private final Interval warningInterval = Interval.ofMillis(10_000);
 
   /** The controllers for which a status is being read. */
   private final Set<String> requesterIds = new HashSet<>();

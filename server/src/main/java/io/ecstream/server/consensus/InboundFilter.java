@@ -9,10 +9,14 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
-/** Refuses calls to the Raft port from other than controllers, and those that the gate forbids. */
+/**
+ * Refuses calls to the Raft port from nodes that are not controllers, and those that the {@link
+ * AdmissionGate} rejects.
+ */
 final class InboundFilter implements ServerInterceptor {
   static final Status REFUSED_BY_GATE =
-      Status.FAILED_PRECONDITION.withDescription("the controller's admission floor forbids this");
+      Status.FAILED_PRECONDITION.withDescription(
+          "this controller is not admitted yet, or the request's term or log position is below its admission floor");
 
   private final AdmissionGate gate;
   private final Predicate<Attributes> isController;

@@ -24,7 +24,7 @@ final class SlowLinkDetector {
 
   private final List<String> peerIds;
   private final BiConsumer<String, LinkProbe> sender;
-  private final Interval probeInterval = new Interval(PROBE_PERIOD_MILLIS);
+  private final Interval probeInterval = Interval.ofMillis(PROBE_PERIOD_MILLIS);
   private final Map<String, Link> links = new HashMap<>();
 
   SlowLinkDetector(List<String> peerIds, BiConsumer<String, LinkProbe> sender) {

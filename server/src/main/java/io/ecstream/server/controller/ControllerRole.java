@@ -1,5 +1,7 @@
 package io.ecstream.server.controller;
 
+import static io.ecstream.server.runtime.Timeouts.CONTROLLER_POLL_INTERVAL_NANOS;
+
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
@@ -22,7 +24,6 @@ import java.util.OptionalLong;
 
 /** Orders the proposals of sources and sinks through consensus, and sends them the order. */
 public final class ControllerRole implements Role {
-  private static final long POLL_PERIOD_NANOS = 10_000_000;
   private static final long MAX_TAIL_BYTES = 8 << 20;
 
   private final Environment environment;
@@ -89,7 +90,7 @@ public final class ControllerRole implements Role {
       long nowNanos = environment.getNanoTime();
       followers.values().forEach(follower -> follower.pushUpdates(applied, nowNanos));
     }
-    return POLL_PERIOD_NANOS;
+    return CONTROLLER_POLL_INTERVAL_NANOS;
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.ecstream.server.controller;
 
+import static io.ecstream.server.runtime.Timeouts.FOLLOWER_STALL_CHECK_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.FOLLOWER_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SNAPSHOT_SEND_INTERVAL_NANOS;
+
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.FollowMetadata;
@@ -15,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * allows, and repeats what the node has missed.
  */
 final class MetadataFollower {
-  private static final long SILENCE_TIMEOUT_NANOS = 200_000_000;
   private static final int MESSAGE_TARGET_BYTES = 1 << 20;
 
   private final String nodeId;
@@ -23,10 +26,9 @@ final class MetadataFollower {
   private final ProposalTail tail;
   private final ReleaseRule releaseRule;
   private final Supplier<MetadataSnapshot> snapshotSupplier;
-  private final Interval snapshotInterval = new Interval(200);
+  private final Interval snapshotInterval = Interval.ofNanos(SNAPSHOT_SEND_INTERVAL_NANOS);
 
-  /** Shorter than the period of FollowMetadata; requests that arrive in a burst count once. */
-  private final Interval stallInterval = new Interval(15);
+  private final Interval stallInterval = Interval.ofNanos(FOLLOWER_STALL_CHECK_INTERVAL_NANOS);
 
   private long lastRequestNanos;
   private long reportedCount = -1;
@@ -92,7 +94,7 @@ final class MetadataFollower {
 
   /** Sends the announcement, snapshot and proposals that are due and not sent yet. */
   void pushUpdates(HistoryPosition applied, long nowNanos) {
-    if (nowNanos - lastRequestNanos > SILENCE_TIMEOUT_NANOS) {
+    if (nowNanos - lastRequestNanos > FOLLOWER_TIMEOUT_NANOS) {
       discardSnapshot();
       return;
     }

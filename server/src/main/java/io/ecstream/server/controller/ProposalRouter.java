@@ -1,5 +1,7 @@
 package io.ecstream.server.controller;
 
+import static io.ecstream.server.runtime.Timeouts.PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS;
+
 import com.google.protobuf.ByteString;
 import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.runtime.Network;
@@ -10,8 +12,6 @@ import java.util.List;
 
 /** Submits proposals on the leader, without their repeats, and forwards retries elsewhere. */
 final class ProposalRouter {
-  /** Consensus reports no loss, so the repeats of a proposal are dropped for this long only. */
-  private static final long REPEAT_TIMEOUT_NANOS = 90_000_000;
 
   private final Consensus consensus;
   private final Network network;
@@ -41,7 +41,7 @@ final class ProposalRouter {
 
   private void submitOnce(ByteString proposal, long nowNanos) {
     while (!submitNanos.isEmpty()
-        && nowNanos - submitNanos.firstEntry().getValue() >= REPEAT_TIMEOUT_NANOS) {
+        && nowNanos - submitNanos.firstEntry().getValue() >= PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS) {
       submitNanos.pollFirstEntry();
     }
     if (submitNanos.putIfAbsent(proposal, nowNanos) == null) {

@@ -32,7 +32,7 @@ final class DispatchEncoder {
 
   private final Consumer<TrainingRun> trainer;
 
-  private record LoadedBatch(OrderedBatch position, Rows rows, Supplier<Rows> standardizedRows) {}
+  private record LoadedBatch(OrderedBatch entry, Rows rows, Supplier<Rows> standardizedRows) {}
 
   /** {@code trainer} gets the labelled rows of dispatches that this node is to train on. */
   DispatchEncoder(Network network, Learner learner, Consumer<TrainingRun> trainer) {
@@ -44,21 +44,21 @@ final class DispatchEncoder {
   void sendDispatch(String sinkId, Dispatch dispatch, Map<Long, ByteString> payloadsByBatch) {
     List<LoadedBatch> batches = new ArrayList<>();
     Manifests.Builder manifests = Manifests.newBuilder().setDispatchId(dispatch.getDispatchId());
-    for (OrderedBatch position : dispatch.getBatchesList()) {
-      ByteString payload = payloadsByBatch.get(position.getBatch());
+    for (OrderedBatch entry : dispatch.getBatchesList()) {
+      ByteString payload = payloadsByBatch.get(entry.getBatch());
       if (payload == null) {
-        manifests.addMissingBatches(position.getBatch());
+        manifests.addMissingBatches(entry.getBatch());
         continue;
       }
-      MicroBatch batch = PayloadFormat.readMicroBatch(position, payload, learner.getFeatureCount());
+      MicroBatch batch = PayloadFormat.readMicroBatch(entry, payload, learner.getFeatureCount());
       batches.add(
           new LoadedBatch(
-              position,
+              entry,
               batch.rows(),
               Suppliers.memoize(() -> batch.rows().standardizeRows(learner))::get));
       Manifest.Builder manifest =
-          Manifest.newBuilder().setBatch(position.getBatch()).setEvents(batch.resultColumns());
-      if (dispatch.getTrainer() == Trainer.TRAINER_SINK && position.getLabelledCount() > 0) {
+          Manifest.newBuilder().setBatch(entry.getBatch()).setEvents(batch.resultColumns());
+      if (dispatch.getTrainer() == Trainer.TRAINER_SINK && entry.getLabelledCount() > 0) {
         manifest.setTrainingRows(batch.rows().selectLabelledRows().packRows());
       }
       manifests.addManifests(manifest);
@@ -78,7 +78,7 @@ final class DispatchEncoder {
       String sinkId, Dispatch dispatch, List<LoadedBatch> batches) {
     List<TrainingRun> runs = new ArrayList<>();
     for (LoadedBatch batch : batches) {
-      long number = batch.position().getBatch();
+      long number = batch.entry().getBatch();
       if (runs.isEmpty() || runs.getLast().getEndBatch() != number) {
         runs.add(
             new TrainingRun(sinkId, dispatch.getDispatchId(), learner, number, new ArrayList<>()));
@@ -112,13 +112,13 @@ final class DispatchEncoder {
       ErasureCode code, int pieceIndex, List<LoadedBatch> batches, boolean includesLabels) {
     List<Piece> pieces = new ArrayList<>();
     for (LoadedBatch batch : batches) {
-      boolean hasGradient = includesLabels && batch.position().getLabelledCount() > 0;
+      boolean hasGradient = includesLabels && batch.entry().getLabelledCount() > 0;
       Rows rows = hasGradient ? batch.rows() : batch.rows().dropLabels();
       int firstRow = code.getFirstRow(pieceIndex, rows.rowCount());
       int endRow = code.getFirstRow(pieceIndex + 1, rows.rowCount());
       pieces.add(
           Piece.newBuilder()
-              .setBatch(batch.position().getBatch())
+              .setBatch(batch.entry().getBatch())
               .setRows(rows.sliceRows(firstRow, endRow).packRows())
               .build());
     }
@@ -138,7 +138,7 @@ final class DispatchEncoder {
       for (int index = 0; index < batches.size(); index++) {
         pieces.add(
             Piece.newBuilder()
-                .setBatch(batches.get(index).position().getBatch())
+                .setBatch(batches.get(index).entry().getBatch())
                 .setParity(
                     UnsafeByteOperations.unsafeWrap(parityByBatch.get(index).get(parityIndex)))
                 .build());

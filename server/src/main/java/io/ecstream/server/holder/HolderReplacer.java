@@ -1,5 +1,7 @@
 package io.ecstream.server.holder;
 
+import static io.ecstream.server.runtime.Timeouts.HOLDER_SCAN_INTERVAL_NANOS;
+
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
@@ -25,7 +27,7 @@ final class HolderReplacer {
   private final ClusterConfig config;
   private final MetadataReplica replica;
   private final NodeLiveness liveness;
-  private final Interval scanInterval = new Interval(1000);
+  private final Interval scanInterval = Interval.ofNanos(HOLDER_SCAN_INTERVAL_NANOS);
 
   /** The end of the order at the previous scan. Later records are normally released uncopied. */
   private long scanEndBatch;

@@ -1,5 +1,7 @@
 package io.ecstream.server.holder;
 
+import static io.ecstream.server.runtime.Timeouts.PAYLOAD_RECLAIM_INTERVAL_NANOS;
+
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.model.Learner;
 import io.ecstream.server.metadata.BatchOrder;
@@ -38,13 +40,13 @@ public final class PayloadHolder {
   private final Dispatcher dispatcher;
   private final StoreOutcomeSender outcomeSender;
 
-  /** Records here that have no position in the order, as far as the replica knows. */
+  /** Records here that have no entry in the order, as far as the replica knows. */
   private final Set<RecordId> unorderedIds;
 
-  /** The retained positions below {@code nextBatch}. */
+  /** The retained entries below {@code nextBatch}. */
   private final Deque<OrderedBatch> orderedBatches = new ArrayDeque<>();
 
-  private final Interval reclaimInterval = new Interval(100);
+  private final Interval reclaimInterval = Interval.ofNanos(PAYLOAD_RECLAIM_INTERVAL_NANOS);
   private long nextBatch;
   private long holderAdditionCount;
 
@@ -152,7 +154,7 @@ public final class PayloadHolder {
   }
 
   private void handleStoreChange(RecordId id) {
-    // The repair ends with the release of the position, so that must be in orderedBatches.
+    // The repair ends with the release of the entry, so that must be in orderedBatches.
     followOrder();
     updateRepair(id);
   }

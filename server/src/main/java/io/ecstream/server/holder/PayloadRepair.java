@@ -1,5 +1,7 @@
 package io.ecstream.server.holder;
 
+import static io.ecstream.server.runtime.Timeouts.PAYLOAD_FETCH_TIMEOUT_NANOS;
+
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.FetchRecord;
@@ -16,14 +18,13 @@ import org.slf4j.LoggerFactory;
 final class PayloadRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadRepair.class);
   private static final int MAX_REQUESTED_COUNT = 16;
-  private static final long FETCH_TIMEOUT_NANOS = 200_000_000;
 
   private record Request(RecordReference record, long sentNanos) {}
 
   private final Environment environment;
   private final LinkedHashMap<RecordId, RecordReference> queue = new LinkedHashMap<>();
   private final LinkedHashMap<RecordId, Request> requests = new LinkedHashMap<>();
-  private final Interval warningInterval = new Interval(10_000);
+  private final Interval warningInterval = Interval.ofMillis(10_000);
 
   PayloadRepair(Environment environment) {
     this.environment = environment;
@@ -49,7 +50,7 @@ final class PayloadRepair {
 
   void poll(long nowNanos) {
     while (!requests.isEmpty()
-        && nowNanos - requests.firstEntry().getValue().sentNanos() > FETCH_TIMEOUT_NANOS) {
+        && nowNanos - requests.firstEntry().getValue().sentNanos() > PAYLOAD_FETCH_TIMEOUT_NANOS) {
       RecordReference record = requests.pollFirstEntry().getValue().record();
       addRecord(record);
       if (warningInterval.tryRestart(nowNanos)) {

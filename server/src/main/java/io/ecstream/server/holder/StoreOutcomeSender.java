@@ -1,5 +1,8 @@
 package io.ecstream.server.holder;
 
+import static io.ecstream.server.runtime.Timeouts.STORE_OUTCOME_RETRY_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.STORE_OUTCOME_RETRY_TIMEOUT_NANOS;
+
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.NodeMessage;
@@ -13,14 +16,12 @@ import java.util.List;
  * commits its records in order, so one missing outcome delays all of its acknowledgements.
  */
 final class StoreOutcomeSender {
-  /** After this time the source has sent the record again. */
-  private static final long RETRY_TIMEOUT_NANOS = 400_000_000;
 
   private record RefusedSend(String nodeId, NodeMessage message, long startNanos) {}
 
   private final Environment environment;
   private final List<RefusedSend> refusedSends = new ArrayList<>();
-  private final Interval retryInterval = new Interval(5);
+  private final Interval retryInterval = Interval.ofNanos(STORE_OUTCOME_RETRY_INTERVAL_NANOS);
 
   StoreOutcomeSender(Environment environment) {
     this.environment = environment;
@@ -40,7 +41,7 @@ final class StoreOutcomeSender {
     if (retryInterval.tryRestart(nowNanos)) {
       refusedSends.removeIf(
           send ->
-              nowNanos - send.startNanos() > RETRY_TIMEOUT_NANOS
+              nowNanos - send.startNanos() > STORE_OUTCOME_RETRY_TIMEOUT_NANOS
                   || environment.getNetwork().send(send.nodeId(), send.message()));
     }
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** The total order of micro-batches and model imports, from the cluster's checkpoint on. */
 public final class BatchOrder {
   /**
-   * Every controller, source and sink keeps the retained positions on its heap and in snapshots.
-   * The backlog bound alone admits a million of them if each has one event.
+   * Every controller, source and sink keeps the retained entries on its heap and in snapshots. The
+   * backlog bound alone allows a million of them if each has one event.
    */
   static final int MAX_RETAINED_BATCHES = 100_000;
 
@@ -57,7 +57,7 @@ public final class BatchOrder {
         : batches.getLast().getFirstOffset() + batches.getLast().getEventCount();
   }
 
-  /** Returns a position from the checkpoint up to, but excluding, {@link #getNextBatch}. */
+  /** Returns an entry from the checkpoint up to, but excluding, {@link #getNextBatch}. */
   public OrderedBatch getBatch(long batchNumber) {
     return batches.get(Math.toIntExact(batchNumber - checkpoint.getNextBatch()));
   }
@@ -111,7 +111,7 @@ public final class BatchOrder {
     return Outcome.APPLIED;
   }
 
-  /** Releases every position before {@code candidate}, if that is newer than the checkpoint. */
+  /** Releases every entry before {@code candidate}, if that is newer than the checkpoint. */
   void advanceCheckpoint(Checkpoint candidate) {
     long releasedCount = candidate.getNextBatch() - checkpoint.getNextBatch();
     if (releasedCount <= 0) {

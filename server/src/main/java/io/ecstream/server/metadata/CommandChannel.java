@@ -1,5 +1,7 @@
 package io.ecstream.server.metadata;
 
+import static io.ecstream.server.runtime.Timeouts.PROPOSAL_RETRY_INTERVAL_NANOS;
+
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
@@ -54,7 +56,7 @@ final class CommandChannel {
   private final MetadataLimits limits;
   private final long token;
   private final Deque<PendingCommand> queue = new ArrayDeque<>();
-  private final Interval retryInterval = new Interval(50);
+  private final Interval retryInterval = Interval.ofNanos(PROPOSAL_RETRY_INTERVAL_NANOS);
 
   /** Fewer, larger commits cost the controllers less and give the sinks longer runs to dispatch. */
   private final Interval proposalInterval;
@@ -74,7 +76,7 @@ final class CommandChannel {
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
     int sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
     proposalInterval =
-        new Interval(Math.min(MAX_PROPOSAL_MILLIS, PROPOSAL_MILLIS_PER_SOURCE * sourceCount));
+        Interval.ofMillis(Math.min(MAX_PROPOSAL_MILLIS, PROPOSAL_MILLIS_PER_SOURCE * sourceCount));
     limits = LimitSets.createCurrent(config.settings().maxBacklogBytes());
     maxDeferralNanos =
         Math.min(MAX_DEFERRAL_NANOS, PlanSelector.MAX_HANDOFF_INTERVAL_NANOS * sourceCount);

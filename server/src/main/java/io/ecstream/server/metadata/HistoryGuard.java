@@ -20,7 +20,7 @@ import java.util.List;
 final class HistoryGuard {
   private final RecordLog log;
   private final List<StoredRecord> storedMarks;
-  private final Interval writeInterval = new Interval(1000);
+  private final Interval writeInterval = Interval.ofMillis(1000);
   private MetadataSnapshot mark = MetadataSnapshot.getDefaultInstance();
   private boolean isWriting;
 

@@ -1,5 +1,8 @@
 package io.ecstream.server.metadata;
 
+import static io.ecstream.server.runtime.Timeouts.CONTROLLER_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.FOLLOW_INTERVAL_NANOS;
+
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.runtime.Environment;
@@ -29,9 +32,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class MetadataReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataReplica.class);
-  private static final long CONTACT_TIMEOUT_NANOS = 150_000_000;
   private static final int MAX_EARLY_MESSAGES = 16;
-  private static final long SILENCE_WARNING_NANOS = 10_000_000_000L;
+  private static final long WARNING_DELAY_NANOS = 10_000_000_000L;
 
   private final Environment environment;
   private final List<String> controllerIds;
@@ -39,8 +41,8 @@ public final class MetadataReplica {
   private final HistoryGuard historyGuard;
   private final CommitWitness witness;
   private final CommandChannel commandChannel;
-  private final Interval followInterval = new Interval(20);
-  private final Interval warningInterval = new Interval(30_000);
+  private final Interval followInterval = Interval.ofNanos(FOLLOW_INTERVAL_NANOS);
+  private final Interval warningInterval = Interval.ofMillis(30_000);
 
   /** Messages that overtook an earlier one. A controller repeats any that are dropped. */
   private final Queue<MetadataEntries> earlyEntries =
@@ -88,7 +90,8 @@ public final class MetadataReplica {
 
   /** Returns whether the session is open and a controller of a working quorum answers. */
   public boolean isConnected() {
-    return isSessionOpen() && environment.getNanoTime() - lastContactNanos < CONTACT_TIMEOUT_NANOS;
+    return isSessionOpen()
+        && environment.getNanoTime() - lastContactNanos < CONTROLLER_TIMEOUT_NANOS;
   }
 
   /**
@@ -183,8 +186,7 @@ public final class MetadataReplica {
           .getNetwork()
           .send(controllerId, NodeMessage.newBuilder().setFollowMetadata(request).build());
     }
-    if (nowNanos - lastContactNanos > SILENCE_WARNING_NANOS
-        && warningInterval.tryRestart(nowNanos)) {
+    if (nowNanos - lastContactNanos > WARNING_DELAY_NANOS && warningInterval.tryRestart(nowNanos)) {
       LOGGER.warn(
           "No controller with a quorum and at least {} committed entries answers; check {}",
           appliedCount,

@@ -31,20 +31,20 @@ public final class PayloadFormat {
         .toByteString();
   }
 
-  /** Returns the rows of {@code payloadBytes} that {@code position} has accepted. */
+  /** Returns the rows of {@code payloadBytes} that {@code entry} has accepted. */
   public static MicroBatch readMicroBatch(
-      OrderedBatch position, ByteString payloadBytes, int featureCount) {
+      OrderedBatch entry, ByteString payloadBytes, int featureCount) {
     Payload payload = Protobufs.parseMessage(Payload.parser(), payloadBytes);
     if (payload.getFormatVersion() == 0) {
       EventColumns events = Protobufs.parseMessage(EventColumns.parser(), payloadBytes);
-      return MicroBatch.fromColumns(selectAcceptedEvents(position, events), true);
+      return MicroBatch.fromColumns(selectAcceptedEvents(entry, events), true);
     }
     if (payload.getFormatVersion() != VERSION) {
       throw new FatalNodeException(
           "the payload of micro-batch %d has format version %d, but this release reads up to %d; run a newer release"
-              .formatted(position.getBatch(), payload.getFormatVersion(), VERSION));
+              .formatted(entry.getBatch(), payload.getFormatVersion(), VERSION));
     }
-    if (payload.getSegmentsCount() == 1 && position.getAcceptedRowsCount() == 0) {
+    if (payload.getSegmentsCount() == 1 && entry.getAcceptedRowsCount() == 0) {
       return MicroBatch.fromPacked(payload.getSegments(0), featureCount);
     }
     EventColumns events =
@@ -52,15 +52,15 @@ public final class PayloadFormat {
             payload.getSegmentsList().stream()
                 .map(segment -> EventPacker.unpackEvents(segment, featureCount, Integer.MAX_VALUE))
                 .toList());
-    return MicroBatch.fromColumns(selectAcceptedEvents(position, events), false);
+    return MicroBatch.fromColumns(selectAcceptedEvents(entry, events), false);
   }
 
-  private static EventColumns selectAcceptedEvents(OrderedBatch position, EventColumns events) {
-    if (position.getAcceptedRowsCount() == 0) {
+  private static EventColumns selectAcceptedEvents(OrderedBatch entry, EventColumns events) {
+    if (entry.getAcceptedRowsCount() == 0) {
       return events;
     }
     return Columns.concatenateEvents(
-        position.getAcceptedRowsList().stream()
+        entry.getAcceptedRowsList().stream()
             .map(rows -> Columns.sliceEvents(events, rows.getFirstRow(), rows.getRowCount()))
             .toList());
   }

@@ -1,5 +1,8 @@
 package io.ecstream.server.processor;
 
+import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PROCESSOR_POLL_INTERVAL_NANOS;
+
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.coding.PieceProducts;
@@ -33,8 +36,6 @@ public final class ProcessorRole implements Role {
   public static final int MAX_WAITING_BYTES = 12 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
-  private static final long EXPIRY_NANOS = 5_000_000_000L;
-  private static final long POLL_NANOS = 1_000_000_000;
 
   private record DispatchKey(String sinkId, long dispatchId) {}
 
@@ -76,7 +77,7 @@ public final class ProcessorRole implements Role {
   @Override
   public long poll() {
     evictDispatches();
-    return POLL_NANOS;
+    return PROCESSOR_POLL_INTERVAL_NANOS;
   }
 
   @Override
@@ -162,7 +163,7 @@ public final class ProcessorRole implements Role {
     while (!dispatches.isEmpty()) {
       WaitingDispatch oldest = dispatches.firstEntry().getValue();
       if (waitingBytes <= MAX_WAITING_BYTES
-          && environment.getNanoTime() - oldest.startNanos < EXPIRY_NANOS) {
+          && environment.getNanoTime() - oldest.startNanos < PIECE_TIMEOUT_NANOS) {
         return;
       }
       dispatches.pollFirstEntry();

@@ -1,5 +1,7 @@
 package io.ecstream.server.results;
 
+import static io.ecstream.server.runtime.Timeouts.RESULT_SYNC_TIMEOUT_NANOS;
+
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.holder.CopyPlacement;
@@ -19,10 +21,9 @@ import org.jspecify.annotations.Nullable;
  * off, slow, full or still repairing. A false decision costs only an extra copy.
  */
 final class BackupPolicy {
-  private static final long SYNC_TIMEOUT_NANOS = 300_000_000;
 
   /** A preceding source needs up to two of its timeouts to start copying, and one to report. */
-  private static final long TIMEOUT_PER_PRECEDING_SOURCE_NANOS = 3 * SYNC_TIMEOUT_NANOS;
+  private static final long TIMEOUT_PER_PRECEDING_SOURCE_NANOS = 3 * RESULT_SYNC_TIMEOUT_NANOS;
 
   private final NodeLiveness liveness;
   private final List<String> sinkIds;
@@ -61,7 +62,7 @@ final class BackupPolicy {
       return null;
     }
     long timeoutNanos =
-        SYNC_TIMEOUT_NANOS + precedingIds.size() * TIMEOUT_PER_PRECEDING_SOURCE_NANOS;
+        RESULT_SYNC_TIMEOUT_NANOS + precedingIds.size() * TIMEOUT_PER_PRECEDING_SOURCE_NANOS;
     if (nowNanos - sampleNanos >= timeoutNanos) {
       long copyCount =
           Stream.concat(sinkIds.stream(), precedingIds.stream())

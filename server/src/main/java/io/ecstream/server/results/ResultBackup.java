@@ -1,7 +1,11 @@
 package io.ecstream.server.results;
 
+import static io.ecstream.server.runtime.Timeouts.BACKUP_FETCH_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.BACKUP_IDLE_DELAY_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PROGRESS_REPORT_INTERVAL_NANOS;
+
 import io.ecstream.config.ClusterConfig;
-import io.ecstream.server.holder.HolderNode;
+import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
@@ -26,8 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class ResultBackup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultBackup.class);
   private static final long MAX_UNSYNCED_BYTES = 16 << 20;
-  private static final long FETCH_TIMEOUT_NANOS = 250_000_000;
-  private static final long IDLE_DELAY_NANOS = 10_000_000;
   private static final long NO_REQUEST = -1;
 
   private final Environment environment;
@@ -36,7 +38,7 @@ public final class ResultBackup {
   private final ResultStore store;
   private final ResultFetchHandler fetchHandler;
   private final BackupPolicy policy;
-  private final Interval reportInterval = new Interval(50);
+  private final Interval reportInterval = Interval.ofNanos(PROGRESS_REPORT_INTERVAL_NANOS);
 
   /** The sink whose results are being copied; null while no copy is required. */
   private @Nullable String sinkId;
@@ -50,10 +52,10 @@ public final class ResultBackup {
   private long missingCount;
 
   public ResultBackup(
-      Environment environment, ClusterConfig config, HolderNode node, NodeStorage storage) {
+      Environment environment, ClusterConfig config, NodeServices services, NodeStorage storage) {
     this.environment = environment;
     this.storage = storage;
-    replica = node.getReplica();
+    replica = services.getReplica();
     store =
         new ResultStore(
             storage.resultLog(),
@@ -62,7 +64,7 @@ public final class ResultBackup {
     fetchHandler = new ResultFetchHandler(environment.getNetwork(), replica, store);
     policy =
         new BackupPolicy(
-            environment.getNodeId(), config, node.getLiveness(), environment.getNanoTime());
+            environment.getNodeId(), config, services.getLiveness(), environment.getNanoTime());
     Gauge.builder("ecstream.source.missing.results", () -> missingCount)
         .description(
             "Offsets from this source's first gap to the checkpoint, while it copies results")
@@ -129,7 +131,7 @@ public final class ResultBackup {
                 .getNetwork()
                 .send(supplierId, NodeMessage.newBuilder().setFetchResults(request).build());
     requestedOffset = isSent ? offset : NO_REQUEST;
-    nextFetchNanos = nowNanos + (isSent ? FETCH_TIMEOUT_NANOS : IDLE_DELAY_NANOS);
+    nextFetchNanos = nowNanos + (isSent ? BACKUP_FETCH_TIMEOUT_NANOS : BACKUP_IDLE_DELAY_NANOS);
   }
 
   private void handleFetchedResults(FetchedResults fetched) {

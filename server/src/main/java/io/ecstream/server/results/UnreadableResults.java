@@ -20,7 +20,7 @@ final class UnreadableResults {
   private final RecordLog log;
   private final Predicate<StoredRecord> restoreRecord;
   private final TreeMap<Long, StoredRecord> recordsByEndOffset = new TreeMap<>();
-  private final Interval retryInterval = new Interval(50);
+  private final Interval retryInterval = Interval.ofMillis(50);
   private long retriedEndOffset;
   private boolean isReading;
 

@@ -6,8 +6,16 @@ public final class Interval {
   private boolean hasStarted;
   private long startNanos;
 
-  public Interval(long periodMillis) {
-    this.periodNanos = periodMillis * 1_000_000;
+  private Interval(long periodNanos) {
+    this.periodNanos = periodNanos;
+  }
+
+  public static Interval ofNanos(long periodNanos) {
+    return new Interval(periodNanos);
+  }
+
+  public static Interval ofMillis(long periodMillis) {
+    return new Interval(periodMillis * 1_000_000);
   }
 
   /** Returns whether the period has elapsed, and if so starts the next. */

@@ -1,5 +1,9 @@
 package io.ecstream.server.runtime;
 
+import static io.ecstream.server.runtime.Timeouts.LIVENESS_PING_DELAY_NANOS;
+import static io.ecstream.server.runtime.Timeouts.LIVENESS_SCAN_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
+
 import io.ecstream.config.NodeConfig;
 import java.util.HashMap;
 import java.util.List;
@@ -7,8 +11,7 @@ import java.util.Map;
 
 /**
  * Tracks which nodes answer, also in an idle cluster, by pinging those that are silent. Unlike
- * {@link PeerMonitor} it steers no dispatches, so its timeout is long enough not to flap under
- * load.
+ * {@link PeerMonitor} it affects no dispatch, so its timeout is long enough not to flap under load.
  */
 public final class NodeLiveness {
   public enum State {
@@ -19,18 +22,15 @@ public final class NodeLiveness {
     DOWN
   }
 
-  private static final long PING_AFTER_NANOS = 300_000_000;
-  private static final long TIMEOUT_NANOS = 1_250_000_000;
-
   /** Each scan covers one slice of the nodes, so that pings leave in small groups. */
-  private static final int SLICE_COUNT = 8;
+  static final int SLICE_COUNT = 8;
 
   private static final class Peer {
     long lastMessageNanos;
   }
 
   private final Network network;
-  private final Interval scanInterval = new Interval(50);
+  private final Interval scanInterval = Interval.ofNanos(LIVENESS_SCAN_INTERVAL_NANOS);
   private final Map<String, Peer> peers = new HashMap<>();
   private List<NodeConfig> nodes = List.of();
   private int sliceIndex;
@@ -64,7 +64,7 @@ public final class NodeLiveness {
     sliceIndex = (sliceIndex + 1) % SLICE_COUNT;
     for (int index = sliceIndex; index < nodes.size(); index += SLICE_COUNT) {
       String nodeId = nodes.get(index).id();
-      if (isSilent(nodeId, PING_AFTER_NANOS, nowNanos) && network.isConnected(nodeId)) {
+      if (isSilent(nodeId, LIVENESS_PING_DELAY_NANOS, nowNanos) && network.isConnected(nodeId)) {
         network.send(nodeId, PeerMonitor.PING);
       }
     }
@@ -82,10 +82,11 @@ public final class NodeLiveness {
   }
 
   /**
-   * Returns whether {@code nodeId}, connected or not, has sent nothing for {@link #TIMEOUT_NANOS}.
+   * Returns whether {@code nodeId}, connected or not, has sent nothing for {@link
+   * Timeouts#LIVENESS_TIMEOUT_NANOS}.
    */
   public boolean hasTimedOut(String nodeId, long nowNanos) {
-    return isSilent(nodeId, TIMEOUT_NANOS, nowNanos);
+    return isSilent(nodeId, LIVENESS_TIMEOUT_NANOS, nowNanos);
   }
 
   private boolean isSilent(String nodeId, long durationNanos, long nowNanos) {

@@ -1,5 +1,11 @@
 package io.ecstream.server.runtime;
 
+import static io.ecstream.server.runtime.Timeouts.FIRST_PING_DELAY_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PEER_SCAN_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PING_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.REPLY_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.URGENT_PING_INTERVAL_NANOS;
+
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Ping;
 import io.ecstream.server.wire.Pong;
@@ -8,8 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Tracks which peers answer, in order to steer work away from the others. A wrong suspicion costs
- * time only. A peer that owes a reply is pinged, so a suspicion ends as soon as the peer responds.
+ * Tracks which peers answer, in order to send no work to the others. A wrong suspicion costs time
+ * only. A peer with an outstanding request is pinged, so a suspicion ends as soon as the peer
+ * responds.
  */
 public final class PeerMonitor {
   public static final NodeMessage PONG =
@@ -17,15 +24,13 @@ public final class PeerMonitor {
 
   public static final NodeMessage PING =
       NodeMessage.newBuilder().setPing(Ping.getDefaultInstance()).build();
-  private static final long FIRST_PING_NANOS = 10_000_000;
-  private static final long SUSPICION_NANOS = 20_000_000;
 
   private record Silence(long startNanos, Interval pingInterval, Interval urgentPingInterval) {}
 
   private final Network network;
   private final Map<String, Silence> silences = new LinkedHashMap<>();
   private final Map<String, Long> penaltyEndNanos = new HashMap<>();
-  private final Interval scanInterval = new Interval(4);
+  private final Interval scanInterval = Interval.ofNanos(PEER_SCAN_INTERVAL_NANOS);
   private final RunningClock clock = new RunningClock();
   private boolean isPingUrgent;
 
@@ -33,15 +38,19 @@ public final class PeerMonitor {
     this.network = network;
   }
 
-  /** Notes that {@code peerId} owes a reply. */
+  /** Records that a request to {@code peerId} is outstanding. */
   public void expectReply(String peerId, long nowNanos) {
     if (!silences.containsKey(peerId)) {
       silences.put(
-          peerId, new Silence(clock.getRunningNanos(nowNanos), new Interval(50), new Interval(8)));
+          peerId,
+          new Silence(
+              clock.getRunningNanos(nowNanos),
+              Interval.ofNanos(PING_INTERVAL_NANOS),
+              Interval.ofNanos(URGENT_PING_INTERVAL_NANOS)));
     }
   }
 
-  /** Notes any message from {@code peerId}. */
+  /** Records any message from {@code peerId}. */
   public void recordMessage(String peerId) {
     silences.remove(peerId);
   }
@@ -56,7 +65,7 @@ public final class PeerMonitor {
     Silence silence = silences.get(peerId);
     Long penaltyEnd = penaltyEndNanos.get(peerId);
     return (silence == null
-            || clock.getRunningNanos(nowNanos) - silence.startNanos() < SUSPICION_NANOS)
+            || clock.getRunningNanos(nowNanos) - silence.startNanos() < REPLY_TIMEOUT_NANOS)
         && (penaltyEnd == null || nowNanos - penaltyEnd >= 0)
         && network.isConnected(peerId);
   }
@@ -74,7 +83,7 @@ public final class PeerMonitor {
     silences.forEach(
         (peerId, silence) -> {
           Interval interval = isPingUrgent ? silence.urgentPingInterval() : silence.pingInterval();
-          if (runningNanos - silence.startNanos() >= FIRST_PING_NANOS
+          if (runningNanos - silence.startNanos() >= FIRST_PING_DELAY_NANOS
               && interval.tryRestart(nowNanos)) {
             network.send(peerId, PING);
           }

@@ -114,7 +114,7 @@ final class AttemptSender {
   /** Sends the holder of {@code blockedTask} its model, once, in case no other holder has. */
   void sendHandoff(BatchTask blockedTask) {
     Attempt attempt = blockedTask.findAttempt();
-    long batch = blockedTask.position.getBatch();
+    long batch = blockedTask.entry.getBatch();
     if (attempt == null
         || attempt.plan != Plan.HANDOFF
         || (attempt == handoffAttempt && batch == handoffBatch)) {
@@ -185,7 +185,7 @@ final class AttemptSender {
   }
 
   private void sendDispatch(String holderId, List<BatchTask> tasks, Dispatch.Builder dispatch) {
-    tasks.forEach(task -> dispatch.addBatches(task.position));
+    tasks.forEach(task -> dispatch.addBatches(task.entry));
     network.send(holderId, NodeMessage.newBuilder().setDispatch(dispatch).build());
   }
 
@@ -202,7 +202,7 @@ final class AttemptSender {
         version = versions.addVersionsBuilder().setCoefficients(encodeCoefficients(model));
         lastVersion = model.getVersion();
       }
-      version.addBatches(task.position.getBatch());
+      version.addBatches(task.entry.getBatch());
       task.recordModelSent(nowNanos);
     }
     if (version != null) {

@@ -14,7 +14,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One position of the order on its way to results. Pieces are a deterministic function of the
+ * One entry of the order on its way to results. Pieces are a deterministic function of the
  * micro-batch, so the replies of different attempts combine.
  *
  * <p>The predictions pass through each {@link Stage} once, in order; a model import starts at the
@@ -32,7 +32,7 @@ final class BatchTask {
     DECODED
   }
 
-  final OrderedBatch position;
+  final OrderedBatch entry;
 
   /** The larger of the packed and the unpacked size, which bounds the size of the pieces. */
   final long memoryBytes;
@@ -52,18 +52,18 @@ final class BatchTask {
   private @Nullable Model scoringModel;
   private @Nullable Model nextModel;
 
-  BatchTask(OrderedBatch position, int featureCount, int pieceCount) {
-    this.position = position;
+  BatchTask(OrderedBatch entry, int featureCount, int pieceCount) {
+    this.entry = entry;
     memoryBytes =
         Math.max(
-            position.getRecord().getPayloadBytes(),
-            (long) position.getEventCount() * featureCount * Double.BYTES);
-    holderIds = position.getRecord().getHolderIdsList();
+            entry.getRecord().getPayloadBytes(),
+            (long) entry.getEventCount() * featureCount * Double.BYTES);
+    holderIds = entry.getRecord().getHolderIdsList();
     replies = new PieceReply[pieceCount];
-    stage = position.hasRecord() ? Stage.UNDISPATCHED : Stage.DECODED;
+    stage = entry.hasRecord() ? Stage.UNDISPATCHED : Stage.DECODED;
   }
 
-  /** Returns the current holders, including those added after {@link #position} was read. */
+  /** Returns the current holders, including those added after {@link #entry} was read. */
   List<String> getHolderIds() {
     return holderIds;
   }
@@ -139,14 +139,14 @@ final class BatchTask {
   }
 
   boolean isUpdate() {
-    return position.getLabelledCount() > 0 || !position.hasRecord();
+    return entry.getLabelledCount() > 0 || !entry.hasRecord();
   }
 
   /**
    * Returns whether the update is still to be made, and neither its rows nor its result are here.
    */
   boolean lacksGradient() {
-    return position.getLabelledCount() > 0
+    return entry.getLabelledCount() > 0
         && nextModel == null
         && trainingRows == null
         && trainedModel == null;
@@ -177,11 +177,11 @@ final class BatchTask {
 
   void addManifest(Manifest manifest) {
     Preconditions.checkState(
-        manifest.getEvents().getEventCount() == position.getEventCount()
+        manifest.getEvents().getEventCount() == entry.getEventCount()
             && (!manifest.hasTrainingRows()
-                || manifest.getTrainingRows().getRowCount() == position.getLabelledCount()),
+                || manifest.getTrainingRows().getRowCount() == entry.getLabelledCount()),
         "the manifest of micro-batch %s has other row counts than its commit",
-        position.getBatch());
+        entry.getBatch());
     events = manifest.getEvents();
     if (manifest.hasTrainingRows() && lacksGradient()) {
       trainingRows = manifest.getTrainingRows();

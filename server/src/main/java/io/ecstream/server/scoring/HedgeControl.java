@@ -1,5 +1,10 @@
 package io.ecstream.server.scoring;
 
+import static io.ecstream.server.runtime.Timeouts.GRADIENT_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.HEDGE_CHECK_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.HOLDER_BACKOFF_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PAUSE_THRESHOLD_NANOS;
+
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.server.runtime.PeerMonitor;
@@ -11,16 +16,13 @@ import java.util.Map;
 import java.util.SequencedCollection;
 
 /**
- * Dispatches again what will not finish otherwise: at once if its holder or more than r of its
- * processors are suspected, and after the hedge delay if output has stopped. Hedges draw on a
- * budget, so that overload cannot feed itself. The oldest micro-batches may overdraw it, but then
- * wait for the longest backoff: after so many hedges, the cause is probably a saturated link.
+ * Repeats the dispatch of a stalled attempt: at once if its holder or more than r of its processors
+ * are suspected, and after the hedge delay if output has stopped. Hedges draw on a budget, so that
+ * they cannot multiply the load of an overloaded cluster. The oldest micro-batches may overdraw it,
+ * but then wait for the longest backoff: after so many hedges, the cause is probably a saturated
+ * link.
  */
 final class HedgeControl {
-  private static final long CHECK_PERIOD_NANOS = 1_000_000;
-  private static final long OWN_PAUSE_NANOS = 10_000_000;
-  private static final long GRADIENT_GRACE_NANOS = 2_000_000;
-  private static final long HOLDER_PENALTY_NANOS = 200_000_000;
   private static final int MAX_BACKOFF_SHIFT = 3;
   private static final double MAX_BUDGET_BATCHES = 512;
   private static final double MIN_BUDGET_BATCHES = -128;
@@ -91,11 +93,11 @@ final class HedgeControl {
 
   void checkTasks(SequencedCollection<BatchTask> tasks, long nowNanos) {
     long elapsedNanos = nowNanos - lastCheckNanos;
-    if (elapsedNanos < CHECK_PERIOD_NANOS) {
+    if (elapsedNanos < HEDGE_CHECK_INTERVAL_NANOS) {
       return;
     }
     lastCheckNanos = nowNanos;
-    if (elapsedNanos > OWN_PAUSE_NANOS) {
+    if (elapsedNanos > PAUSE_THRESHOLD_NANOS) {
       // This thread was delayed, so the replies may be waiting in its sockets.
       return;
     }
@@ -103,7 +105,7 @@ final class HedgeControl {
     boolean hasNoSlack =
         !tasks.isEmpty() && needsEveryAvailableProcessor(tasks.getFirst(), nowNanos);
     if (hasNoSlack) {
-      // One that has restarted answers pings but has lost its piece, which only a timeout reveals.
+      // A restarted processor answers pings but has lost its piece, which only a timeout reveals.
       delayNanos = Math.min(delayNanos, maxDelayNanos / 2);
     }
     boolean isOutputStopped = nowNanos - lastProgressNanos >= delayNanos;
@@ -155,7 +157,7 @@ final class HedgeControl {
   /** Checks the first waiting task of an attempt; the outcome applies to all of them. */
   private void checkTask(
       BatchTask task, Attempt attempt, boolean isOldest, boolean isOverdue, long nowNanos) {
-    if (task.getWaitNanos(nowNanos) >= GRADIENT_GRACE_NANOS) {
+    if (task.getWaitNanos(nowNanos) >= GRADIENT_TIMEOUT_NANOS) {
       if (task.getStage() != BatchTask.Stage.DISPATCHED && attempt.plan == Plan.CODED) {
         sender.fetchTrainingRows(attempt);
         return;
@@ -187,8 +189,9 @@ final class HedgeControl {
   }
 
   /**
-   * Hedges a bounded run behind the oldest task, whatever the budget. Whatever lost the oldest has
-   * probably lost these too, and finding that out for each in turn would cost a hedge delay each.
+   * Hedges a bounded run behind the oldest task, whatever the budget. The fault that delays the
+   * oldest probably affects these too, and a timeout for each in turn would cost one hedge delay
+   * per task.
    */
   private void hedgeFollowingTasks(Collection<BatchTask> tasks, long minWaitNanos, long nowNanos) {
     List<BatchTask> staleTasks = new ArrayList<>();
@@ -216,7 +219,7 @@ final class HedgeControl {
 
   void penalizeHolder(Attempt attempt, long nowNanos) {
     peers.expectReply(attempt.holderId, nowNanos);
-    peers.penalizePeer(attempt.holderId, nowNanos + HOLDER_PENALTY_NANOS);
+    peers.penalizePeer(attempt.holderId, nowNanos + HOLDER_BACKOFF_NANOS);
   }
 
   private boolean isAttemptUnrecoverable(BatchTask task, Attempt attempt, long nowNanos) {

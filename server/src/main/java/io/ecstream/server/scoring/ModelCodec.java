@@ -16,10 +16,10 @@ public final class ModelCodec {
         : Model.fromBytes(checkpoint.getModel().asReadOnlyByteBuffer());
   }
 
-  static Checkpoint createCheckpointAfter(OrderedBatch position, Model nextModel) {
+  static Checkpoint createCheckpointAfter(OrderedBatch entry, Model nextModel) {
     return Checkpoint.newBuilder()
-        .setNextBatch(position.getBatch() + 1)
-        .setNextOffset(position.getFirstOffset() + position.getEventCount())
+        .setNextBatch(entry.getBatch() + 1)
+        .setNextOffset(entry.getFirstOffset() + entry.getEventCount())
         .setModel(UnsafeByteOperations.unsafeWrap(nextModel.toBytes()))
         .build();
   }

@@ -21,7 +21,7 @@ final class ProcessorPool {
 
   private static final long NANOS_PER_DISPATCH = 2_000_000;
 
-  /** Bounds what a group owes after an overload. */
+  /** Caps a group's estimated busy time, so that it is chosen again soon after an overload. */
   private static final long MAX_BUSY_NANOS = 200_000_000;
 
   private static final class Group {
@@ -44,7 +44,7 @@ final class ProcessorPool {
 
   private final PeerMonitor peers;
   private final int dataPieceCount;
-  private final Interval advanceInterval = new Interval(250);
+  private final Interval advanceInterval = Interval.ofMillis(250);
 
   /** In order of preference. */
   private final List<Group> groups = new ArrayList<>();

@@ -24,10 +24,7 @@ final class ResultDecoder {
 
   /** What a worker needs of a task, which itself belongs to the role thread. */
   private record Input(
-      OrderedBatch position,
-      PackedEvents events,
-      Model model,
-      List<@Nullable ByteBuffer> products) {}
+      OrderedBatch entry, PackedEvents events, Model model, List<@Nullable ByteBuffer> products) {}
 
   private final Environment environment;
   private final ErasureCode code;
@@ -74,7 +71,7 @@ final class ResultDecoder {
         .decodedErasures()
         .increment(Collections.frequency(products.subList(0, code.getDataPieceCount()), null));
     return new Input(
-        task.position,
+        task.entry,
         Objects.requireNonNull(task.findEvents()),
         Objects.requireNonNull(task.findScoringModel()),
         products);
@@ -85,12 +82,12 @@ final class ResultDecoder {
     double[] margins =
         code.decodeMargins(
             input.products().toArray(new ByteBuffer[0]),
-            input.position().getEventCount(),
+            input.entry().getEventCount(),
             coefficients[coefficients.length - 1]);
     ResultBatch results =
         ResultBatch.newBuilder()
-            .setBatch(input.position().getBatch())
-            .setFirstOffset(input.position().getFirstOffset())
+            .setBatch(input.entry().getBatch())
+            .setFirstOffset(input.entry().getFirstOffset())
             .setModelVersion(input.model().getVersion())
             .setPackedEvents(input.events())
             .setPredictions(UnsafeByteOperations.unsafeWrap(learner.computePredictions(margins)))

@@ -106,13 +106,13 @@ public final class ScoringPipeline {
    * Advances every stage, and returns the results that are next in order.
    *
    * @param order must not have released anything that this pipeline has not returned
-   * @param admitsBatches false while the owner has no capacity for more results
+   * @param hasCapacity false while the owner cannot store more results
    */
-  public Optional<ResultShipment> poll(BatchOrder order, boolean admitsBatches, long nowNanos) {
+  public Optional<ResultShipment> poll(BatchOrder order, boolean hasCapacity, long nowNanos) {
     decoder.startWorkers();
     updateHolders(order);
-    if (admitsBatches) {
-      admitBatches(order, nowNanos);
+    if (hasCapacity) {
+      createTasks(order, nowNanos);
     }
     dispatchNewTasks(nowNanos);
     chain.advanceChain();
@@ -175,7 +175,7 @@ public final class ScoringPipeline {
     }
   }
 
-  private void admitBatches(BatchOrder order, long nowNanos) {
+  private void createTasks(BatchOrder order, long nowNanos) {
     long maxWindowBytes =
         Math.min(
             MAX_WINDOW_BYTES,
@@ -188,13 +188,13 @@ public final class ScoringPipeline {
       window.put(nextBatch++, task);
       windowBytes += task.memoryBytes;
       chain.submitTask(task);
-      OrderedBatch position = task.position;
-      if (position.getLabelledCount() > 0) {
-        long payloadBytes = position.getRecord().getPayloadBytes();
+      OrderedBatch entry = task.entry;
+      if (entry.getLabelledCount() > 0) {
+        long payloadBytes = entry.getRecord().getPayloadBytes();
         planSelector.recordUpdate(
-            payloadBytes * position.getLabelledCount() / position.getEventCount(), nowNanos);
+            payloadBytes * entry.getLabelledCount() / entry.getEventCount(), nowNanos);
       }
-      if (task.position.hasRecord()) {
+      if (task.entry.hasRecord()) {
         undispatchedTasks.add(task);
       }
     }
@@ -238,7 +238,7 @@ public final class ScoringPipeline {
       return Optional.empty();
     }
     Checkpoint checkpoint =
-        ModelCodec.createCheckpointAfter(lastTask.position, lastTask.getNextModel());
+        ModelCodec.createCheckpointAfter(lastTask.entry, lastTask.getNextModel());
     return Optional.of(shipment.setCheckpoint(checkpoint).build());
   }
 }

@@ -79,9 +79,9 @@ final class UpdateChain {
   }
 
   private @Nullable Model tryComputeUpdate(BatchTask task) {
-    if (task.position.hasImportedModel()) {
+    if (task.entry.hasImportedModel()) {
       return learner.importCoefficients(
-          model, CoefficientArrays.toArray(task.position.getImportedModel()));
+          model, CoefficientArrays.toArray(task.entry.getImportedModel()));
     }
     ByteString trainedModel = task.findTrainedModel();
     if (trainedModel != null) {
@@ -118,7 +118,7 @@ final class UpdateChain {
         .filter(part -> !part.isEmpty())
         .map(part -> Gradient.fromBytes(part.asReadOnlyByteBuffer()))
         .reduce(Gradient::add)
-        .filter(sum -> sum.getLabelledCount() == task.position.getLabelledCount())
+        .filter(sum -> sum.getLabelledCount() == task.entry.getLabelledCount())
         .orElse(null);
   }
 }

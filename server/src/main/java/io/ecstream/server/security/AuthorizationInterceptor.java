@@ -10,7 +10,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.Optional;
 
-/** Admits an admin certificate to every gRPC service, and a client certificate to all but Admin. */
+/** Allows an admin certificate to every gRPC service, and a client certificate to all but Admin. */
 public final class AuthorizationInterceptor implements ServerInterceptor {
   @Override
   public <RequestT, ResponseT> ServerCall.Listener<RequestT> interceptCall(

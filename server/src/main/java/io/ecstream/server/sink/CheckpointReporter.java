@@ -1,5 +1,7 @@
 package io.ecstream.server.sink;
 
+import static io.ecstream.server.runtime.Timeouts.PROGRESS_REPORT_INTERVAL_NANOS;
+
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.results.ResultStore;
@@ -16,9 +18,9 @@ final class CheckpointReporter {
 
   private final String sinkId;
   private final MetadataReplica replica;
-  private final Interval reportInterval = new Interval(50);
+  private final Interval reportInterval = Interval.ofNanos(PROGRESS_REPORT_INTERVAL_NANOS);
 
-  /** Recent positions, oldest first, whose results were not yet safe. */
+  /** Recent checkpoints, oldest first, whose results were not yet safe. */
   private final List<Checkpoint> candidates = new ArrayList<>();
 
   private boolean isReporting;
@@ -28,12 +30,12 @@ final class CheckpointReporter {
     this.replica = replica;
   }
 
-  void poll(Checkpoint position, ResultStore store, long nowNanos) {
+  void poll(Checkpoint sinkCheckpoint, ResultStore store, long nowNanos) {
     if (isReporting || !reportInterval.tryRestart(nowNanos)) {
       return;
     }
     MetadataState state = replica.getState();
-    addCandidate(position);
+    addCandidate(sinkCheckpoint);
     long checkpointBatch = state.getOrder().getCheckpoint().getNextBatch();
     candidates.removeIf(candidate -> candidate.getNextBatch() <= checkpointBatch);
 
@@ -51,14 +53,15 @@ final class CheckpointReporter {
     }
   }
 
-  private void addCandidate(Checkpoint position) {
-    if (candidates.isEmpty() || candidates.getLast().getNextBatch() < position.getNextBatch()) {
+  private void addCandidate(Checkpoint sinkCheckpoint) {
+    if (candidates.isEmpty()
+        || candidates.getLast().getNextBatch() < sinkCheckpoint.getNextBatch()) {
       if (candidates.size() == MAX_CANDIDATE_COUNT) {
         for (int index = MAX_CANDIDATE_COUNT - 1; index > 0; index -= 2) {
           candidates.remove(index);
         }
       }
-      candidates.add(position);
+      candidates.add(sinkCheckpoint);
     }
   }
 }

@@ -1,12 +1,12 @@
 package io.ecstream.server.sink;
 
+import static io.ecstream.server.runtime.Timeouts.COMMIT_TIME_RETENTION_NANOS;
+
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The times at which this sink learned of the commits of the recent micro-batches. */
 final class CommitTimeline {
-  /** Longer than every age that {@link DriverSelection} compares with. */
-  private static final long MIN_RETENTION_NANOS = 2_000_000_000;
 
   private final TreeMap<Long, Long> commitNanosByEndBatch = new TreeMap<>();
   private long endBatch;
@@ -21,7 +21,7 @@ final class CommitTimeline {
       commitNanosByEndBatch.put(endBatch, nowNanos);
       Long firstBatch = commitNanosByEndBatch.firstKey();
       while (firstBatch < checkpointBatch
-          && getAgeNanos(firstBatch, nowNanos) > MIN_RETENTION_NANOS) {
+          && getAgeNanos(firstBatch, nowNanos) > COMMIT_TIME_RETENTION_NANOS) {
         commitNanosByEndBatch.remove(firstBatch);
         firstBatch = commitNanosByEndBatch.firstKey();
       }

@@ -1,10 +1,14 @@
 package io.ecstream.server.sink;
 
+import static io.ecstream.server.runtime.Timeouts.MAX_HEARTBEAT_AGE_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MIN_HEARTBEAT_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PROGRESS_TIMEOUT_NANOS;
 import static io.ecstream.server.wire.DriverHeartbeat.State.STATE_DRIVING;
 import static io.ecstream.server.wire.DriverHeartbeat.State.STATE_HANDING_OVER;
 import static io.ecstream.server.wire.DriverHeartbeat.State.STATE_STANDBY;
 
 import io.ecstream.protocol.AdaptiveTimeout;
+import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.wire.DriverHeartbeat;
 import io.ecstream.server.wire.DriverHeartbeat.State;
 
@@ -15,20 +19,19 @@ import io.ecstream.server.wire.DriverHeartbeat.State;
  * <ul>
  *   <li>Standby to driving: the peer hands over; or its heartbeats as the driver are absent or
  *       late, and no checkpoint has overtaken this sink; or neither sink has progressed for {@link
- *       #PROGRESS_TIMEOUT_NANOS}, and the peer is idle or does not receive this sink's heartbeats.
+ *       Timeouts#PROGRESS_TIMEOUT_NANOS}, and the peer is idle or does not receive this sink's
+ *       heartbeats.
  *   <li>Driving to handing over: see {@link HandoverPolicy}.
  *   <li>Driving to standby: the peer drives and is ahead, or level and first.
- *   <li>Handing over to standby: the peer drives, or {@link #PROGRESS_TIMEOUT_NANOS} has passed.
+ *   <li>Handing over to standby: the peer drives, or {@link Timeouts#PROGRESS_TIMEOUT_NANOS} has
+ *       passed.
  * </ul>
  *
  * So while the sinks exchange heartbeats, an overload never makes both drive.
  */
 final class DriverSelection {
-  private static final long MIN_HEARTBEAT_TIMEOUT_NANOS = 70_000_000;
   private static final int MAX_HEARTBEAT_TIMEOUT_DOUBLINGS = 2;
   private static final long HEARTBEAT_TIMEOUT_DECAY_NANOS = 5_000_000_000L;
-  private static final long PROGRESS_TIMEOUT_NANOS = 300_000_000;
-  private static final long MAX_HEARTBEAT_AGE_NANOS = 250_000_000;
 
   /** A takeover that the peer ends within this time was needless. */
   private static final long MIN_USEFUL_TAKEOVER_NANOS = 1_000_000_000;

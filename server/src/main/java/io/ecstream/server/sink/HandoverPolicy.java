@@ -1,13 +1,18 @@
 package io.ecstream.server.sink;
 
+import static io.ecstream.server.runtime.Timeouts.DELIVERY_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MAX_DRIVER_LAG_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MAX_PEER_DEFICIT_NANOS;
+
 import io.ecstream.protocol.AdaptiveTimeout;
+import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.sink.DriverSelection.Status;
 import io.ecstream.server.wire.DriverHeartbeat;
 
 /**
- * Decides when a driving sink is too slow: its lag exceeds {@link #MAX_LAG_NANOS} and grows. The
- * lag is the age of the oldest commit whose results are not delivered, to the peer or to every
- * subscription.
+ * Decides when a driving sink is too slow: its lag exceeds {@link Timeouts#MAX_DRIVER_LAG_NANOS}
+ * and grows. The lag is the age of the oldest commit whose results are not delivered, to the peer
+ * or to every subscription.
  *
  * <p>Only a trial tells a slow sink from an overloaded cluster. So each handover doubles the time
  * for which this sink drives before the next, unless it is less than half as fast as its
@@ -15,16 +20,9 @@ import io.ecstream.server.wire.DriverHeartbeat;
  */
 final class HandoverPolicy {
   private static final long PERIOD_NANOS = 200_000_000;
-  private static final long MAX_LAG_NANOS = 200_000_000;
-
-  /** The peer continues from its own position, so it first repeats up to this much work. */
-  private static final long MAX_PEER_DEFICIT_NANOS = 600_000_000;
 
   private static final int MAX_TENURE_DOUBLINGS = 7;
   private static final long TENURE_DECAY_NANOS = 30_000_000_000L;
-
-  /** A driver that stops delivering hands over after this time, whatever its tenure, for P8. */
-  private static final long DELIVERY_TIMEOUT_NANOS = 600_000_000;
 
   private final CommitTimeline commits;
   private final AdaptiveTimeout minTenure =
@@ -64,7 +62,7 @@ final class HandoverPolicy {
     long undeliveredBatch = findUndeliveredBatch(status, peer);
     boolean isLagGrowing =
         commits.getAgeNanos(undeliveredBatch, nowNanos)
-            > Math.max(MAX_LAG_NANOS, periodStartLagNanos);
+            > Math.max(MAX_DRIVER_LAG_NANOS, periodStartLagNanos);
     periodBatchCount = Math.max(0, undeliveredBatch - periodStartBatch);
     deliveryNanos = periodBatchCount > 0 ? nowNanos : deliveryNanos;
     startPeriod(undeliveredBatch, nowNanos);

@@ -1,5 +1,8 @@
 package io.ecstream.server.sink;
 
+import static io.ecstream.server.runtime.Timeouts.DRIVER_HEARTBEAT_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SINK_STALL_TIMEOUT_NANOS;
+
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Learner;
@@ -22,12 +25,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Advances this sink's position, by driving the processors or by following the sink that does, as
+ * Advances this sink's checkpoint, by driving the processors or by following the sink that does, as
  * {@link DriverSelection} decides.
  */
 final class ScoringDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScoringDriver.class);
-  private static final long STALL_NANOS = 200_000_000;
 
   private final Environment environment;
   private ClusterConfig config;
@@ -40,10 +42,10 @@ final class ScoringDriver {
   private @Nullable ScoringPipeline pipeline;
 
   /** Every retained result between the cluster's checkpoint and this one is in the store. */
-  private Checkpoint position = Checkpoint.getDefaultInstance();
+  private Checkpoint checkpoint = Checkpoint.getDefaultInstance();
 
-  private Checkpoint peerPosition = Checkpoint.getDefaultInstance();
-  private final Interval heartbeatInterval = new Interval(10);
+  private Checkpoint peerCheckpoint = Checkpoint.getDefaultInstance();
+  private final Interval heartbeatInterval = Interval.ofNanos(DRIVER_HEARTBEAT_INTERVAL_NANOS);
   private boolean hasPolled;
   private long ownProgressNanos;
 
@@ -85,17 +87,17 @@ final class ScoringDriver {
     }
   }
 
-  Checkpoint getPosition() {
-    return position;
+  Checkpoint getCheckpoint() {
+    return checkpoint;
   }
 
   /** Returns the end of the results that either sink is known to have computed. */
   long getComputedOffset() {
-    return Math.max(position.getNextOffset(), peerPosition.getNextOffset());
+    return Math.max(checkpoint.getNextOffset(), peerCheckpoint.getNextOffset());
   }
 
   boolean isStalled(long nowNanos) {
-    return nowNanos - ownProgressNanos > STALL_NANOS;
+    return nowNanos - ownProgressNanos > SINK_STALL_TIMEOUT_NANOS;
   }
 
   void handleProcessingMessage(NodeMessage message) {
@@ -109,8 +111,8 @@ final class ScoringDriver {
       shipment.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
     }
     Checkpoint shipped = shipment.getCheckpoint();
-    if (shipped.getNextBatch() > peerPosition.getNextBatch()) {
-      peerPosition = shipped;
+    if (shipped.getNextBatch() > peerCheckpoint.getNextBatch()) {
+      peerCheckpoint = shipped;
     }
   }
 
@@ -121,13 +123,13 @@ final class ScoringDriver {
   void poll(BatchOrder order, long nowNanos) {
     long runningNanos = clock.advanceClock(nowNanos);
     adoptCheckpoints(order.getCheckpoint(), nowNanos);
-    if (position.getNextBatch() >= order.getNextBatch() || !hasPolled) {
+    if (checkpoint.getNextBatch() >= order.getNextBatch() || !hasPolled) {
       ownProgressNanos = nowNanos;
     }
     hasPolled = true;
     selection.poll(
         new DriverSelection.Status(
-            position.getNextBatch(),
+            checkpoint.getNextBatch(),
             order.getCheckpoint().getNextBatch(),
             order.getNextBatch(),
             store.hasCapacity(),
@@ -149,21 +151,21 @@ final class ScoringDriver {
 
   private void applySelection() {
     if (selection.isDriving() && pipeline == null) {
-      LOGGER.info("Driving the processors from micro-batch {}", position.getNextBatch());
+      LOGGER.info("Driving the processors from micro-batch {}", checkpoint.getNextBatch());
       pipeline = createPipeline();
     } else if (!selection.isDriving() && pipeline != null) {
-      LOGGER.info("Following {} from micro-batch {}", peerId, position.getNextBatch());
+      LOGGER.info("Following {} from micro-batch {}", peerId, checkpoint.getNextBatch());
       pipeline = null;
     }
   }
 
   private ScoringPipeline createPipeline() {
-    return new ScoringPipeline(environment, config, peers, learner, position);
+    return new ScoringPipeline(environment, config, peers, learner, checkpoint);
   }
 
   private void emitResults(ResultShipment shipment, long nowNanos) {
     shipment.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
-    position = shipment.getCheckpoint();
+    checkpoint = shipment.getCheckpoint();
     ownProgressNanos = nowNanos;
     environment
         .getNetwork()
@@ -178,24 +180,24 @@ final class ScoringDriver {
     long completeOffset = store.getCompleteOffset();
     boolean hasRecomputableGap =
         completeOffset >= clusterCheckpoint.getNextOffset()
-            && completeOffset < position.getNextOffset();
-    boolean isOvertaken = clusterCheckpoint.getNextBatch() > position.getNextBatch();
+            && completeOffset < checkpoint.getNextOffset();
+    boolean isOvertaken = clusterCheckpoint.getNextBatch() > checkpoint.getNextBatch();
     if (isOvertaken && hasPolled) {
       selection.handleOvertakingCheckpoint(clock.getRunningNanos(nowNanos));
     }
     if (isOvertaken || hasRecomputableGap) {
-      adoptPosition(clusterCheckpoint, nowNanos);
+      adoptCheckpoint(clusterCheckpoint, nowNanos);
     }
-    if (peerPosition.getNextBatch() > position.getNextBatch()
+    if (peerCheckpoint.getNextBatch() > checkpoint.getNextBatch()
         && selection.followsPeer(clock.getRunningNanos(nowNanos))
-        && store.findGap(position.getNextOffset()) >= peerPosition.getNextOffset()) {
+        && store.findGap(checkpoint.getNextOffset()) >= peerCheckpoint.getNextOffset()) {
       selection.yieldToPeer(clock.getRunningNanos(nowNanos));
-      adoptPosition(peerPosition, nowNanos);
+      adoptCheckpoint(peerCheckpoint, nowNanos);
     }
   }
 
-  private void adoptPosition(Checkpoint checkpoint, long nowNanos) {
-    position = checkpoint;
+  private void adoptCheckpoint(Checkpoint newCheckpoint, long nowNanos) {
+    checkpoint = newCheckpoint;
     ownProgressNanos = nowNanos;
     if (pipeline != null) {
       pipeline = createPipeline();

@@ -23,6 +23,7 @@ import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.metadata.SubscriptionTable;
+import io.ecstream.server.results.ResultServer;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.scoring.ModelCodec;
@@ -43,13 +44,13 @@ public final class SinkRequests {
 
   private final MetadataReplica replica;
   private final Learner learner;
-  private final SubscriberFeeds feeds;
+  private final ResultServer resultServer;
   private final Deque<WaitingExport> waitingExports = new ArrayDeque<>();
 
-  SinkRequests(MetadataReplica replica, Learner learner, SubscriberFeeds feeds) {
+  SinkRequests(MetadataReplica replica, Learner learner, ResultServer resultServer) {
     this.replica = replica;
     this.learner = learner;
-    this.feeds = feeds;
+    this.resultServer = resultServer;
   }
 
   public void subscribe(SubscribeRequest request, ResponseStream<SubscribeResponse> stream) {
@@ -61,7 +62,7 @@ public final class SinkRequests {
     }
     // A subscriber that switches sinks names a valid offset, and must not wait for a commit.
     if (request.hasFirstOffset() && validateSubscribe(request).isOk()) {
-      feeds.addFeed(request, request.getFirstOffset(), stream);
+      resultServer.addFeed(request, request.getFirstOffset(), stream);
       return;
     }
     readCurrentState(
@@ -74,7 +75,7 @@ public final class SinkRequests {
           }
           long position =
               state.getSubscriptions().findPosition(request.getSubscription()).orElseThrow();
-          feeds.addFeed(
+          resultServer.addFeed(
               request, request.hasFirstOffset() ? request.getFirstOffset() : position, stream);
         });
   }
@@ -167,10 +168,10 @@ public final class SinkRequests {
         });
   }
 
-  void answerExports(Checkpoint position) {
+  void answerExports(Checkpoint checkpoint) {
     while (!waitingExports.isEmpty()
-        && waitingExports.getFirst().nextBatch() <= position.getNextBatch()) {
-      Model model = ModelCodec.readModel(position, learner);
+        && waitingExports.getFirst().nextBatch() <= checkpoint.getNextBatch()) {
+      Model model = ModelCodec.readModel(checkpoint, learner);
       waitingExports
           .removeFirst()
           .responder()
@@ -178,7 +179,7 @@ public final class SinkRequests {
               ExportModelResponse.newBuilder()
                   .setCoefficients(CoefficientArrays.toMessage(model.getCoefficients()))
                   .setModelVersion(model.getVersion())
-                  .setNextBatch(position.getNextBatch())
+                  .setNextBatch(checkpoint.getNextBatch())
                   .build());
     }
   }

@@ -1,13 +1,17 @@
 package io.ecstream.server.sink;
 
+import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.IDLE_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.RESULT_WRITE_DELAY_NANOS;
+
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.holder.HolderNode;
+import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.results.ResultChecksums;
-import io.ecstream.server.results.ResultFetchHandler;
+import io.ecstream.server.results.ResultServer;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Role;
@@ -19,23 +23,18 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * Produces and serves results. {@link ScoringDriver} fills the {@link ResultStore}, {@link
- * SubscriberFeeds} sends from it, and {@link CheckpointReporter} lets the cluster release payload.
+ * ResultServer} sends from it, and {@link CheckpointReporter} lets the cluster release payload.
  */
 public final class SinkRole implements Role {
-  /** Results that every subscription consumes within this time are never written. */
-  private static final long WRITE_DELAY_NANOS = 500_000_000;
 
   private final Environment environment;
   private final String peerId;
   private final Learner learner;
-  private final HolderNode node;
+  private final NodeServices services;
   private final ResultStore store;
-  private final ResultFetchHandler fetchHandler;
-  private final LostResults lostResults;
-  private final ResultRepair repair;
+  private final ResultServer resultServer;
   private final ScoringDriver driver;
   private final CheckpointReporter reporter;
-  private final SubscriberFeeds feeds;
   private final SinkRequests requests;
 
   public SinkRole(Environment environment, ClusterConfig config, NodeStorage storage) {
@@ -46,17 +45,16 @@ public final class SinkRole implements Role {
             .findFirst()
             .orElseThrow();
     learner = new Learner(config.job());
-    node = new HolderNode(environment, config, storage);
-    store = new ResultStore(storage.resultLog(), environment.getMaxQueueBytes(), WRITE_DELAY_NANOS);
-    fetchHandler = new ResultFetchHandler(environment.getNetwork(), node.getReplica(), store);
-    lostResults = new LostResults(store);
-    repair =
-        new ResultRepair(
-            environment, store, lostResults, peerId, config.getNodeIds(NodeRole.SOURCE));
-    driver = new ScoringDriver(environment, config, node.getPeers(), learner, store, peerId);
-    reporter = new CheckpointReporter(environment.getNodeId(), node.getReplica());
-    feeds = new SubscriberFeeds(store, lostResults);
-    requests = new SinkRequests(node.getReplica(), learner, feeds);
+    services = new NodeServices(environment, config, storage);
+    store =
+        new ResultStore(
+            storage.resultLog(), environment.getMaxQueueBytes(), RESULT_WRITE_DELAY_NANOS);
+    resultServer =
+        new ResultServer(
+            environment, services.getReplica(), store, peerId, config.getNodeIds(NodeRole.SOURCE));
+    driver = new ScoringDriver(environment, config, services.getPeers(), learner, store, peerId);
+    reporter = new CheckpointReporter(environment.getNodeId(), services.getReplica());
+    requests = new SinkRequests(services.getReplica(), learner, resultServer);
   }
 
   public SinkRequests getRequests() {
@@ -64,20 +62,20 @@ public final class SinkRole implements Role {
   }
 
   public MetadataState getMetadata() {
-    return node.getReplica().getState();
+    return services.getReplica().getState();
   }
 
   /** Returns the state after the latest result. */
-  public Checkpoint getPosition() {
-    return driver.getPosition();
+  public Checkpoint getCheckpoint() {
+    return driver.getCheckpoint();
   }
 
   public long getModelVersion() {
-    return ModelCodec.readModel(driver.getPosition(), learner).getVersion();
+    return ModelCodec.readModel(driver.getCheckpoint(), learner).getVersion();
   }
 
   public boolean isSessionOpen() {
-    return node.getReplica().isSessionOpen();
+    return services.getReplica().isSessionOpen();
   }
 
   /** Returns the id of the other sink. */
@@ -101,9 +99,10 @@ public final class SinkRole implements Role {
 
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
-    node.handleMessage(senderId, message);
+    services.handleMessage(senderId, message);
     // Until the session is open, the stored results are not known to belong to this history.
-    if (!node.getReplica().isSessionOpen() || !ResultChecksums.verifyMessage(senderId, message)) {
+    if (!services.getReplica().isSessionOpen()
+        || !ResultChecksums.verifyMessage(senderId, message)) {
       return;
     }
     long nowNanos = environment.getNanoTime();
@@ -111,9 +110,8 @@ public final class SinkRole implements Role {
       case MANIFESTS, TRAINED_MODELS, PIECE_REPLIES -> driver.handleProcessingMessage(message);
       case RESULT_SHIPMENT -> driver.handleShipment(message.getResultShipment(), nowNanos);
       case DRIVER_HEARTBEAT -> driver.handleHeartbeat(message.getDriverHeartbeat(), nowNanos);
-      case FETCH_RESULTS -> fetchHandler.handleRequest(senderId, message.getFetchResults());
-      case FETCHED_RESULTS ->
-          repair.handleFetchedResults(senderId, message.getFetchedResults(), nowNanos);
+      case FETCH_RESULTS, FETCHED_RESULTS ->
+          resultServer.handleMessage(senderId, message, nowNanos);
       default -> {}
     }
   }
@@ -121,33 +119,28 @@ public final class SinkRole implements Role {
   @Override
   public long poll() {
     long nowNanos = environment.getNanoTime();
-    MetadataState state = node.getReplica().getState();
-    if (node.getReplica().isSessionOpen()) {
+    MetadataState state = services.getReplica().getState();
+    if (services.getReplica().isSessionOpen()) {
       store.poll(state.getSubscriptions().getRetainedOffset(), nowNanos);
       driver.poll(state.getOrder(), nowNanos);
-      Checkpoint position = driver.getPosition();
-      feeds.poll(
-          state.getSubscriptions(),
-          canProduceResults(),
-          position.getNextOffset(),
-          state.getOrder().getNextOffset(),
-          nowNanos);
-      requests.answerExports(position);
-      repair.poll(driver.getComputedOffset(), nowNanos);
-      reporter.poll(position, store, nowNanos);
+      Checkpoint checkpoint = driver.getCheckpoint();
+      resultServer.pollFeeds(canProduceResults(), checkpoint.getNextOffset(), nowNanos);
+      requests.answerExports(checkpoint);
+      resultServer.repairGaps(driver.getComputedOffset(), nowNanos);
+      reporter.poll(checkpoint, store, nowNanos);
     }
-    node.poll(nowNanos);
-    return driver.getPosition().getNextBatch() < state.getOrder().getNextBatch()
-        ? HolderNode.BUSY_POLL_NANOS
-        : HolderNode.IDLE_POLL_NANOS;
+    services.poll(nowNanos);
+    return driver.getCheckpoint().getNextBatch() < state.getOrder().getNextBatch()
+        ? BUSY_POLL_INTERVAL_NANOS
+        : IDLE_POLL_INTERVAL_NANOS;
   }
 
   @Override
   public boolean isHealthy() {
-    return canProduceResults() && !lostResults.hasConfirmedLoss();
+    return canProduceResults() && !resultServer.hasConfirmedLoss();
   }
 
   private boolean canProduceResults() {
-    return node.getReplica().isConnected() && !driver.isStalled(environment.getNanoTime());
+    return services.getReplica().isConnected() && !driver.isStalled(environment.getNanoTime());
   }
 }

@@ -1,5 +1,5 @@
 /**
- * The sink role: drives or follows the {@code scoring} pipeline, retains the results, and sends
- * them to subscribers through the {@code api} package.
+ * The sink role: drives or follows the {@code scoring} pipeline, passes its output to the {@code
+ * results} package, and proposes checkpoints.
  */
 package io.ecstream.server.sink;

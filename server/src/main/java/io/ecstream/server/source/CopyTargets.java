@@ -1,5 +1,7 @@
 package io.ecstream.server.source;
 
+import static io.ecstream.server.runtime.Timeouts.COPY_TARGET_BACKOFF_NANOS;
+
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.holder.CopyPlacement;
@@ -16,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyTargets {
   private static final long SINK_BIAS_BYTES = 8 << 20;
-  private static final long PENALTY_NANOS = 500_000_000;
 
   /** One candidate. */
   static final class Target {
@@ -93,9 +94,12 @@ final class CopyTargets {
     }
   }
 
-  /** Avoids a node for a while, and after that until it has answered a ping. */
+  /**
+   * Avoids a node for {@code COPY_TARGET_BACKOFF_NANOS}, and after that until it has answered a
+   * ping.
+   */
   void penalizeTarget(String nodeId, long nowNanos) {
     peers.expectReply(nodeId, nowNanos);
-    peers.penalizePeer(nodeId, nowNanos + PENALTY_NANOS);
+    peers.penalizePeer(nodeId, nowNanos + COPY_TARGET_BACKOFF_NANOS);
   }
 }

@@ -1,18 +1,17 @@
 package io.ecstream.server.source;
 
+import static io.ecstream.server.runtime.Timeouts.MAX_COPY_LOSS_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MAX_COPY_TARGET_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MIN_COPY_LOSS_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MIN_COPY_TARGET_TIMEOUT_NANOS;
+
 /**
  * How long a record waits for the confirmation of its copy before it is sent again. The timeouts
  * grow with the measured latency and with the record's sends, so that copies do not multiply on a
  * saturated link or disk (journal/overload.md).
  */
 final class CopyTimeouts {
-  private static final long MIN_SILENCE_TIMEOUT_NANOS = 50_000_000;
 
-  /** Two failed targets in sequence, plus a producer's failover, must take less than 1 s (P8). */
-  private static final long MAX_SILENCE_TIMEOUT_NANOS = 250_000_000;
-
-  private static final long MIN_LOSS_TIMEOUT_NANOS = 400_000_000;
-  private static final long MAX_TIMEOUT_NANOS = 1_600_000_000;
   private static final int LATENCY_MULTIPLE = 3;
   private static final int LATENCY_GAIN_DIVISOR = 8;
 
@@ -29,12 +28,15 @@ final class CopyTimeouts {
   long getSilenceTimeoutNanos(int sendCount) {
     return sendCount < MAX_FAST_SEND_COUNT
         ? Math.clamp(
-            LATENCY_MULTIPLE * latencyNanos, MIN_SILENCE_TIMEOUT_NANOS, MAX_SILENCE_TIMEOUT_NANOS)
+            LATENCY_MULTIPLE * latencyNanos,
+            MIN_COPY_TARGET_TIMEOUT_NANOS,
+            MAX_COPY_TARGET_TIMEOUT_NANOS)
         : getLossTimeoutNanos();
   }
 
   /** Returns the timeout for a target that confirms other records. */
   long getLossTimeoutNanos() {
-    return Math.clamp(LATENCY_MULTIPLE * latencyNanos, MIN_LOSS_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+    return Math.clamp(
+        LATENCY_MULTIPLE * latencyNanos, MIN_COPY_LOSS_TIMEOUT_NANOS, MAX_COPY_LOSS_TIMEOUT_NANOS);
   }
 }

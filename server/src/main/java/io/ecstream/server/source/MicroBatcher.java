@@ -1,5 +1,7 @@
 package io.ecstream.server.source;
 
+import static io.ecstream.server.runtime.Timeouts.BATCH_LINGER_TIMEOUT_NANOS;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +9,6 @@ import java.util.function.BiConsumer;
 
 /** Packs whole requests into payloads of at most one micro-batch. */
 final class MicroBatcher {
-  private static final long LINGER_NANOS = 1_000_000;
 
   /** With one more request, a payload and its results still fit a log record. */
   private static final int MAX_PAYLOAD_BYTES = 8 << 20;
@@ -16,19 +17,19 @@ final class MicroBatcher {
   private static final int MAX_RANGE_BYTES = 1 << 20;
 
   private final int eventLimit;
-  private final BiConsumer<List<AdmittedRequest>, ByteString> output;
-  private final List<AdmittedRequest> requests = new ArrayList<>();
+  private final BiConsumer<List<PendingRequest>, ByteString> output;
+  private final List<PendingRequest> requests = new ArrayList<>();
   private final List<ByteString> payloads = new ArrayList<>();
   private int eventCount;
   private int payloadBytes;
   private int rangeBytes;
 
-  MicroBatcher(int eventLimit, BiConsumer<List<AdmittedRequest>, ByteString> output) {
+  MicroBatcher(int eventLimit, BiConsumer<List<PendingRequest>, ByteString> output) {
     this.eventLimit = eventLimit;
     this.output = output;
   }
 
-  void addRequest(AdmittedRequest request, ByteString payload) {
+  void addRequest(PendingRequest request, ByteString payload) {
     if (eventCount + request.range().getEventCount() > eventLimit) {
       sealBatch();
     }
@@ -47,7 +48,8 @@ final class MicroBatcher {
   /** Seals a partial micro-batch once it has lingered, or at once if nothing else is in flight. */
   void poll(long nowNanos, boolean isWriterIdle) {
     if (!requests.isEmpty()
-        && (isWriterIdle || nowNanos - requests.getFirst().arrivalNanos() >= LINGER_NANOS)) {
+        && (isWriterIdle
+            || nowNanos - requests.getFirst().arrivalNanos() >= BATCH_LINGER_TIMEOUT_NANOS)) {
       sealBatch();
     }
   }

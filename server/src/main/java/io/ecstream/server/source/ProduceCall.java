@@ -46,7 +46,9 @@ public final class ProduceCall {
     return refusedRange != null;
   }
 
-  /** Refuses a request on arrival, and with it those that follow until the producer goes back. */
+  /**
+   * Refuses a request on arrival, and with it those that follow until the producer sends it again.
+   */
   void refuseRequest(ProducerRange range, String reason) {
     if (refusedRange == null) {
       refusedRange = range;

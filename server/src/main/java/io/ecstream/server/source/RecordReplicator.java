@@ -1,8 +1,12 @@
 package io.ecstream.server.source;
 
+import static io.ecstream.server.runtime.Timeouts.COPY_CHECK_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.REPLICATION_STALL_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.REPLICATION_TIMEOUT_NANOS;
+
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
-import io.ecstream.server.holder.HolderNode;
+import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
@@ -24,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * finish in the order in which they started.
  */
 final class RecordReplicator {
-  private static final long STALL_NANOS = 250_000_000;
-  private static final long ABANDON_NANOS = 2_000_000_000;
 
   private static final class PendingRecord {
     final StoreRecord record;
@@ -57,21 +59,22 @@ final class RecordReplicator {
   }
 
   private final Environment environment;
-  private final HolderNode node;
+  private final NodeServices services;
   private final CopyTargets targets;
   private final LinkedHashMap<RecordId, PendingRecord> pendingRecords = new LinkedHashMap<>();
   private final CopyTimeouts timeouts = new CopyTimeouts();
-  private final Interval hedgeInterval = new Interval(2);
+  private final Interval hedgeInterval = Interval.ofNanos(COPY_CHECK_INTERVAL_NANOS);
   private final Counter hedgeCounter;
   private final Timer syncTimer;
   private long nextIndex;
   private long lastFinishNanos;
 
-  RecordReplicator(Environment environment, ClusterConfig config, HolderNode node) {
+  RecordReplicator(Environment environment, ClusterConfig config, NodeServices services) {
     this.environment = environment;
-    this.node = node;
+    this.services = services;
     lastFinishNanos = environment.getNanoTime();
-    targets = new CopyTargets(environment.getNodeId(), config, node.getPeers(), lastFinishNanos);
+    targets =
+        new CopyTargets(environment.getNodeId(), config, services.getPeers(), lastFinishNanos);
     syncTimer = environment.getMeterRegistry().timer("ecstream.source.sync.latency");
     hedgeCounter = environment.getMeterRegistry().counter("ecstream.source.copy.hedges");
   }
@@ -86,7 +89,7 @@ final class RecordReplicator {
             .setId(
                 RecordId.newBuilder()
                     .setSourceId(environment.getNodeId())
-                    .setIncarnation(node.getReplica().getIncarnation())
+                    .setIncarnation(services.getReplica().getIncarnation())
                     .setIndex(nextIndex++))
             .setChecksum(Checksums.computeCrc32c(payload))
             .setPayload(payload)
@@ -95,7 +98,8 @@ final class RecordReplicator {
     pendingRecords.put(record.getId(), pending);
     sendCopy(pending, pending.startNanos);
     targets.addLocalUnsyncedBytes(payload.size());
-    node.getHolder()
+    services
+        .getHolder()
         .storeRecord(
             record,
             isSynced -> {
@@ -142,8 +146,9 @@ final class RecordReplicator {
   /** Returns whether records have waited for too long without any getting two copies. */
   boolean isStalled(long nowNanos) {
     return !isIdle()
-        && nowNanos - lastFinishNanos > STALL_NANOS
-        && nowNanos - pendingRecords.firstEntry().getValue().startNanos > STALL_NANOS;
+        && nowNanos - lastFinishNanos > REPLICATION_STALL_TIMEOUT_NANOS
+        && nowNanos - pendingRecords.firstEntry().getValue().startNanos
+            > REPLICATION_STALL_TIMEOUT_NANOS;
   }
 
   void poll(long nowNanos) {
@@ -159,7 +164,8 @@ final class RecordReplicator {
     boolean isSyncedTwice = pending.isSyncedLocally && pending.remoteHolderId != null;
     if (!isSyncedTwice
         && !pending.hasFailedLocally
-        && Math.min(nowNanos - pending.startNanos, nowNanos - lastFinishNanos) < ABANDON_NANOS) {
+        && Math.min(nowNanos - pending.startNanos, nowNanos - lastFinishNanos)
+            < REPLICATION_TIMEOUT_NANOS) {
       return false;
     }
     RecordReference.Builder reference =

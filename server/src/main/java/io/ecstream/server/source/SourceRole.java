@@ -1,11 +1,15 @@
 package io.ecstream.server.source;
 
+import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.IDLE_POLL_INTERVAL_NANOS;
+
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.server.holder.HolderNode;
+import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
@@ -31,22 +35,22 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Accepts events. A request is admitted ({@link AdmissionControl}), packed into a record ({@link
+ * Accepts events. A request is accepted ({@link BacklogLimiter}), packed into a record ({@link
  * MicroBatcher}), synced on two nodes ({@link RecordReplicator}), ordered by the controllers, and
  * only then acknowledged.
  */
 public final class SourceRole implements Role {
   private final Environment environment;
-  private final HolderNode node;
+  private final NodeServices services;
   private final MetadataReplica replica;
   private final RecordLog payloadLog;
   private final long maxBacklogBytes;
-  private final AdmissionControl admission;
+  private final BacklogLimiter limiter;
   private final MicroBatcher batcher;
   private final RecordReplicator replicator;
   private final ResultBackup resultBackup;
   private final List<ProduceCall> calls = new ArrayList<>();
-  private final Interval heartbeatInterval = new Interval(20);
+  private final Interval heartbeatInterval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
   private final Counter committedCounter;
   private final Counter refusedCounter;
   private final Timer commitTimer;
@@ -54,13 +58,13 @@ public final class SourceRole implements Role {
 
   public SourceRole(Environment environment, ClusterConfig config, NodeStorage storage) {
     this.environment = environment;
-    node = new HolderNode(environment, config, storage);
-    replica = node.getReplica();
+    services = new NodeServices(environment, config, storage);
+    replica = services.getReplica();
     payloadLog = storage.payloadLog();
     maxBacklogBytes = config.settings().maxBacklogBytes();
-    admission = new AdmissionControl(maxBacklogBytes, environment.getMaxQueueBytes());
-    replicator = new RecordReplicator(environment, config, node);
-    resultBackup = new ResultBackup(environment, config, node, storage);
+    limiter = new BacklogLimiter(maxBacklogBytes, environment.getMaxQueueBytes());
+    replicator = new RecordReplicator(environment, config, services);
+    resultBackup = new ResultBackup(environment, config, services, storage);
     batcher = new MicroBatcher(config.job().getBatchEventLimit(), this::storeBatch);
     committedCounter = environment.getMeterRegistry().counter("ecstream.source.committed.events");
     refusedCounter = environment.getMeterRegistry().counter("ecstream.source.refused.events");
@@ -68,7 +72,7 @@ public final class SourceRole implements Role {
         LatencyTimers.registerTimer(
             environment.getMeterRegistry(),
             "ecstream.source.commit.latency",
-            "From admission to acknowledgement");
+            "From limiter to acknowledgement");
   }
 
   public void openProducer(OpenProducerRequest request, Responder<OpenProducerResponse> responder) {
@@ -111,13 +115,13 @@ public final class SourceRole implements Role {
     }
     uncommittedBytes += chargedBytes;
     batcher.addRequest(
-        new AdmittedRequest(call, range, chargedBytes, environment.getNanoTime()),
+        new PendingRequest(call, range, chargedBytes, environment.getNanoTime()),
         request.payload());
   }
 
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
-    node.handleMessage(senderId, message);
+    services.handleMessage(senderId, message);
     if (message.hasDispatch()) {
       replicator.recordDriver(senderId);
     }
@@ -130,7 +134,7 @@ public final class SourceRole implements Role {
   @Override
   public long poll() {
     long nowNanos = environment.getNanoTime();
-    admission.poll(nowNanos);
+    limiter.poll(nowNanos);
     replicator.poll(nowNanos);
     batcher.poll(nowNanos, replicator.isIdle());
     if (heartbeatInterval.tryRestart(nowNanos)) {
@@ -139,8 +143,8 @@ public final class SourceRole implements Role {
       calls.forEach(call -> call.sendHeartbeat(heartbeat));
     }
     resultBackup.poll(nowNanos);
-    node.poll(nowNanos);
-    return uncommittedBytes > 0 ? HolderNode.BUSY_POLL_NANOS : HolderNode.IDLE_POLL_NANOS;
+    services.poll(nowNanos);
+    return uncommittedBytes > 0 ? BUSY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS;
   }
 
   @Override
@@ -167,19 +171,19 @@ public final class SourceRole implements Role {
     if (!payloadLog.isWritable()) {
       return Optional.of("the disk of " + environment.getNodeId() + " is full or failing");
     }
-    return admission.findRefusalReason(
+    return limiter.findRefusalReason(
         producerId, chargedBytes, replica.getState().getBacklogBytes(), uncommittedBytes);
   }
 
-  private void storeBatch(List<AdmittedRequest> requests, ByteString payload) {
+  private void storeBatch(List<PendingRequest> requests, ByteString payload) {
     replicator.replicateRecord(payload, record -> commitRecord(requests, record));
   }
 
-  private void commitRecord(List<AdmittedRequest> requests, RecordReference record) {
+  private void commitRecord(List<PendingRequest> requests, RecordReference record) {
     CommitRecord.Builder command =
         CommitRecord.newBuilder().setRecord(record).setMaxBacklogBytes(maxBacklogBytes);
     if (record.getHolderIdsCount() == 0) {
-      for (AdmittedRequest request : requests) {
+      for (PendingRequest request : requests) {
         answerRequest(
             request,
             ProducerTable.createRefusal(request.range(), "two nodes could not sync the events"));
@@ -193,9 +197,9 @@ public final class SourceRole implements Role {
         Command.newBuilder().setCommitRecord(command), outcome -> handleOutcome(requests, outcome));
   }
 
-  private void handleOutcome(List<AdmittedRequest> requests, Outcome outcome) {
+  private void handleOutcome(List<PendingRequest> requests, Outcome outcome) {
     for (int index = 0; index < requests.size(); index++) {
-      AdmittedRequest request = requests.get(index);
+      PendingRequest request = requests.get(index);
       if (outcome instanceof Outcome.RangeResponses ranges) {
         answerRequest(request, ranges.responses().get(index));
       } else {
@@ -205,7 +209,7 @@ public final class SourceRole implements Role {
     }
   }
 
-  private void answerRequest(AdmittedRequest request, ProduceResponse response) {
+  private void answerRequest(PendingRequest request, ProduceResponse response) {
     uncommittedBytes -= request.chargedBytes();
     if (response.getStatus() == ProduceResponse.Status.STATUS_COMMITTED) {
       committedCounter.increment(request.range().getEventCount());

@@ -1,5 +1,5 @@
 /**
- * The source role: admits requests, packs them into records, syncs each on two {@code holder}
+ * The source role: accepts requests, packs them into records, syncs each on two {@code holder}
  * nodes, and proposes it to the {@code metadata}.
  */
 package io.ecstream.server.source;

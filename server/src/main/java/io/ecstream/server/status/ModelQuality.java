@@ -22,7 +22,7 @@ final class ModelQuality {
   record Losses(double model, double baseline) {}
 
   private final Loss loss;
-  private final Interval samplingInterval = new Interval(2);
+  private final Interval samplingInterval = Interval.ofMillis(2);
   private final double[] labels = new double[WINDOW_SAMPLE_COUNT];
   private final double[] errors = new double[WINDOW_SAMPLE_COUNT];
   private long sampleCount;

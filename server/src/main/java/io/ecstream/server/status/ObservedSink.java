@@ -30,8 +30,8 @@ public final class ObservedSink implements Role {
   private final Counter resultCounter;
   private final SampleHistory history;
   private final StatusGauges gauges;
-  private final Interval sampleInterval = new Interval(1000);
-  private final Interval statusInterval = new Interval(250);
+  private final Interval sampleInterval = Interval.ofMillis(1000);
+  private final Interval statusInterval = Interval.ofMillis(250);
   private final long startNanos;
   private long lastPollNanos;
   private boolean hasOpenedSession;
@@ -99,13 +99,13 @@ public final class ObservedSink implements Role {
 
   private void recordProgress(long nowNanos) {
     MetadataState state = sink.getMetadata();
-    Checkpoint position = sink.getPosition();
-    latency.recordProgress(state.getOrder().getNextBatch(), position.getNextBatch(), nowNanos);
-    // After a restart the position jumps to the cluster's checkpoint, which is no throughput.
-    if (hasOpenedSession && position.getNextOffset() > countedOffset) {
-      resultCounter.increment((double) (position.getNextOffset() - countedOffset));
+    Checkpoint checkpoint = sink.getCheckpoint();
+    latency.recordProgress(state.getOrder().getNextBatch(), checkpoint.getNextBatch(), nowNanos);
+    // After a restart the checkpoint jumps to the cluster's checkpoint, which is no throughput.
+    if (hasOpenedSession && checkpoint.getNextOffset() > countedOffset) {
+      resultCounter.increment((double) (checkpoint.getNextOffset() - countedOffset));
     }
-    countedOffset = Math.max(countedOffset, position.getNextOffset());
+    countedOffset = Math.max(countedOffset, checkpoint.getNextOffset());
     hasOpenedSession = hasOpenedSession || sink.isSessionOpen();
   }
 
@@ -140,7 +140,7 @@ public final class ObservedSink implements Role {
         EnumNames.format(config.job().loss()),
         sink.getModelVersion(),
         state.getOrder().getNextOffset(),
-        sink.getPosition().getNextOffset(),
+        sink.getCheckpoint().getNextOffset(),
         state.getBacklogBytes(),
         config.settings().maxBacklogBytes(),
         liveness.getNodes().stream().map(node -> describeNode(node, nowNanos)).toList(),

@@ -142,7 +142,7 @@ final class ControllerGroup implements AutoCloseable {
   /** Commits new entries, and checks that the leader has kept all earlier ones. */
   void commitEntries(int entryCount) {
     for (int index = 0; index < entryCount; index++) {
-      Interval retryInterval = new Interval(2000);
+      Interval retryInterval = Interval.ofMillis(2000);
       List<String> attempts = new ArrayList<>();
       waitUntil(
           "entry-" + nextEntryNumber + " or a retry is committed",

@@ -260,7 +260,7 @@ class RatisConsensusTest {
         .hasMessageContaining("another cluster_id");
   }
 
-  /** Sends a vote request that every floor forbids, with the certificate of {@code name}. */
+  /** Sends a vote request below every admission floor, with the certificate of {@code name}. */
   private Status.Code callRaftPort(Path tlsDirectory, String name) {
     ManagedChannel channel =
         NettyChannelBuilder.forTarget(group.getSettings("controller-0").getListenAddress())

@@ -34,8 +34,8 @@ final class ControllerBenchmark implements Role {
   private final String nodeId;
   private final List<String> controllerIds;
   private final NettyNetwork network;
-  private final Interval followInterval = new Interval(20);
-  private final Interval retryInterval = new Interval(50);
+  private final Interval followInterval = Interval.ofMillis(20);
+  private final Interval retryInterval = Interval.ofMillis(50);
   private ByteString proposal = ByteString.EMPTY;
   private long proposedNanos;
   private long appliedCount = -1;

@@ -109,7 +109,7 @@ final class LoadedCluster {
 
   private long getNextBatch() {
     return cluster.getNodes(NodeRole.SINK).stream()
-        .mapToLong(sink -> getRole(sink).getPosition().getNextBatch())
+        .mapToLong(sink -> getRole(sink).getCheckpoint().getNextBatch())
         .max()
         .orElseThrow();
   }

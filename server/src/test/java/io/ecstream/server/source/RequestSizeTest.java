@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Valid requests of a job with the largest micro-batches fit every limit on their path. */
 class RequestSizeTest {
-  private final List<List<AdmittedRequest>> batches = new ArrayList<>();
+  private final List<List<PendingRequest>> batches = new ArrayList<>();
   private final List<Integer> payloadSizes = new ArrayList<>();
   private final MicroBatcher batcher =
       new MicroBatcher(
@@ -85,7 +85,7 @@ class RequestSizeTest {
             .toByteString();
     ProduceCall call = new ProduceCall(new DiscardingStream());
     for (int index = 0; index < requestCount; index++) {
-      batcher.addRequest(new AdmittedRequest(call, range, 0, 0), payload);
+      batcher.addRequest(new PendingRequest(call, range, 0, 0), payload);
     }
     batcher.poll(0, true);
     assertThat(batches.stream().mapToInt(List::size).sum()).isEqualTo(requestCount);

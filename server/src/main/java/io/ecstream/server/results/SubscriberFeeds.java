@@ -1,4 +1,6 @@
-package io.ecstream.server.sink;
+package io.ecstream.server.results;
+
+import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANOS;
 
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
@@ -6,7 +8,6 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.SubscriptionTable;
-import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.ResponseStream;
 import io.grpc.Status;
@@ -23,7 +24,7 @@ final class SubscriberFeeds {
     final boolean acceptsPackedEvents;
     final boolean acceptsTextIds;
     final ResponseStream<SubscribeResponse> stream;
-    final Interval heartbeatInterval = new Interval(20);
+    final Interval heartbeatInterval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
     long nextOffset;
     long endOffset;
     boolean isReading;

@@ -1,6 +1,9 @@
-package io.ecstream.server.sink;
+package io.ecstream.server.results;
 
-import io.ecstream.server.results.ResultStore;
+import static io.ecstream.server.runtime.Timeouts.LOST_RESULT_RETRY_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.RESULT_FETCH_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.RESULT_REORDER_TIMEOUT_NANOS;
+
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.FetchResults;
@@ -18,19 +21,15 @@ import org.slf4j.LoggerFactory;
 final class ResultRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultRepair.class);
 
-  /** Shipments overtake each other, so a new gap usually closes by itself. */
-  private static final long REORDER_NANOS = 10_000_000;
-
-  private static final long FETCH_TIMEOUT_NANOS = 100_000_000;
-  private static final long WARNING_NANOS = 10_000_000_000L;
+  private static final long WARNING_DELAY_NANOS = 10_000_000_000L;
 
   private final Environment environment;
   private final ResultStore store;
   private final LostResults lostResults;
   private final String peerId;
   private final List<String> sourceIds;
-  private final Interval lossRetryInterval = new Interval(250);
-  private final Interval warningInterval = new Interval(30_000);
+  private final Interval lossRetryInterval = Interval.ofNanos(LOST_RESULT_RETRY_INTERVAL_NANOS);
+  private final Interval warningInterval = Interval.ofMillis(30_000);
   private String supplierId;
   private boolean isGapRequested;
   private long gapOffset = -1;
@@ -97,11 +96,11 @@ final class ResultRepair {
       gapOffset = offset;
       isGapRequested = false;
       gapStartNanos = nowNanos;
-      nextFetchNanos = hasFetched ? nowNanos : nowNanos + REORDER_NANOS;
+      nextFetchNanos = hasFetched ? nowNanos : nowNanos + RESULT_REORDER_TIMEOUT_NANOS;
       hasFetched = false;
     }
     if (nowNanos - nextFetchNanos >= 0 && store.hasCapacity()) {
-      nextFetchNanos = nowNanos + FETCH_TIMEOUT_NANOS;
+      nextFetchNanos = nowNanos + RESULT_FETCH_TIMEOUT_NANOS;
       if (isGapRequested) {
         fetchFromAllNodes(offset);
       } else {
@@ -109,7 +108,7 @@ final class ResultRepair {
       }
       isGapRequested = true;
     }
-    if (nowNanos - gapStartNanos > WARNING_NANOS && warningInterval.tryRestart(nowNanos)) {
+    if (nowNanos - gapStartNanos > WARNING_DELAY_NANOS && warningInterval.tryRestart(nowNanos)) {
       LOGGER.error(
           "The retained result at offset {} is missing here, and neither {} nor a source has supplied it",
           offset,

@@ -11,12 +11,11 @@ import io.ecstream.server.training.HandoffTrainer;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.Optional;
 
-/** What sources and sinks have in common: a metadata replica, payload records and peer tracking. */
-public final class HolderNode {
-  /** The poll delay of a role while it has work in flight, and while it has none. */
-  public static final long BUSY_POLL_NANOS = 1_000_000;
-
-  public static final long IDLE_POLL_NANOS = 5_000_000;
+/**
+ * The components that every source and sink runs: metadata replica, payload holder, handoff trainer
+ * and failure detectors.
+ */
+public final class NodeServices {
 
   private final Environment environment;
   private final NodeStorage storage;
@@ -27,7 +26,7 @@ public final class HolderNode {
   private final NodeLiveness liveness;
   private final HolderReplacer replacer;
 
-  public HolderNode(Environment environment, ClusterConfig config, NodeStorage storage) {
+  public NodeServices(Environment environment, ClusterConfig config, NodeStorage storage) {
     this.environment = environment;
     this.storage = storage;
     replica = new MetadataReplica(environment, config, storage.historyLog());
@@ -62,7 +61,7 @@ public final class HolderNode {
     return liveness;
   }
 
-  /** Takes every message that the role receives, and ignores those of the role's own. */
+  /** Takes every message that the role receives, and ignores the kinds that the role handles. */
   public void handleMessage(String senderId, NodeMessage message) {
     peers.recordMessage(senderId);
     liveness.recordMessage(senderId, environment.getNanoTime());

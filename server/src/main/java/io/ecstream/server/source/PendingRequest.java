@@ -7,5 +7,5 @@ import io.ecstream.server.wire.ProducerRange;
  *
  * @param chargedBytes what it counts against the bounds meanwhile
  */
-record AdmittedRequest(
+record PendingRequest(
     ProduceCall call, ProducerRange range, long chargedBytes, long arrivalNanos) {}

@@ -1,6 +1,7 @@
-package io.ecstream.server.sink;
+package io.ecstream.server.results;
 
-import io.ecstream.server.results.ResultStore;
+import static io.ecstream.server.runtime.Timeouts.RESULT_LOSS_TIMEOUT_NANOS;
+
 import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LostResults {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostResults.class);
-
-  /** A gap that the peer reports for less time may be a transient read error or a late message. */
-  private static final long CONFIRMATION_TIMEOUT_NANOS = 5_000_000_000L;
 
   private record Gap(long firstOffset, long endOffset, long firstReportNanos, boolean isConfirmed) {
     String formatError() {
@@ -49,7 +47,7 @@ final class LostResults {
             firstOffset,
             Math.min(endOffset, store.findGapEnd(firstOffset)),
             firstReportNanos,
-            nowNanos - firstReportNanos >= CONFIRMATION_TIMEOUT_NANOS);
+            nowNanos - firstReportNanos >= RESULT_LOSS_TIMEOUT_NANOS);
     gapsByFirstOffset.put(firstOffset, gap);
     if (gap.isConfirmed() && !gap.equals(previous)) {
       LOGGER.error("Data loss: {}", gap.formatError());

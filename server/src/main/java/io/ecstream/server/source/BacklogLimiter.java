@@ -9,17 +9,17 @@ import java.util.Optional;
  * Decides whether a request fits under the backlog bound and the bound on uncommitted bytes.
  *
  * <p>A producer must leave free as many bytes as it has offered in about the last second, up to a
- * quarter of the bound. So a flooding producer is refused while a quiet one is still admitted.
+ * quarter of the bound. So a flooding producer is refused while a quiet one is still accepted.
  */
-final class AdmissionControl {
+final class BacklogLimiter {
   private static final int RESERVE_DIVISOR = 4;
 
   private final long maxBacklogBytes;
   private final long maxUncommittedBytes;
   private final Map<String, Long> recentBytesByProducer = new HashMap<>();
-  private final Interval halfLife = new Interval(500);
+  private final Interval halfLife = Interval.ofMillis(500);
 
-  AdmissionControl(long maxBacklogBytes, long maxUncommittedBytes) {
+  BacklogLimiter(long maxBacklogBytes, long maxUncommittedBytes) {
     this.maxUncommittedBytes = maxUncommittedBytes;
     this.maxBacklogBytes = maxBacklogBytes;
   }
@@ -48,7 +48,10 @@ final class AdmissionControl {
     }
   }
 
-  /** A request that is alone always fits; otherwise its own retries could shut it out forever. */
+  /**
+   * With no bytes in use any request fits; otherwise the reserve, which its retries raise, could
+   * refuse it forever.
+   */
   private static boolean exceedsBound(
       long usedBytes, long requestBytes, long recentBytes, long boundBytes) {
     return usedBytes > 0

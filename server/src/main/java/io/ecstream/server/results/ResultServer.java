@@ -1,0 +1,70 @@
+package io.ecstream.server.results;
+
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.ResponseStream;
+import io.ecstream.server.wire.NodeMessage;
+import java.util.List;
+
+/** Serves a sink's {@link ResultStore} to subscribers and to other nodes, and fills its gaps. */
+public final class ResultServer {
+  private final MetadataReplica replica;
+  private final ResultFetchHandler fetchHandler;
+  private final LostResults lostResults;
+  private final ResultRepair repair;
+  private final SubscriberFeeds feeds;
+
+  /** {@code peerId} is the other sink. It and {@code sourceIds} may supply missing results. */
+  public ResultServer(
+      Environment environment,
+      MetadataReplica replica,
+      ResultStore store,
+      String peerId,
+      List<String> sourceIds) {
+    this.replica = replica;
+    fetchHandler = new ResultFetchHandler(environment.getNetwork(), replica, store);
+    lostResults = new LostResults(store);
+    repair = new ResultRepair(environment, store, lostResults, peerId, sourceIds);
+    feeds = new SubscriberFeeds(store, lostResults);
+  }
+
+  /** Sends the results from {@code firstOffset} on to {@code stream}, until it is closed. */
+  public void addFeed(
+      SubscribeRequest request, long firstOffset, ResponseStream<SubscribeResponse> stream) {
+    feeds.addFeed(request, firstOffset, stream);
+  }
+
+  /** Handles FetchResults and FetchedResults, and ignores other messages. */
+  public void handleMessage(String senderId, NodeMessage message, long nowNanos) {
+    switch (message.getKindCase()) {
+      case FETCH_RESULTS -> fetchHandler.handleRequest(senderId, message.getFetchResults());
+      case FETCHED_RESULTS ->
+          repair.handleFetchedResults(senderId, message.getFetchedResults(), nowNanos);
+      default -> {}
+    }
+  }
+
+  /** Sends subscribers their results or heartbeats. {@code checkpointOffset} is this sink's. */
+  public void pollFeeds(boolean isHealthy, long checkpointOffset, long nowNanos) {
+    MetadataState state = replica.getState();
+    feeds.poll(
+        state.getSubscriptions(),
+        isHealthy,
+        checkpointOffset,
+        state.getOrder().getNextOffset(),
+        nowNanos);
+  }
+
+  /** Fetches the missing results below {@code computedOffset}, which either sink has reached. */
+  public void repairGaps(long computedOffset, long nowNanos) {
+    repair.poll(computedOffset, nowNanos);
+  }
+
+  /** Returns whether a retained result is missing on every running node. */
+  public boolean hasConfirmedLoss() {
+    return lostResults.hasConfirmedLoss();
+  }
+}

@@ -1,0 +1,140 @@
+package io.ecstream.server.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * The timeouts and intervals of the protocols between roles. {@code TimeoutsTest} checks their
+ * relations. The hedge delay is a setting, and the transport, the storage and Raft have their own
+ * values.
+ */
+public final class Timeouts {
+
+  // Polling and failure detection
+
+  /** Between the polls of a source or sink that has work in flight. */
+  public static final long BUSY_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
+  public static final long IDLE_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+  public static final long CONTROLLER_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+  public static final long PROCESSOR_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** A longer time between two polls counts as a pause of the role thread. */
+  public static final long PAUSE_THRESHOLD_NANOS = MILLISECONDS.toNanos(10);
+
+  /** From a request without a reply to the first ping. */
+  public static final long FIRST_PING_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
+  /** From a request without a reply to the suspicion of the peer. */
+  public static final long REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
+
+  public static final long PEER_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+  public static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  public static final long URGENT_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
+
+  /** Without any message from a node, until it is reported and replaced as a holder. */
+  public static final long LIVENESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(1250);
+
+  public static final long LIVENESS_PING_DELAY_NANOS = MILLISECONDS.toNanos(300);
+  public static final long LIVENESS_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  public static final long CLIENT_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  // Metadata
+
+  /** Without a controller's message, until a source or sink reports itself unhealthy. */
+  public static final long CONTROLLER_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+
+  /** Without a FollowMetadata request, until a controller stops sending to the node. */
+  public static final long FOLLOWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
+  public static final long FOLLOW_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  public static final long FOLLOWER_STALL_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
+  public static final long SNAPSHOT_SEND_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  public static final long PROPOSAL_RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** The leader drops repeats of a proposal for this long only, as consensus reports no loss. */
+  public static final long PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS = MILLISECONDS.toNanos(90);
+
+  // Sources and holders
+
+  public static final long BATCH_LINGER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1);
+
+  /** Bounds of the wait for a copy whose target confirms no record. */
+  public static final long MIN_COPY_TARGET_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
+
+  public static final long MAX_COPY_TARGET_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Bounds of the wait for a copy whose target confirms other records. */
+  public static final long MIN_COPY_LOSS_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+
+  public static final long MAX_COPY_LOSS_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
+  public static final long COPY_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+  public static final long COPY_TARGET_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Without a finished record, until a source reports itself unhealthy. */
+  public static final long REPLICATION_STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Without a finished record, until a source fails the requests of the oldest one. */
+  public static final long REPLICATION_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
+
+  public static final long STORE_OUTCOME_RETRY_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+  public static final long STORE_OUTCOME_RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+  public static final long PAYLOAD_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+  public static final long PAYLOAD_RECLAIM_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  public static final long HOLDER_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+
+  // Scoring
+
+  public static final long HEDGE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+  public static final long HOLDER_BACKOFF_NANOS = MILLISECONDS.toNanos(200);
+
+  /** The wait for a missing partial gradient, after which the sink trains on the rows itself. */
+  public static final long GRADIENT_TIMEOUT_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A processor keeps a piece without its model, or the reverse, for this long. */
+  public static final long PIECE_TIMEOUT_NANOS = MILLISECONDS.toNanos(5000);
+
+  // Choice of the driving sink
+
+  public static final long DRIVER_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+  public static final long MIN_HEARTBEAT_TIMEOUT_NANOS = MILLISECONDS.toNanos(70);
+  public static final long MAX_HEARTBEAT_AGE_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Without a result for a committed micro-batch, until a sink reports itself unhealthy. */
+  public static final long SINK_STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Without progress of either sink, until a standby may drive. */
+  public static final long PROGRESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+
+  /** Without a delivered result, until the driver hands over, whatever its tenure. */
+  public static final long DELIVERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
+
+  public static final long MAX_DRIVER_LAG_NANOS = MILLISECONDS.toNanos(200);
+
+  /** No handover to a peer that is further behind, because it first repeats that much work. */
+  public static final long MAX_PEER_DEFICIT_NANOS = MILLISECONDS.toNanos(600);
+
+  public static final long COMMIT_TIME_RETENTION_NANOS = MILLISECONDS.toNanos(2000);
+
+  // Results
+
+  /** Results that every subscription consumes within this time are never written. */
+  public static final long RESULT_WRITE_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** With results synced on only one node, until a source copies them. */
+  public static final long RESULT_SYNC_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+
+  public static final long PROGRESS_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  public static final long BACKUP_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+  public static final long BACKUP_IDLE_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
+  /** Before the first fetch of a gap, which reordered shipments usually close. */
+  public static final long RESULT_REORDER_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
+
+  public static final long RESULT_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
+  public static final long LOST_RESULT_RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A gap that the peer reports for less time may be a transient read error or a late message. */
+  public static final long RESULT_LOSS_TIMEOUT_NANOS = MILLISECONDS.toNanos(5000);
+
+  private Timeouts() {}
+}

@@ -1,0 +1,142 @@
+package io.ecstream.server.runtime;
+
+import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.COMMIT_TIME_RETENTION_NANOS;
+import static io.ecstream.server.runtime.Timeouts.CONTROLLER_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.COPY_CHECK_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.COPY_TARGET_BACKOFF_NANOS;
+import static io.ecstream.server.runtime.Timeouts.DELIVERY_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.DRIVER_HEARTBEAT_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.FIRST_PING_DELAY_NANOS;
+import static io.ecstream.server.runtime.Timeouts.FOLLOWER_STALL_CHECK_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.FOLLOWER_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.FOLLOW_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.HEDGE_CHECK_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.IDLE_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.LIVENESS_PING_DELAY_NANOS;
+import static io.ecstream.server.runtime.Timeouts.LIVENESS_SCAN_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.LOST_RESULT_RETRY_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MAX_COPY_LOSS_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MAX_COPY_TARGET_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MAX_DRIVER_LAG_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MAX_HEARTBEAT_AGE_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MAX_PEER_DEFICIT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MIN_COPY_LOSS_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MIN_COPY_TARGET_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MIN_HEARTBEAT_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PAUSE_THRESHOLD_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PEER_SCAN_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PING_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PROGRESS_REPORT_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PROGRESS_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PROPOSAL_RETRY_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.REPLICATION_STALL_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.REPLICATION_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.REPLY_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.RESULT_LOSS_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.RESULT_SYNC_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SINK_STALL_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.STORE_OUTCOME_RETRY_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.URGENT_PING_INTERVAL_NANOS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The relations between the values of {@link Timeouts} that the protocols rely on. */
+final class TimeoutsTest {
+  /** P8: output resumes within this time after the failure of a source or sink. */
+  private static final long FAILOVER_LIMIT_NANOS = MILLISECONDS.toNanos(1000);
+
+  @Test
+  void idlePollsDoNotCountAsPauses() {
+    assertThat(PAUSE_THRESHOLD_NANOS).isGreaterThanOrEqualTo(2 * IDLE_POLL_INTERVAL_NANOS);
+    assertThat(PAUSE_THRESHOLD_NANOS)
+        .isGreaterThan(HEDGE_CHECK_INTERVAL_NANOS + BUSY_POLL_INTERVAL_NANOS);
+  }
+
+  @Test
+  void pingsAPeerBeforeSuspectingIt() {
+    assertThat(REPLY_TIMEOUT_NANOS)
+        .isGreaterThan(FIRST_PING_DELAY_NANOS + PEER_SCAN_INTERVAL_NANOS);
+    assertThat(URGENT_PING_INTERVAL_NANOS).isBetween(PEER_SCAN_INTERVAL_NANOS, PING_INTERVAL_NANOS);
+  }
+
+  @Test
+  void oneLostMessageExpiresNoTimeout() {
+    long pingIntervalNanos = NodeLiveness.SLICE_COUNT * LIVENESS_SCAN_INTERVAL_NANOS;
+    assertThat(LIVENESS_TIMEOUT_NANOS)
+        .isGreaterThan(LIVENESS_PING_DELAY_NANOS + 2 * pingIntervalNanos);
+    assertThat(MIN_HEARTBEAT_TIMEOUT_NANOS)
+        .isGreaterThan(2 * (DRIVER_HEARTBEAT_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS));
+    assertThat(CONTROLLER_TIMEOUT_NANOS)
+        .isGreaterThan(2 * (FOLLOW_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS));
+    assertThat(RESULT_SYNC_TIMEOUT_NANOS)
+        .isGreaterThan(
+            PROGRESS_REPORT_INTERVAL_NANOS
+                + PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS
+                + PROPOSAL_RETRY_INTERVAL_NANOS);
+    assertThat(RESULT_LOSS_TIMEOUT_NANOS).isGreaterThan(2 * LOST_RESULT_RETRY_INTERVAL_NANOS);
+  }
+
+  @Test
+  void controllersCheckForAStallAtEveryFollowRequest() {
+    assertThat(FOLLOWER_STALL_CHECK_INTERVAL_NANOS).isLessThan(FOLLOW_INTERVAL_NANOS);
+  }
+
+  @Test
+  void replicaTimesOutBeforeControllersStopSendingToIt() {
+    assertThat(CONTROLLER_TIMEOUT_NANOS).isLessThan(FOLLOWER_TIMEOUT_NANOS);
+  }
+
+  @Test
+  void leaderDropsOnlyTheFirstRetryOfAProposal() {
+    assertThat(PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS)
+        .isStrictlyBetween(PROPOSAL_RETRY_INTERVAL_NANOS, 2 * PROPOSAL_RETRY_INTERVAL_NANOS);
+  }
+
+  @Test
+  void sourceResendsACopyBeforeFailingItsRequests() {
+    assertThat(
+            new long[] {
+              COPY_CHECK_INTERVAL_NANOS,
+              MIN_COPY_TARGET_TIMEOUT_NANOS,
+              MAX_COPY_TARGET_TIMEOUT_NANOS,
+              MIN_COPY_LOSS_TIMEOUT_NANOS,
+              MAX_COPY_LOSS_TIMEOUT_NANOS
+            })
+        .isSorted();
+    assertThat(REPLICATION_TIMEOUT_NANOS)
+        .isGreaterThan(MAX_COPY_LOSS_TIMEOUT_NANOS + COPY_CHECK_INTERVAL_NANOS);
+    assertThat(STORE_OUTCOME_RETRY_TIMEOUT_NANOS)
+        .isGreaterThanOrEqualTo(MIN_COPY_LOSS_TIMEOUT_NANOS);
+  }
+
+  @Test
+  void failedCopyTargetIsAvoidedUntilTheNextTargetTimesOut() {
+    assertThat(COPY_TARGET_BACKOFF_NANOS).isGreaterThan(MAX_COPY_TARGET_TIMEOUT_NANOS);
+  }
+
+  @Test
+  void stalledSinkReportsItselfUnhealthyBeforeATakeover() {
+    assertThat(SINK_STALL_TIMEOUT_NANOS).isLessThan(PROGRESS_TIMEOUT_NANOS);
+  }
+
+  @Test
+  void sinkRetainsCommitTimesForEveryAgeThatItCompares() {
+    assertThat(COMMIT_TIME_RETENTION_NANOS)
+        .isGreaterThan(MAX_HEARTBEAT_AGE_NANOS)
+        .isGreaterThan(MAX_DRIVER_LAG_NANOS + MAX_PEER_DEFICIT_NANOS);
+  }
+
+  @Test
+  void failoverTimeoutsSumToLessThanTheGuarantee() {
+    assertThat(2 * MAX_COPY_TARGET_TIMEOUT_NANOS + REPLICATION_STALL_TIMEOUT_NANOS)
+        .isLessThan(FAILOVER_LIMIT_NANOS);
+    assertThat(DELIVERY_TIMEOUT_NANOS + PROGRESS_TIMEOUT_NANOS).isLessThan(FAILOVER_LIMIT_NANOS);
+    assertThat(PIECE_TIMEOUT_NANOS).isGreaterThan(FAILOVER_LIMIT_NANOS);
+  }
+}
