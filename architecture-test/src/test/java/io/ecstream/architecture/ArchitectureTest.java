@@ -44,11 +44,22 @@ class ArchitectureTest {
           Map.entry("config", List.of("core", "protocol", "files")),
           Map.entry("server", List.of("core", "protocol", "files", "config")),
           Map.entry("launcher", List.of("core", "protocol", "client", "config", "server")),
-          Map.entry("bench", List.of("core", "protocol", "client", "config", "server", "launcher")),
+          Map.entry("verify", List.of("core", "protocol")),
+          Map.entry(
+              "bench",
+              List.of("verify", "core", "protocol", "client", "config", "server", "launcher")),
           Map.entry(
               "cli",
               List.of(
-                  "core", "protocol", "files", "client", "config", "kafka", "launcher", "bench")));
+                  "core",
+                  "protocol",
+                  "files",
+                  "client",
+                  "config",
+                  "kafka",
+                  "launcher",
+                  "verify",
+                  "bench")));
 
   /** The server's packages, lowest layer first. A package may use only those of lower layers. */
   private static final List<List<String>> SERVER_LAYERS =

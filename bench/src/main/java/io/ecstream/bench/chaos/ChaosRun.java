@@ -1,14 +1,14 @@
 package io.ecstream.bench.chaos;
 
 import io.ecstream.bench.chaos.ChaosReport.Pauses;
-import io.ecstream.bench.check.Invariant;
-import io.ecstream.bench.check.Violations;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientException;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.EnumNames;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.LocalCluster;
+import io.ecstream.verify.check.Invariant;
+import io.ecstream.verify.check.Violations;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalTime;

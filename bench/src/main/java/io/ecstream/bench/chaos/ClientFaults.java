@@ -1,9 +1,9 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.bench.check.Invariant;
 import io.ecstream.bench.load.TaskGroup;
 import io.ecstream.client.ProducerStatus;
 import io.ecstream.client.Subscriber;
+import io.ecstream.verify.check.Invariant;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;

@@ -1,12 +1,12 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.bench.check.Invariant;
 import io.ecstream.bench.measure.MetricsSnapshot;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.MonitoringClient;
 import io.ecstream.launcher.NodeState;
+import io.ecstream.verify.check.Invariant;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

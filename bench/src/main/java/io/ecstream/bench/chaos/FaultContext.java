@@ -1,10 +1,10 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.bench.check.Violations;
 import io.ecstream.bench.run.FaultSpec;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.LocalCluster;
+import io.ecstream.verify.check.Violations;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;

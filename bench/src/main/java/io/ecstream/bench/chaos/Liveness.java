@@ -1,6 +1,6 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.bench.check.Invariant;
+import io.ecstream.verify.check.Invariant;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;

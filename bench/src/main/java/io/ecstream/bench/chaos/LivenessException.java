@@ -1,6 +1,6 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.bench.check.Invariant;
+import io.ecstream.verify.check.Invariant;
 
 /** A violation after which the run cannot continue. */
 final class LivenessException extends RuntimeException {

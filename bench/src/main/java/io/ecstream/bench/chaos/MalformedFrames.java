@@ -1,9 +1,9 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.bench.check.Invariant;
 import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.verify.check.Invariant;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;

@@ -8,6 +8,7 @@ import io.ecstream.client.ProducerFencedException;
 import io.ecstream.client.ProducerStatus;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.verify.history.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,13 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.bench.check.ResultChecker;
 import io.ecstream.bench.load.CommittingSubscriber;
 import io.ecstream.bench.load.ResultReceiver;
 import io.ecstream.bench.load.TaskGroup;
 import io.ecstream.bench.measure.RunClock;
 import io.ecstream.bench.measure.Timeline;
-import io.ecstream.bench.workload.EventIds;
+import io.ecstream.verify.check.ResultChecker;
+import io.ecstream.verify.history.ResultHistory;
+import io.ecstream.verify.workload.EventIds;
 import java.util.concurrent.ExecutionException;
 
 /** The main subscriber, which reads, checks and records every result of the run. */

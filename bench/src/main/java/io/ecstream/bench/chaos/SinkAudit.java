@@ -1,12 +1,13 @@
 package io.ecstream.bench.chaos;
 
-import io.ecstream.bench.check.Invariant;
-import io.ecstream.bench.check.Violations;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.OffsetReleasedException;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
+import io.ecstream.verify.check.Invariant;
+import io.ecstream.verify.check.Violations;
+import io.ecstream.verify.history.ResultHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;

@@ -1,6 +1,5 @@
 package io.ecstream.bench.load;
 
-import io.ecstream.bench.check.StartState;
 import io.ecstream.bench.load.LoadTarget.Acknowledgement;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
@@ -17,6 +16,7 @@ import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.verify.check.StartState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.ecstream.bench.load;
 
-import io.ecstream.bench.check.StartState;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.verify.check.StartState;
 import java.util.concurrent.CompletableFuture;
 
 /** The system under load. Each producer sends from its own thread, and one thread polls. */

@@ -1,11 +1,11 @@
 package io.ecstream.bench.load;
 
 import io.ecstream.bench.measure.RunClock;
-import io.ecstream.bench.workload.EventGenerator;
-import io.ecstream.bench.workload.EventIds;
-import io.ecstream.bench.workload.SendSchedule;
-import io.ecstream.bench.workload.Workload;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.verify.workload.EventGenerator;
+import io.ecstream.verify.workload.EventIds;
+import io.ecstream.verify.workload.SendSchedule;
+import io.ecstream.verify.workload.Workload;
 import java.time.Duration;
 
 /**

@@ -1,7 +1,6 @@
 package io.ecstream.bench.load;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.ecstream.bench.check.StartState;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.ReferenceRun;
@@ -9,6 +8,7 @@ import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.verify.check.StartState;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;

@@ -1,7 +1,7 @@
 package io.ecstream.bench.measure;
 
-import io.ecstream.bench.workload.EventIds;
-import io.ecstream.bench.workload.SendSchedule;
+import io.ecstream.verify.workload.EventIds;
+import io.ecstream.verify.workload.SendSchedule;
 
 /** Measures results against their scheduled send times. One thread records. */
 public final class OutputRecorder {

@@ -2,11 +2,11 @@ package io.ecstream.bench.run;
 
 import static io.ecstream.bench.run.BenchReport.roundFigure;
 
-import io.ecstream.bench.check.ResultChecker;
-import io.ecstream.bench.check.Violations;
 import io.ecstream.bench.measure.LatencyDistribution;
 import io.ecstream.bench.measure.OutputRecorder;
 import io.ecstream.config.EnumNames;
+import io.ecstream.verify.check.ResultChecker;
+import io.ecstream.verify.check.Violations;
 import java.math.BigDecimal;
 
 /** What the clients observed during a completed {@link LoadRun}. */

@@ -1,19 +1,19 @@
 package io.ecstream.bench.run;
 
-import io.ecstream.bench.check.Invariant;
-import io.ecstream.bench.check.ResultChecker;
-import io.ecstream.bench.check.Violations;
 import io.ecstream.bench.load.LoadTarget;
 import io.ecstream.bench.load.ResultReceiver;
 import io.ecstream.bench.load.ScheduledSender;
 import io.ecstream.bench.load.TaskGroup;
 import io.ecstream.bench.measure.OutputRecorder;
 import io.ecstream.bench.measure.RunClock;
-import io.ecstream.bench.workload.EventIds;
-import io.ecstream.bench.workload.SendSchedule;
-import io.ecstream.bench.workload.Workload;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.verify.check.Invariant;
+import io.ecstream.verify.check.ResultChecker;
+import io.ecstream.verify.check.Violations;
+import io.ecstream.verify.workload.EventIds;
+import io.ecstream.verify.workload.SendSchedule;
+import io.ecstream.verify.workload.Workload;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.ExecutionException;

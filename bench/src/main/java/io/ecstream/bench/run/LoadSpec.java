@@ -1,8 +1,8 @@
 package io.ecstream.bench.run;
 
-import io.ecstream.bench.check.ReferenceKind;
-import io.ecstream.bench.workload.Dataset;
-import io.ecstream.bench.workload.SendSchedule;
+import io.ecstream.verify.check.ReferenceKind;
+import io.ecstream.verify.workload.Dataset;
+import io.ecstream.verify.workload.SendSchedule;
 import java.time.Duration;
 
 /**

@@ -3,7 +3,7 @@ package io.ecstream.bench.run;
 import io.ecstream.bench.load.LoadTarget.Acknowledgement;
 import io.ecstream.bench.measure.LatencyDistribution;
 import io.ecstream.bench.measure.Timeline;
-import io.ecstream.bench.workload.SendSchedule;
+import io.ecstream.verify.workload.SendSchedule;
 import java.util.Arrays;
 
 /** What the producers sent, and when it was acknowledged. Thread-safe. */

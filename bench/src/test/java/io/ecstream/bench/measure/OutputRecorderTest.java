@@ -2,7 +2,7 @@ package io.ecstream.bench.measure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.bench.workload.SendSchedule;
+import io.ecstream.verify.workload.SendSchedule;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -2,16 +2,16 @@ package io.ecstream.bench.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.bench.check.ReferenceKind;
-import io.ecstream.bench.check.StartState;
 import io.ecstream.bench.load.LoadTarget;
 import io.ecstream.bench.load.LoadTarget.Acknowledgement;
 import io.ecstream.bench.load.SingleProcessTarget;
-import io.ecstream.bench.workload.SyntheticData;
-import io.ecstream.bench.workload.Workload;
 import io.ecstream.core.model.Job;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.verify.check.ReferenceKind;
+import io.ecstream.verify.check.StartState;
+import io.ecstream.verify.workload.SyntheticData;
+import io.ecstream.verify.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

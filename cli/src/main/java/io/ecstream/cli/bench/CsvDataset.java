@@ -1,12 +1,12 @@
 package io.ecstream.cli.bench;
 
-import io.ecstream.bench.workload.Dataset;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.Job;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.verify.workload.Dataset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.ecstream.cli.bench;
 
-import io.ecstream.bench.workload.Dataset;
-import io.ecstream.bench.workload.SyntheticData;
-import io.ecstream.bench.workload.Workload;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.job.JobInferenceOptions;
 import io.ecstream.core.model.Job;
+import io.ecstream.verify.workload.Dataset;
+import io.ecstream.verify.workload.SyntheticData;
+import io.ecstream.verify.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

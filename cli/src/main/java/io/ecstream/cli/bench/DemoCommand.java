@@ -1,15 +1,15 @@
 package io.ecstream.cli.bench;
 
-import io.ecstream.bench.check.ReferenceKind;
 import io.ecstream.bench.run.BenchReport;
 import io.ecstream.bench.run.Benchmark;
 import io.ecstream.bench.run.FaultSpec;
 import io.ecstream.bench.run.LoadSpec;
-import io.ecstream.bench.workload.SyntheticData;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.TemporaryCluster;
+import io.ecstream.verify.check.ReferenceKind;
+import io.ecstream.verify.workload.SyntheticData;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

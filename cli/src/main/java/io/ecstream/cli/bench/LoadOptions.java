@@ -1,9 +1,9 @@
 package io.ecstream.cli.bench;
 
-import io.ecstream.bench.check.ReferenceKind;
 import io.ecstream.bench.run.LoadSpec;
-import io.ecstream.bench.workload.Dataset;
 import io.ecstream.core.model.Job;
+import io.ecstream.verify.check.ReferenceKind;
+import io.ecstream.verify.workload.Dataset;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;

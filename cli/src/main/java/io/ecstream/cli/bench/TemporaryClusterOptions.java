@@ -1,9 +1,9 @@
 package io.ecstream.cli.bench;
 
-import io.ecstream.bench.workload.Workload;
 import io.ecstream.core.model.Job;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
+import io.ecstream.verify.workload.Workload;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -13,6 +13,12 @@ public final class ReferenceRun {
     model = learner.createInitialModel();
   }
 
+  /** Continues a run of {@code job} from {@code startModel}. */
+  public ReferenceRun(Job job, Model startModel) {
+    learner = new Learner(job);
+    model = startModel;
+  }
+
   /**
    * Returns the predictions of the current model for one micro-batch, and then updates the model if
    * a row is labelled. The arguments are those of {@link Learner#computeGradient}.

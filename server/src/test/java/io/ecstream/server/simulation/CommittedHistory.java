@@ -12,6 +12,7 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.RecordId;
+import io.ecstream.verify.check.Invariant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +65,7 @@ final class CommittedHistory {
   }
 
   void recordAcknowledgement(SubmittedRequest request) {
-    Invariant.P1_SAVED.requireCondition(
+    Invariant.ACKNOWLEDGED_EVENTS_ARE_SAVED.requireCondition(
         request.batch != SubmittedRequest.NOT_ORDERED,
         () -> request + " is acknowledged but not ordered");
     lastAcknowledgedBatch = Math.max(lastAcknowledgedBatch, request.batch);
@@ -109,15 +110,15 @@ final class CommittedHistory {
   }
 
   private void orderRequest(SubmittedRequest request, long batch) {
-    Invariant.P2_EXACTLY_ONCE.requireCondition(
+    Invariant.EVENTS_HAVE_ONE_RESULT.requireCondition(
         request.batch == SubmittedRequest.NOT_ORDERED,
         () -> request + " is in micro-batches " + request.batch + " and " + batch);
     String producerId = request.message.getProducerId();
     long nextSequence = nextSequences.getOrDefault(producerId, 0L);
-    Invariant.P3_ORDER.requireCondition(
+    Invariant.PRODUCER_ORDER_IS_KEPT.requireCondition(
         request.message.getFirstSequence() == nextSequence,
         () -> request + " is ordered at sequence " + nextSequence);
-    Invariant.P3_ORDER.requireCondition(
+    Invariant.ORDER_FOLLOWS_ACKNOWLEDGEMENTS.requireCondition(
         batch > request.precedingBatch,
         () ->
             request

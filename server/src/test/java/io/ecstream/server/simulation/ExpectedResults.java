@@ -11,6 +11,7 @@ import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.verify.check.Invariant;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ final class ExpectedResults {
   private final ReferenceRun run;
   private final NavigableMap<Long, ResultBatch> resultsByOffset = new TreeMap<>();
 
-  /** The model that scores each position, and then the latest model. */
+  /** The model that scores each entry, and then the latest model. */
   private final List<Model> models = new ArrayList<>();
 
   private long endOffset;
@@ -49,7 +50,7 @@ final class ExpectedResults {
   }
 
   ResultBatch getBatchAt(long offset) {
-    Invariant.P2_EXACTLY_ONCE.requireCondition(
+    Invariant.EVENTS_HAVE_ONE_RESULT.requireCondition(
         offset < endOffset, () -> "offset " + offset + " has a result but no event");
     return resultsByOffset.floorEntry(offset).getValue();
   }
@@ -84,41 +85,41 @@ final class ExpectedResults {
   void verifyResults(ResultBatch actual) {
     long offset = actual.getFirstOffset();
     ResultBatch expected = Columns.sliceResults(getBatchAt(offset), offset);
-    Invariant.P3_ORDER.requireCondition(
+    Invariant.BATCHES_ARE_ORDERED.requireCondition(
         actual.getBatch() == expected.getBatch(),
         () ->
             "offset %d is in micro-batch %d, not %d"
                 .formatted(offset, actual.getBatch(), expected.getBatch()));
-    Invariant.P2_EXACTLY_ONCE.requireCondition(
+    Invariant.RESULTS_MATCH_EVENTS.requireCondition(
         actual.getEvents().equals(expected.getEvents()),
         () -> "the results at offset " + offset + " are of other events");
-    Invariant.P4_EXACT_MODEL_VERSION.requireCondition(
+    Invariant.MODEL_VERSION_IS_EXACT.requireCondition(
         actual.getModelVersion() == expected.getModelVersion(),
         () ->
             "offset %d has model version %d, not %d"
                 .formatted(offset, actual.getModelVersion(), expected.getModelVersion()));
-    Invariant.P6_ACCURACY.requireCondition(
+    Invariant.PREDICTIONS_ARE_EXACT.requireCondition(
         actual.getPredictions().equals(expected.getPredictions()),
         () -> "the predictions at offset " + offset + " differ from the reference run");
   }
 
-  /** Checks an export that was requested when {@code committedBatchCount} positions existed. */
+  /** Checks an export that was requested when {@code committedBatchCount} entries existed. */
   void verifyExport(ExportModelResponse export, long committedBatchCount) {
     Model expected = models.get((int) export.getNextBatch());
-    Invariant.P4_EXACT_MODEL_VERSION.requireCondition(
+    Invariant.MODEL_VERSION_IS_EXACT.requireCondition(
         export.getNextBatch() >= committedBatchCount
             && export.getModelVersion() == expected.getVersion()
             && Arrays.equals(toArray(export.getCoefficients()), expected.getCoefficients()),
         () ->
-            "the export after %d positions is %s, not %s"
+            "the export after %d entries is %s, not %s"
                 .formatted(committedBatchCount, export, expected));
   }
 
-  /** Checks that {@code coefficients} took effect at position {@code batch}. */
+  /** Checks that {@code coefficients} took effect at entry {@code batch}. */
   void verifyImport(Coefficients coefficients, long batch) {
-    Invariant.P4_EXACT_MODEL_VERSION.requireCondition(
+    Invariant.MODEL_VERSION_IS_EXACT.requireCondition(
         Arrays.equals(toArray(coefficients), models.get((int) batch + 1).getCoefficients()),
-        () -> "position " + batch + " is not the import that its response names");
+        () -> "entry " + batch + " is not the import that its response names");
   }
 
   private static double[] toArray(Coefficients coefficients) {

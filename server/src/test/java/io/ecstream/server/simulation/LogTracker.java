@@ -3,6 +3,7 @@ package io.ecstream.server.simulation;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
+import io.ecstream.verify.check.Invariant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -60,7 +61,7 @@ final class LogTracker<K> {
     List<StoredRecord> recoveredRecords = log.takeRecoveredRecords();
     recoveredRecords.forEach(this::addRecord);
     missingKeys.removeAll(heldCounts.keySet());
-    Invariant.P1_SAVED.requireCondition(
+    Invariant.ACKNOWLEDGED_EVENTS_ARE_SAVED.requireCondition(
         isDiskDamaged || missingKeys.isEmpty(),
         () -> "recovery lost the synced records " + missingKeys);
     lostKeys.addAll(missingKeys);

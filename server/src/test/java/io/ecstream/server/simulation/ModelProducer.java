@@ -10,6 +10,7 @@ import io.ecstream.server.source.PreparedRequest;
 import io.ecstream.server.source.ProduceCall;
 import io.ecstream.server.source.RequestPreparer;
 import io.ecstream.server.source.SourceRole;
+import io.ecstream.verify.check.Invariant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -163,7 +164,7 @@ final class ModelProducer {
     if (response.hasCommittedSequence()) {
       acknowledgeRequests(response.getCommittedSequence());
       for (SubmittedRequest request : pendingRequests.values()) {
-        Invariant.P2_EXACTLY_ONCE.requireCondition(
+        Invariant.OLD_INSTANCES_ARE_FENCED.requireCondition(
             request.batch == SubmittedRequest.NOT_ORDERED,
             () -> request + " is ordered but reported as fenced");
       }
@@ -257,7 +258,7 @@ final class ModelProducer {
           handleFencing(response);
         }
         default ->
-            throw Invariant.P2_EXACTLY_ONCE.createViolation("a valid request got " + response);
+            throw Invariant.CLIENTS_SEE_NO_ERROR.createViolation("a valid request got " + response);
       }
     }
   }

@@ -8,6 +8,7 @@ import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.sink.SinkRole;
+import io.ecstream.verify.check.Invariant;
 import io.grpc.Status;
 
 /** The reader of one subscription. It checks every result, including those that it reads again. */
@@ -116,19 +117,19 @@ final class ModelSubscriber {
           response.getBatchesCount() > 0
               ? response.getBatches(0).getFirstOffset()
               : response.getNextOffset();
-      Invariant.P2_EXACTLY_ONCE.requireCondition(
+      Invariant.RETENTION_FOLLOWS_POSITIONS.requireCondition(
           nextOffset <= durableOffset,
           () -> this + " resumes at " + nextOffset + ", past what it has consumed");
     }
     for (ResultBatch batch : response.getBatchesList()) {
-      Invariant.P3_ORDER.requireCondition(
+      Invariant.OFFSETS_ARE_CONSECUTIVE.requireCondition(
           batch.getFirstOffset() == nextOffset,
           () -> this + " got offset " + batch.getFirstOffset());
       cluster.history.getExpectedResults().verifyResults(batch);
       nextOffset += Columns.countEvents(batch.getEvents());
       outputListener.run();
     }
-    Invariant.P3_ORDER.requireCondition(
+    Invariant.OFFSETS_ARE_CONSECUTIVE.requireCondition(
         response.getNextOffset() == nextOffset,
         () -> this + " got next_offset " + response.getNextOffset());
   }
@@ -144,7 +145,7 @@ final class ModelSubscriber {
   }
 
   private static void requireRetryable(Status status) {
-    Invariant.P2_EXACTLY_ONCE.requireCondition(
+    Invariant.CLIENTS_SEE_NO_ERROR.requireCondition(
         status.getCode() == Status.Code.UNAVAILABLE,
         () -> "a valid subscriber call failed with " + status);
   }

@@ -6,6 +6,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
+import io.ecstream.verify.check.Invariant;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -75,7 +76,7 @@ final class RetentionChecker {
             .distinct()
             .filter(node -> node.payloadTracker.isHeldOrLost(id))
             .count();
-    Invariant.P1_SAVED.requireCondition(
+    Invariant.ACKNOWLEDGED_EVENTS_ARE_SAVED.requireCondition(
         copyCount >= 2,
         () ->
             "micro-batch "
@@ -93,7 +94,7 @@ final class RetentionChecker {
             .mapToLong(ResultBatch::getSerializedSize)
             .sum();
     long backlogBytes = Math.max(payloadBytes + resultBytes, history.getState().getBacklogBytes());
-    Invariant.P7_BACKPRESSURE.requireCondition(
+    Invariant.BACKLOG_IS_BOUNDED.requireCondition(
         backlogBytes <= cluster.config.settings().maxBacklogBytes(),
         () -> "the backlog has " + backlogBytes + " bytes");
   }
@@ -111,7 +112,7 @@ final class RetentionChecker {
                               .filter(holder -> holder.resultTracker.isHeldOrLost(offset))
                               .count()
                           >= 2;
-              Invariant.P1_SAVED.requireCondition(
+              Invariant.ACKNOWLEDGED_EVENTS_ARE_SAVED.requireCondition(
                   areResultsSafe
                       && batch.getBatch()
                           < history.getState().getOrder().getCheckpoint().getNextBatch(),
@@ -122,7 +123,7 @@ final class RetentionChecker {
   }
 
   private void checkResultRelease(SimulatedNode node, long firstOffset) {
-    Invariant.P2_EXACTLY_ONCE.requireCondition(
+    Invariant.RETENTION_FOLLOWS_POSITIONS.requireCondition(
         isConsumed(firstOffset),
         () -> node + " released the unconsumed results at offset " + firstOffset);
   }

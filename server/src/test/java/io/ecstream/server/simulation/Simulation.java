@@ -3,6 +3,7 @@ package io.ecstream.server.simulation;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.simulation.Scenario.Kind;
+import io.ecstream.verify.check.Invariant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,7 +89,9 @@ final class Simulation {
     } else {
       int clientCount = workload.producers.size() + workload.subscribers.size();
       awaitCondition(
-          "progress of every client", () -> timing.getActiveClientCount() == clientCount);
+          Invariant.OUTPUT_RESUMES,
+          "progress of every client",
+          () -> timing.getActiveClientCount() == clientCount);
       cluster.scheduler.runFor(Duration.ofMillis(200));
     }
   }
@@ -102,18 +105,23 @@ final class Simulation {
     if (cluster.random.nextBoolean()) {
       cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::crash);
     }
-    awaitCondition("two copies of the payload", retention::hasTwoPayloadCopies);
+    awaitCondition(
+        Invariant.COPIES_ARE_REGAINED, "two copies of the payload", retention::hasTwoPayloadCopies);
 
     cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::start);
-    awaitCondition("two copies of the results", retention::hasTwoResultCopies);
-    awaitCondition("a checkpoint at the end", this::isCheckpointAtEnd);
+    awaitCondition(
+        Invariant.COPIES_ARE_REGAINED, "two copies of the results", retention::hasTwoResultCopies);
+    awaitCondition(Invariant.OUTPUT_RESUMES, "a checkpoint at the end", this::isCheckpointAtEnd);
 
     workload.setSubscribersReading(true);
-    awaitCondition("an answer to every request", workload::isInputFinished);
     awaitCondition(
+        Invariant.ACKNOWLEDGEMENTS_RESUME, "an answer to every request", workload::isInputFinished);
+    awaitCondition(
+        Invariant.OUTPUT_RESUMES,
         "the delivery of every result",
         () -> workload.getConsumedOffset() == cluster.history.getExpectedResults().getEndOffset());
-    awaitCondition("the release of all space", retention::isAllSpaceReleased);
+    awaitCondition(
+        Invariant.BACKLOG_IS_BOUNDED, "the release of all space", retention::isAllSpaceReleased);
   }
 
   private boolean isCheckpointAtEnd() {
@@ -121,10 +129,10 @@ final class Simulation {
     return order.getCheckpoint().getNextBatch() == order.getNextBatch();
   }
 
-  private void awaitCondition(String description, BooleanSupplier condition) {
+  private void awaitCondition(Invariant invariant, String description, BooleanSupplier condition) {
     long endNanos = cluster.scheduler.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
-      Invariant.CONVERGENCE.requireCondition(
+      invariant.requireCondition(
           cluster.scheduler.getNowNanos() < endNanos, () -> "timeout waiting for " + description);
       cluster.scheduler.runFor(CHECK_INTERVAL);
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.verify.check.Invariant;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -70,7 +71,7 @@ final class StorageFaults {
     return new Fault(
         "delete the data directory of " + node,
         () ->
-            Invariant.P1_SAVED.requireCondition(
+            Invariant.ACKNOWLEDGED_EVENTS_ARE_SAVED.requireCondition(
                 cluster.scheduler.runUntil(
                     () -> !node.getDisk().isDirectoryDeleted(), STOP_TIMEOUT),
                 () -> node + " keeps running without its data directory"));

@@ -2,6 +2,7 @@ package io.ecstream.server.simulation;
 
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.ProduceRequest;
+import io.ecstream.verify.check.Invariant;
 
 /** One request of a model producer, and what became of it. */
 final class SubmittedRequest {
@@ -44,7 +45,7 @@ final class SubmittedRequest {
 
     /** Records that an attempt was refused or ordered; no attempt can be both. */
     void closeAttempt() {
-      Invariant.P2_EXACTLY_ONCE.requireCondition(
+      Invariant.REFUSALS_SAVE_NOTHING.requireCondition(
           --openCount >= 0, () -> "a refused attempt of " + getRequest() + " is ordered");
     }
   }

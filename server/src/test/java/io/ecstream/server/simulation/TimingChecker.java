@@ -1,6 +1,7 @@
 package io.ecstream.server.simulation;
 
 import io.ecstream.server.simulation.Scenario.Kind;
+import io.ecstream.verify.check.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,7 @@ final class TimingChecker implements ModelProducer.Listener {
     lastProgressNanos.forEach(this::checkGap);
     isChecking = false;
     if (kind == Kind.BACKPRESSURE) {
-      Invariant.P7_BACKPRESSURE.requireCondition(
+      Invariant.FLOOD_IS_REFUSED_FIRST.requireCondition(
           refusedProducerIds.indexOf(Workload.FLOODING_PRODUCER_ID) == 0,
           () -> "the flooding producer was not refused first: " + refusedProducerIds);
     }
@@ -68,7 +69,7 @@ final class TimingChecker implements ModelProducer.Listener {
   @Override
   public void recordLatency(long latencyNanos) {
     if (isChecking && kind == Kind.BACKPRESSURE) {
-      Invariant.P7_BACKPRESSURE.requireCondition(
+      Invariant.REFUSALS_ARE_PROMPT.requireCondition(
           latencyNanos <= MAX_ANSWER_NANOS,
           () -> "a request waited " + latencyNanos / 1e6 + " ms for its answer");
     }
@@ -85,10 +86,10 @@ final class TimingChecker implements ModelProducer.Listener {
     long gapNanos = scheduler.getNowNanos() - previousNanos;
     longestGapNanos = Math.max(longestGapNanos, gapNanos);
     if (kind == Kind.PROCESSOR_FAULTS && gapNanos > MAX_PAUSE_NANOS) {
-      throw Invariant.P5_NO_PAUSE.createViolation(describeGap(progress, gapNanos));
+      throw Invariant.OUTPUT_HAS_NO_PAUSE.createViolation(describeGap(progress, gapNanos));
     }
     if (kind == Kind.FAILOVER && gapNanos > MAX_FAILOVER_NANOS) {
-      throw Invariant.P8_FAILOVER.createViolation(describeGap(progress, gapNanos));
+      throw Invariant.FAILOVER_IS_PROMPT.createViolation(describeGap(progress, gapNanos));
     }
   }
 

@@ -1,2 +1,0 @@
-/** Checks results against the uncoded run, and names each invariant. */
-package io.ecstream.bench.check;

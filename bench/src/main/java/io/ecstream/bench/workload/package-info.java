@@ -1,2 +1,0 @@
-/** Synthetic events and their send times, as functions of a seed. */
-package io.ecstream.bench.workload;

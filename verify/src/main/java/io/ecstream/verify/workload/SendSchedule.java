@@ -1,0 +1,85 @@
+package io.ecstream.verify.workload;
+
+import java.time.Duration;
+
+/**
+ * The scheduled send time of every event of an open-loop load.
+ *
+ * <p>Time 0 is the start of the measurement. The warm-up has negative times: the rate rises
+ * linearly during its first half and is constant from then on. Producers take turns, so that event
+ * {@code sequence} of producer {@code p} is number {@code sequence * producerCount + p} overall.
+ */
+public final class SendSchedule {
+  private final int producerCount;
+  private final double eventsPerNano;
+  private final long warmUpNanos;
+  private final long durationNanos;
+  private final double rampNanos;
+  private final double rampEventCount;
+
+  public SendSchedule(
+      double eventsPerSecond, int producerCount, Duration warmUp, Duration duration) {
+    this.producerCount = producerCount;
+    this.eventsPerNano = eventsPerSecond / 1e9;
+    this.warmUpNanos = warmUp.toNanos();
+    this.durationNanos = duration.toNanos();
+    this.rampNanos = warmUpNanos / 2.0;
+    this.rampEventCount = eventsPerNano * rampNanos / 2;
+  }
+
+  public int getProducerCount() {
+    return producerCount;
+  }
+
+  public double getEventsPerNano() {
+    return eventsPerNano;
+  }
+
+  public long getWarmUpNanos() {
+    return warmUpNanos;
+  }
+
+  public long getDurationNanos() {
+    return durationNanos;
+  }
+
+  /** Returns the time at which event {@code sequence} of {@code producer} is due. */
+  public long getSendNanos(int producer, long sequence) {
+    double eventNumber = (double) (sequence * producerCount + producer);
+    double elapsedNanos =
+        eventNumber >= rampEventCount
+            ? rampNanos / 2 + eventNumber / eventsPerNano
+            : Math.sqrt(2 * eventNumber * rampNanos / eventsPerNano);
+    return Math.round(elapsedNanos) - warmUpNanos;
+  }
+
+  /** Returns the number of events of {@code producer} that are due before {@code timeNanos}. */
+  public long countEventsBefore(int producer, long timeNanos) {
+    long low = 0;
+    long high = (long) ((warmUpNanos + durationNanos) * eventsPerNano) / producerCount + 2;
+    long endNanos = Math.min(timeNanos, durationNanos);
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (getSendNanos(producer, middle) < endNanos) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the number of events of all producers that are due before {@code timeNanos}. */
+  public long countEventsBefore(long timeNanos) {
+    long eventCount = 0;
+    for (int producer = 0; producer < producerCount; producer++) {
+      eventCount += countEventsBefore(producer, timeNanos);
+    }
+    return eventCount;
+  }
+
+  /** Returns the number of events that are due after the warm-up. */
+  public long countMeasuredEvents() {
+    return countEventsBefore(durationNanos) - countEventsBefore(0);
+  }
+}

@@ -1,0 +1,98 @@
+package io.ecstream.verify.workload;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.v1.EventColumns;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Seeded, independent rows, whose labels a hidden logistic model draws. */
+public enum SyntheticData implements Dataset {
+  /** The {@link FreightColumns}, which fit only the job that {@link #createJob} returns. */
+  FREIGHT {
+    @Override
+    Feature createFeature(int index) {
+      return FreightColumns.createFeature(index);
+    }
+
+    @Override
+    double drawValue(int index, Feature feature, SplittableRandom random) {
+      return FreightColumns.drawValue(index, random);
+    }
+  },
+
+  /** Full-precision normal values with the offsets and scales of any job. */
+  GAUSSIAN {
+    @Override
+    Feature createFeature(int index) {
+      return new Feature("f" + index, 1.7 * (index % 11), 3.1 + index % 7);
+    }
+
+    @Override
+    double drawValue(int index, Feature feature, SplittableRandom random) {
+      return feature.offset() + feature.scale() * random.nextGaussian();
+    }
+  };
+
+  private static final double HIDDEN_INTERCEPT = -1;
+  private static final double HIDDEN_WEIGHT_NORM = 2;
+
+  abstract Feature createFeature(int index);
+
+  abstract double drawValue(int index, Feature feature, SplittableRandom random);
+
+  /** Returns the main job: default settings, and the offsets and scales of this data. */
+  public Job createJob(int featureCount) {
+    return Job.withDefaults(
+        IntStream.range(0, featureCount).mapToObj(this::createFeature).toList());
+  }
+
+  /** Returns whether {@code job} standardizes this data. */
+  public boolean fitsJob(Job job) {
+    return this == GAUSSIAN || job.features().equals(createJob(job.getFeatureCount()).features());
+  }
+
+  @Override
+  public String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  @Override
+  public EventColumns createRows(Job job, long seed, int rowCount) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int featureCount = job.getFeatureCount();
+    double[] hiddenWeights =
+        IntStream.range(0, featureCount)
+            .mapToDouble(_ -> random.nextGaussian(0, HIDDEN_WEIGHT_NORM / Math.sqrt(featureCount)))
+            .toArray();
+    ZipfStreams streams = new ZipfStreams(rowCount, random);
+    ByteBuffer lengths = LittleEndian.allocateBytes(rowCount * Character.BYTES);
+    ByteBuffer names = LittleEndian.allocateBytes(rowCount * ZipfStreams.MAX_NAME_BYTES);
+    ByteBuffer labels = LittleEndian.allocateBytes(rowCount * Double.BYTES);
+    ByteBuffer features = LittleEndian.allocateBytes(rowCount * featureCount * Double.BYTES);
+    for (int row = 0; row < rowCount; row++) {
+      double margin = HIDDEN_INTERCEPT;
+      for (int index = 0; index < featureCount; index++) {
+        Feature feature = job.features().get(index);
+        double value = drawValue(index, feature, random);
+        features.putDouble(value);
+        if (!Double.isNaN(value)) {
+          margin += hiddenWeights[index] * (value - feature.offset()) / feature.scale();
+        }
+      }
+      labels.putDouble(random.nextDouble() * (1 + StrictMath.exp(-margin)) < 1 ? 1 : 0);
+      byte[] name = streams.getName(row);
+      lengths.putChar((char) name.length);
+      names.put(name);
+    }
+    return EventColumns.newBuilder()
+        .setStreamLengths(Workload.wrapColumn(lengths.flip()))
+        .setStreamNames(Workload.wrapColumn(names.flip()))
+        .setLabels(Workload.wrapColumn(labels.flip()))
+        .setFeatures(Workload.wrapColumn(features.flip()))
+        .build();
+  }
+}

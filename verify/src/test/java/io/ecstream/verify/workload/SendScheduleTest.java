@@ -1,0 +1,35 @@
+package io.ecstream.verify.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class SendScheduleTest {
+  private static final long SECOND = 1_000_000_000;
+
+  private final SendSchedule schedule =
+      new SendSchedule(1000, 3, Duration.ofSeconds(4), Duration.ofSeconds(10));
+
+  @Test
+  void rateRisesDuringTheFirstHalfOfTheWarmUp() {
+    assertThat(schedule.countEventsBefore(-3 * SECOND)).isEqualTo(250);
+    assertThat(schedule.countEventsBefore(-2 * SECOND)).isEqualTo(1000);
+    assertThat(schedule.countEventsBefore(0)).isEqualTo(3000);
+  }
+
+  @Test
+  void measuresRateTimesDurationEvents() {
+    assertThat(schedule.countMeasuredEvents()).isEqualTo(10_000);
+    assertThat(schedule.countEventsBefore(99 * SECOND)).isEqualTo(13_000);
+  }
+
+  @Test
+  void countsAgreeWithSendTimes() {
+    for (long sequence = 0; sequence < 4000; sequence++) {
+      long sendNanos = schedule.getSendNanos(1, sequence);
+      assertThat(schedule.countEventsBefore(1, sendNanos)).isEqualTo(sequence);
+      assertThat(schedule.countEventsBefore(1, sendNanos + 1)).isEqualTo(sequence + 1);
+    }
+  }
+}
