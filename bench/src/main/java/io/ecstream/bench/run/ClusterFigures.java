@@ -20,7 +20,6 @@ record ClusterFigures(Map<NodeConfig, NodeCounters> countersByNode) {
   private static final String CLIENT_SENT_BYTES = "api_sent_bytes_total";
   private static final String CLIENT_RECEIVED_BYTES = "api_received_bytes_total";
   private static final String HEDGES = "sink_hedged_batches_total";
-  private static final String UPDATES = "sink_updates_total{plan=\"%s\"}";
 
   /** Reports the increases, which {@code eventCount} events caused. */
   void addFigures(BenchReport report, long eventCount) {
@@ -45,7 +44,8 @@ record ClusterFigures(Map<NodeConfig, NodeCounters> countersByNode) {
     Map<String, Double> countByPlan = new LinkedHashMap<>();
     for (Plan plan : EnumSet.complementOf(EnumSet.of(Plan.AUTO))) {
       String name = EnumNames.format(plan);
-      countByPlan.put(name, sinkIncreases.getOrDefault(UPDATES.formatted(name), 0.0));
+      countByPlan.put(
+          name, sinkIncreases.getOrDefault("sink_updates_total{plan=\"%s\"}".formatted(name), 0.0));
     }
     double updateCount = Math.max(1, countByPlan.values().stream().reduce(0.0, Double::sum));
     countByPlan.forEach(

@@ -14,6 +14,7 @@ record LoadOutcome(
     LoadSpec spec,
     int poolRowCount,
     double startEpochSeconds,
+    long maxCheckLagNanos,
     ProducerRecorder producers,
     OutputRecorder output,
     ResultChecker checker,
@@ -60,6 +61,7 @@ record LoadOutcome(
     report.putFigure("missing_count", missingCount);
     report.putFigure("checked_count", checker.getCheckedCount());
     report.putFigure("wrong_count", checker.getWrongCount());
+    report.putFigure("max_check_lag_ms", roundFigure(maxCheckLagNanos / 1e6));
     report.putFigure("ack_latency_p50_ms", producers.getLatencyMillis(50));
     report.putFigure("ack_latency_p999_ms", producers.getLatencyMillis(99.9));
     report.putFigure("ack_latency_max_ms", producers.getLatencyMillis(100));

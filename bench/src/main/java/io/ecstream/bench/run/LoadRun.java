@@ -37,6 +37,7 @@ final class LoadRun {
   private final ProducerRecorder producers;
   private final OutputRecorder output;
   private final ResultChecker checker;
+  private long maxCheckLagNanos;
   private long progressNanos;
   private long progressCount;
 
@@ -63,7 +64,9 @@ final class LoadRun {
     try (TaskGroup consumers = new TaskGroup();
         TaskGroup senders = new TaskGroup()) {
       consumers.startTask("result-receiver", () -> receiver.receiveResults(target, clock));
-      consumers.startTask("result-checker", () -> receiver.consumeReceipts(this::processReceipt));
+      consumers.startTask(
+          "result-checker",
+          () -> receiver.consumeReceipts(receipt -> processReceipt(receipt, clock)));
       for (int index = 0; index < spec.producerCount(); index++) {
         int producer = index;
         senders.startTask("sender-" + producer, () -> sendEvents(producer, clock));
@@ -87,6 +90,7 @@ final class LoadRun {
         spec,
         workload.getRowCount(),
         clock.getOriginEpochSeconds(),
+        maxCheckLagNanos,
         producers,
         output,
         checker,
@@ -112,7 +116,8 @@ final class LoadRun {
     producers.recordSend(producer, eventCount);
   }
 
-  private void processReceipt(ResultReceiver.Receipt receipt) {
+  private void processReceipt(ResultReceiver.Receipt receipt, RunClock clock) {
+    maxCheckLagNanos = Math.max(maxCheckLagNanos, clock.getNanos() - receipt.timeNanos());
     long modelVersion = checker.getModelVersion();
     checker.checkBatch(receipt.batch());
     output.recordBatch(

@@ -7,8 +7,10 @@ import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.packing.FloatMatrixCodec;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ class WorkloadTest {
   @Test
   void eventsDoNotDependOnRequestBoundariesAtTheEndOfThePool() {
     Workload workload = new Workload(JOB, 1, 0.5);
-    long firstEventId = workload.getRowCount() - 30;
+    long firstEventId = workload.getRowCount() - 30L;
     EventColumns events = EventGenerator.generateEvents(workload, firstEventId, 100);
     for (int index = 0; index < 100; index++) {
       assertThat(Columns.sliceEvents(events, index, 1))
@@ -71,6 +73,20 @@ class WorkloadTest {
               .average()
               .orElseThrow();
       assertThat(meanSquare).as(feature.name()).isBetween(0.4, 2.5);
+    }
+  }
+
+  @Test
+  void freightFeaturesPackTo70To75BytesPerRow() {
+    EventColumns rows =
+        EventGenerator.generateEvents(
+            new Workload(SyntheticData.FREIGHT.createJob(40), SyntheticData.FREIGHT, 1, 0),
+            0,
+            50_000);
+    for (EventColumns batch : Columns.splitEvents(rows, 500)) {
+      ByteBuffer packed =
+          FloatMatrixCodec.packMatrix(Columns.viewColumn(batch.getFeatures()), 500, 40);
+      assertThat(packed.remaining() / 500.0).isBetween(70.0, 75.0);
     }
   }
 
