@@ -54,9 +54,10 @@ public final class HandoffTrainer {
     return waitingBytes > 0;
   }
 
+  /** Adds {@code run}, which replaces the waiting runs of the dispatches that it repeats. */
   public void addRun(TrainingRun run) {
-    waitingRuns.add(run);
-    waitingBytes += run.countFeatureBytes();
+    takeRuns(run::coversRun);
+    retainRun(run);
     handoffsByBatch.values().stream()
         .filter(handoff -> run.containsBatch(handoff.getBatch()))
         .min(Comparator.comparingLong(Handoff::getBatch))
@@ -77,6 +78,11 @@ public final class HandoffTrainer {
       }
       for (TrainingRun run : takeRuns(waiting -> waiting.containsBatch(handoff.getBatch()))) {
         handoffs.addLast(trainRun(run, handoff));
+        // A handoff inside the run can come from the other sink's runs, ahead of this sink's model.
+        TrainingRun untrainedRun = run.truncateRun(handoff.getBatch());
+        if (untrainedRun.countBytes() > 0) {
+          retainRun(untrainedRun);
+        }
       }
     }
   }
@@ -86,10 +92,15 @@ public final class HandoffTrainer {
     takeRuns(run -> run.getEndBatch() <= checkpointBatch);
   }
 
+  private void retainRun(TrainingRun run) {
+    waitingRuns.add(run);
+    waitingBytes += run.countBytes();
+  }
+
   private List<TrainingRun> takeRuns(Predicate<TrainingRun> condition) {
     List<TrainingRun> runs = waitingRuns.stream().filter(condition).toList();
     waitingRuns.removeIf(condition);
-    runs.forEach(run -> waitingBytes -= run.countFeatureBytes());
+    runs.forEach(run -> waitingBytes -= run.countBytes());
     return runs;
   }
 

@@ -22,8 +22,27 @@ public record TrainingRun(
     return batch >= firstBatch && batch < getEndBatch();
   }
 
-  long countFeatureBytes() {
-    return rowsByBatch.stream().mapToLong(rows -> rows.features().size()).sum();
+  long countBytes() {
+    return rowsByBatch.stream()
+        .mapToLong(
+            rows -> rows.features().size() + rows.labels().size() + rows.sampleWeights().size())
+        .sum();
+  }
+
+  /** Returns whether {@code other} has the same sink and no micro-batch that this run lacks. */
+  boolean coversRun(TrainingRun other) {
+    return sinkId.equals(other.sinkId)
+        && firstBatch <= other.firstBatch
+        && other.getEndBatch() <= getEndBatch();
+  }
+
+  TrainingRun truncateRun(long endBatch) {
+    return new TrainingRun(
+        sinkId,
+        dispatchId,
+        learner,
+        firstBatch,
+        List.copyOf(rowsByBatch.subList(0, (int) (endBatch - firstBatch))));
   }
 
   /**

@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.FatalNodeException;
-import io.ecstream.server.runtime.Network;
+import io.ecstream.server.runtime.RecordingNetwork;
 import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.simulation.SimulatedProcess;
@@ -22,11 +22,8 @@ import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.Propose;
 import io.ecstream.server.wire.WitnessReport;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -261,23 +258,5 @@ class ControllerRoleTest {
     return NodeMessage.newBuilder()
         .setPropose(Propose.newBuilder().setProposal(createProposal(10)).setIsRetry(isRetry))
         .build();
-  }
-
-  private static final class RecordingNetwork implements Network {
-    private final Map<String, List<NodeMessage>> messages = new HashMap<>();
-
-    List<NodeMessage> takeMessages(String nodeId) {
-      return Objects.requireNonNullElse(messages.remove(nodeId), List.of());
-    }
-
-    @Override
-    public boolean send(String nodeId, NodeMessage message) {
-      return messages.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(message);
-    }
-
-    @Override
-    public boolean isConnected(String nodeId) {
-      return true;
-    }
   }
 }

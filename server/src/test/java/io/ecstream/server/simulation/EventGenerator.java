@@ -11,7 +11,7 @@ import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 
 /** Creates random events with unique ids, and a few extreme and missing values. */
-final class EventGenerator {
+class EventGenerator {
   private static final List<Double> SPECIAL_VALUES =
       List.of(Double.NaN, 0.0, Double.MIN_VALUE, 1e-200, 1e12, -1e200);
 

@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** What a seed chooses before the run: the kind of faults, the cluster and the job. */
-record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
+public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
   /** A bound on in-memory queues that no run reaches. */
   static final long UNREACHED_QUEUE_BYTES = 384L << 20;
 
@@ -84,7 +84,7 @@ record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
             : UNREACHED_QUEUE_BYTES);
   }
 
-  static List<NodeConfig> createNodes(int sourceCount, int groupCount, int groupSize) {
+  public static List<NodeConfig> createNodes(int sourceCount, int groupCount, int groupSize) {
     List<NodeConfig> nodes = new ArrayList<>();
     addNodes(nodes, NodeRole.CONTROLLER, 3, groupSize);
     addNodes(nodes, NodeRole.SOURCE, sourceCount, groupSize);

@@ -1,0 +1,104 @@
+package io.ecstream.server.scoring;
+
+import static io.ecstream.server.scoring.ScriptedPipeline.FIRST_HOLDER;
+import static io.ecstream.server.scoring.ScriptedPipeline.MAX_HEDGE_DELAY_MILLIS;
+import static io.ecstream.server.scoring.ScriptedPipeline.SECOND_HOLDER;
+import static io.ecstream.server.scoring.ScriptedPipeline.listBatches;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.core.plan.Plan;
+import io.ecstream.server.wire.Dispatch;
+import io.ecstream.server.wire.Trainer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HedgingTest {
+  private final ScriptedPipeline sink = new ScriptedPipeline(Plan.LOOKAHEAD);
+
+  @Test
+  void decodesFromAnyTwoRepliesWithoutAHedge() {
+    Dispatch dispatch = dispatchOneBatch();
+    sink.sendManifests(dispatch);
+    sink.sendReplies(dispatch, 0, 1, 2);
+
+    assertThat(sink.countFinishedBatches()).isOne();
+    sink.runFor(10 * MAX_HEDGE_DELAY_MILLIS);
+    assertThat(takeAllDispatches()).isEmpty();
+  }
+
+  @Test
+  void hedgesASilentHolderOnTheOtherAfterTheHedgeDelay() {
+    dispatchOneBatch();
+    sink.runFor(MAX_HEDGE_DELAY_MILLIS / 5 - 1);
+    assertThat(takeAllDispatches()).isEmpty();
+
+    sink.answerDispatch(sink.awaitDispatch(SECOND_HOLDER, 3 * MAX_HEDGE_DELAY_MILLIS));
+
+    assertThat(sink.countFinishedBatches()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hedgesAtOnceIfTheHolderIsDisconnectedOrLacksThePayload(boolean isDisconnected) {
+    sink.measureShortLatency();
+    Dispatch dispatch = dispatchOneBatch();
+    if (isDisconnected) {
+      sink.network.disconnectNode(FIRST_HOLDER);
+    } else {
+      sink.reportMissingPayload(dispatch);
+    }
+
+    assertThat(listBatches(sink.awaitDispatch(SECOND_HOLDER, 1))).isEqualTo(listBatches(dispatch));
+  }
+
+  @Test
+  void hedgesAtOnceOnlyIfMoreProcessorsFailThanTheParityCovers() {
+    sink.measureShortLatency();
+    List<String> processorIds = dispatchOneBatch().getProcessorIdsList();
+    sink.network.disconnectNode(processorIds.get(0));
+    sink.runFor(2);
+    assertThat(takeAllDispatches()).isEmpty();
+
+    sink.network.disconnectNode(processorIds.get(1));
+
+    assertThat(sink.awaitDispatch(FIRST_HOLDER, 1).getProcessorIdsList())
+        .doesNotContainAnyElementsOf(processorIds.subList(0, 2));
+  }
+
+  @Test
+  void combinesRepliesOfTwoAttemptsAndCountsEachPieceOnce() {
+    Dispatch dispatch = dispatchOneBatch();
+    sink.sendManifests(dispatch);
+    sink.sendReplies(dispatch, 0, 0);
+    Dispatch hedge = sink.awaitDispatch(FIRST_HOLDER, 3 * MAX_HEDGE_DELAY_MILLIS);
+    assertThat(hedge.getTrainer()).isEqualTo(Trainer.TRAINER_NONE);
+
+    sink.sendReplies(hedge, 0, 0);
+    assertThat(sink.countFinishedBatches()).isZero();
+    sink.sendReplies(dispatch, 0, 2);
+    assertThat(sink.countFinishedBatches()).isOne();
+  }
+
+  @Test
+  void backsOffWhileNoHedgeIsAnswered() {
+    dispatchOneBatch();
+
+    sink.runFor(10_000);
+
+    assertThat(takeAllDispatches()).hasSizeBetween(5, 15);
+  }
+
+  private Dispatch dispatchOneBatch() {
+    sink.commitBatch(FIRST_HOLDER);
+    return sink.awaitDispatch(FIRST_HOLDER, 1);
+  }
+
+  private List<Dispatch> takeAllDispatches() {
+    return Stream.of(FIRST_HOLDER, SECOND_HOLDER)
+        .flatMap(id -> sink.takeDispatches(id).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,219 @@
+package io.ecstream.server.scoring;
+
+import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.Settings;
+import io.ecstream.core.coding.PieceProducts;
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.ReferenceRun;
+import io.ecstream.core.plan.Plan;
+import io.ecstream.protocol.v1.PackedEvents;
+import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.payload.Rows;
+import io.ecstream.server.runtime.PeerMonitor;
+import io.ecstream.server.runtime.RecordingNetwork;
+import io.ecstream.server.simulation.Scenario;
+import io.ecstream.server.simulation.Scheduler;
+import io.ecstream.server.simulation.SimulatedDisk;
+import io.ecstream.server.simulation.SimulatedProcess;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.Dispatch;
+import io.ecstream.server.wire.Manifest;
+import io.ecstream.server.wire.Manifests;
+import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.PieceReplies;
+import io.ecstream.server.wire.PieceReply;
+import io.ecstream.server.wire.RecordReference;
+import io.ecstream.server.wire.ResultShipment;
+import io.ecstream.server.wire.TrainedModels;
+import io.ecstream.server.wire.Trainer;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * A {@link ScoringPipeline} with a 2+1 code, whose holders and processors the test scripts. Every
+ * micro-batch has two rows of one feature, which is 0.
+ */
+final class ScriptedPipeline {
+  static final String FIRST_HOLDER = "source-0";
+  static final String SECOND_HOLDER = "source-1";
+  static final long MAX_HEDGE_DELAY_MILLIS = Settings.DEFAULTS.maxHedgeDelay().toMillis();
+  private static final int ROW_COUNT = 2;
+  private static final ByteString ZEROS = ByteString.copyFrom(new byte[ROW_COUNT * Double.BYTES]);
+  private static final Rows ROWS = new Rows(ROW_COUNT, ZEROS, false, ZEROS, ByteString.EMPTY);
+
+  final RecordingNetwork network = new RecordingNetwork();
+  private final Job job = Job.withDefaults(List.of(new Feature("x", 0, 1)));
+  private final Learner learner = new Learner(job);
+  private final Scheduler scheduler = new Scheduler();
+  private final PeerMonitor peers = new PeerMonitor(network);
+  private final MetadataSnapshot.Builder metadata = MetadataSnapshot.newBuilder();
+  private final ClusterConfig config;
+  private final SimulatedProcess process;
+  private final ScoringPipeline pipeline;
+  private long finishedCount;
+
+  ScriptedPipeline(Plan plan) {
+    Settings settings =
+        new Settings(Settings.DEFAULTS.maxBacklogBytes(), plan, Settings.DEFAULTS.maxHedgeDelay());
+    config =
+        new ClusterConfig(
+            "test", job, 2, 1, List.of("default"), settings, null, Scenario.createNodes(2, 2, 3));
+    SplittableRandom random = new SplittableRandom(1);
+    process =
+        new SimulatedProcess("sink-0", scheduler, random, network, new SimulatedDisk(random, 0));
+    process.startPolling(() -> BUSY_POLL_INTERVAL_NANOS);
+    pipeline =
+        new ScoringPipeline(process, config, peers, learner, Checkpoint.getDefaultInstance());
+  }
+
+  static List<Long> listBatches(Dispatch dispatch) {
+    return dispatch.getBatchesList().stream().map(OrderedBatch::getBatch).toList();
+  }
+
+  /** Appends a labelled micro-batch to the order; the caller may change it until the next poll. */
+  OrderedBatch.Builder commitBatch(String holderId) {
+    int batch = metadata.getBatchesCount();
+    return metadata
+        .addBatchesBuilder()
+        .setBatch(batch)
+        .setFirstOffset((long) batch * ROW_COUNT)
+        .setEventCount(ROW_COUNT)
+        .setLabelledCount(ROW_COUNT)
+        .setRecord(
+            RecordReference.newBuilder()
+                .setPayloadBytes(100)
+                .addHolderIds(holderId)
+                .addHolderIds(holderId.equals(FIRST_HOLDER) ? SECOND_HOLDER : FIRST_HOLDER));
+  }
+
+  /** Finishes enough micro-batches promptly to replace the pessimistic initial latency estimate. */
+  void measureShortLatency() {
+    for (int batch = 0; batch < 40; batch++) {
+      commitBatch(FIRST_HOLDER);
+      answerDispatch(awaitDispatch(FIRST_HOLDER, 1));
+    }
+    assertThat(countFinishedBatches()).isEqualTo(40);
+  }
+
+  /** Polls once per millisecond. Every connected node answers pings. */
+  void runFor(long durationMillis) {
+    BatchOrder order = MetadataState.fromSnapshot(metadata.build()).getOrder();
+    for (long millis = 0; millis < durationMillis; millis++) {
+      scheduler.runFor(Duration.ofMillis(1));
+      config.nodes().forEach(node -> peers.recordMessage(node.id()));
+      pipeline.poll(order, true, process.getNanoTime()).ifPresent(this::verifyShipment);
+    }
+  }
+
+  /** Lets the pipeline decode, and returns the number of micro-batches that it has output. */
+  long countFinishedBatches() {
+    runFor(5);
+    return finishedCount;
+  }
+
+  /** Removes all messages to {@code holderId}, and returns the dispatches among them. */
+  List<Dispatch> takeDispatches(String holderId) {
+    return network.takeMessages(holderId).stream()
+        .filter(NodeMessage::hasDispatch)
+        .map(NodeMessage::getDispatch)
+        .toList();
+  }
+
+  /** Polls until {@code holderId} has been sent a dispatch, which must be the only one. */
+  Dispatch awaitDispatch(String holderId, long timeoutMillis) {
+    List<Dispatch> dispatches = takeDispatches(holderId);
+    for (long millis = 0; dispatches.isEmpty() && millis < timeoutMillis; millis++) {
+      runFor(1);
+      dispatches = takeDispatches(holderId);
+    }
+    assertThat(dispatches).as("dispatches to %s", holderId).hasSize(1);
+    return dispatches.getFirst();
+  }
+
+  /** Sends everything that the holder and the data pieces' processors would. */
+  void answerDispatch(Dispatch dispatch) {
+    sendManifests(dispatch);
+    if (dispatch.getTrainer() == Trainer.TRAINER_HOLDER) {
+      listBatches(dispatch).forEach(batch -> sendTrainedModel(dispatch, batch));
+    }
+    runFor(1);
+    listBatches(dispatch).forEach(batch -> sendReplies(dispatch, batch, 0, 1));
+  }
+
+  void sendManifests(Dispatch dispatch) {
+    Manifests.Builder manifests = Manifests.newBuilder().setDispatchId(dispatch.getDispatchId());
+    for (long batch : listBatches(dispatch)) {
+      Manifest.Builder manifest =
+          manifests
+              .addManifestsBuilder()
+              .setBatch(batch)
+              .setEvents(PackedEvents.newBuilder().setEventCount(ROW_COUNT));
+      if (dispatch.getTrainer() == Trainer.TRAINER_SINK) {
+        manifest.setTrainingRows(ROWS.packRows());
+      }
+    }
+    pipeline.handleMessage(NodeMessage.newBuilder().setManifests(manifests).build());
+  }
+
+  void reportMissingPayload(Dispatch dispatch) {
+    Manifests.Builder manifests =
+        Manifests.newBuilder()
+            .setDispatchId(dispatch.getDispatchId())
+            .addAllMissingBatches(listBatches(dispatch));
+    pipeline.handleMessage(NodeMessage.newBuilder().setManifests(manifests).build());
+  }
+
+  void sendTrainedModel(Dispatch dispatch, long batch) {
+    TrainedModels.Builder models =
+        TrainedModels.newBuilder()
+            .setDispatchId(dispatch.getDispatchId())
+            .setFirstBatch(batch)
+            .addNextModels(computeModel(batch + 1));
+    pipeline.handleMessage(NodeMessage.newBuilder().setTrainedModels(models).build());
+  }
+
+  /** Sends replies without gradients. All pieces have the same products, since every row is 0. */
+  void sendReplies(Dispatch dispatch, long batch, int... pieceIndexes) {
+    ByteString products =
+        ByteString.copyFrom(
+            PieceProducts.computeDataProducts(ByteBuffer.allocate(Double.BYTES), new double[2]));
+    for (int pieceIndex : pieceIndexes) {
+      PieceReplies.Builder replies =
+          PieceReplies.newBuilder()
+              .setDispatchId(dispatch.getDispatchId())
+              .setPieceIndex(pieceIndex)
+              .addReplies(PieceReply.newBuilder().setBatch(batch).setProducts(products));
+      pipeline.handleMessage(NodeMessage.newBuilder().setPieceReplies(replies).build());
+    }
+  }
+
+  /** Returns the serialized model that scores {@code batch}. */
+  ByteString computeModel(long batch) {
+    ReferenceRun reference = new ReferenceRun(job);
+    for (long index = 0; index < batch; index++) {
+      reference.processBatch(
+          ZEROS.asReadOnlyByteBuffer(), ZEROS.asReadOnlyByteBuffer(), ByteBuffer.allocate(0));
+    }
+    return ByteString.copyFrom(reference.getModel().toBytes());
+  }
+
+  private void verifyShipment(ResultShipment shipment) {
+    for (ResultBatch results : shipment.getBatchesList()) {
+      assertThat(results.getModelVersion()).isEqualTo(finishedCount);
+      assertThat(results.getBatch()).isEqualTo(finishedCount++);
+    }
+    assertThat(shipment.getCheckpoint().getModel()).isEqualTo(computeModel(finishedCount));
+  }
+}

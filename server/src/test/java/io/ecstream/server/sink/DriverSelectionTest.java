@@ -1,0 +1,155 @@
+package io.ecstream.server.sink;
+
+import static io.ecstream.server.runtime.Timeouts.DELIVERY_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.DRIVER_HEARTBEAT_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MIN_HEARTBEAT_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PROGRESS_TIMEOUT_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Scripts two sinks. Each step commits one micro-batch and exchanges heartbeats and results. */
+class DriverSelectionTest {
+  private static final long STEP_NANOS = DRIVER_HEARTBEAT_INTERVAL_NANOS;
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  private static final class Sink {
+    final DriverSelection selection;
+    long nextBatch;
+    boolean canScore = true;
+    boolean canSend = true;
+    boolean hasCapacity = true;
+
+    Sink(boolean isFirstSink) {
+      selection = new DriverSelection(isFirstSink);
+    }
+  }
+
+  private final Sink first = new Sink(true);
+  private final Sink second = new Sink(false);
+  private long nowNanos;
+  private long endBatch;
+  private long checkpointBatch;
+
+  @BeforeEach
+  void startWithTheFirstSinkDriving() {
+    runFor(SECOND_NANOS, () -> {});
+    assertThat(listDrivers()).containsExactly(first);
+  }
+
+  @Test
+  void standbyTakesOverOnlyAfterTheHeartbeatTimeout() {
+    first.canSend = false;
+
+    runFor(MIN_HEARTBEAT_TIMEOUT_NANOS, () -> assertThat(listDrivers()).doesNotContain(second));
+    runFor(STEP_NANOS, () -> assertThat(listDrivers()).contains(second));
+  }
+
+  @Test
+  void returningDriverYieldsToItsSuccessor() {
+    first.canSend = false;
+    first.canScore = false;
+    second.canSend = false;
+    runFor(SECOND_NANOS, () -> {});
+    assertThat(listDrivers()).containsExactly(first, second);
+
+    first.canSend = true;
+    second.canSend = true;
+
+    runFor(SECOND_NANOS, () -> assertThat(listDrivers()).containsExactly(second));
+  }
+
+  @Test
+  void firstSinkWinsATieAfterAPartition() {
+    first.canSend = false;
+    second.canSend = false;
+    runFor(SECOND_NANOS, () -> {});
+    assertThat(listDrivers()).containsExactly(first, second);
+
+    first.canSend = true;
+    second.canSend = true;
+
+    runFor(SECOND_NANOS, () -> assertThat(listDrivers()).containsExactly(first));
+  }
+
+  @Test
+  void standbyWithoutHeartbeatsWaitsWhileCheckpointsOvertakeIt() {
+    first.canSend = false;
+    runFor(
+        SECOND_NANOS,
+        () -> {
+          checkpointBatch = first.nextBatch;
+          second.nextBatch = checkpointBatch;
+          second.selection.handleOvertakingCheckpoint(nowNanos);
+          assertThat(listDrivers()).containsExactly(first);
+        });
+
+    runFor(PROGRESS_TIMEOUT_NANOS, () -> assertThat(listDrivers()).doesNotContain(second));
+    runFor(STEP_NANOS, () -> assertThat(listDrivers()).contains(second));
+  }
+
+  @Test
+  void driverThatCannotScoreHandsOverWithoutTwoDrivers() {
+    first.canScore = false;
+
+    runFor(DELIVERY_TIMEOUT_NANOS, () -> assertThat(listDrivers()).hasSizeLessThan(2));
+
+    assertThat(listDrivers()).containsExactly(second);
+  }
+
+  @Test
+  void driverDoesNotHandOverToAFullPeer() {
+    first.canScore = false;
+    second.hasCapacity = false;
+
+    runFor(3 * SECOND_NANOS, () -> assertThat(listDrivers()).containsExactly(first));
+  }
+
+  @Test
+  void stallOfBothSinksNeverMakesBothDrive() {
+    first.canScore = false;
+    second.canScore = false;
+
+    runFor(10 * SECOND_NANOS, () -> assertThat(listDrivers()).hasSizeLessThan(2));
+
+    assertThat(listDrivers()).hasSize(1);
+  }
+
+  private List<Sink> listDrivers() {
+    return Stream.of(first, second).filter(sink -> sink.selection.isDriving()).toList();
+  }
+
+  private void runFor(long durationNanos, Runnable afterStep) {
+    for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
+      nowNanos += STEP_NANOS;
+      endBatch++;
+      pollSink(first, second);
+      pollSink(second, first);
+      sendHeartbeat(first, second);
+      sendHeartbeat(second, first);
+      afterStep.run();
+    }
+  }
+
+  private void pollSink(Sink sink, Sink peer) {
+    if (sink.selection.isDriving() && sink.canScore) {
+      sink.nextBatch = endBatch;
+    }
+    sink.selection.poll(
+        new DriverSelection.Status(
+            sink.nextBatch, checkpointBatch, endBatch, sink.hasCapacity, peer.canSend),
+        nowNanos);
+  }
+
+  private void sendHeartbeat(Sink sender, Sink receiver) {
+    if (sender.canSend) {
+      receiver.selection.handleHeartbeat(sender.selection.createHeartbeat(nowNanos), nowNanos);
+      if (!receiver.selection.isDriving()) {
+        receiver.nextBatch = Math.max(receiver.nextBatch, sender.nextBatch);
+      }
+    }
+  }
+}
