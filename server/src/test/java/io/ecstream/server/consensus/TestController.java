@@ -24,6 +24,7 @@ final class TestController implements Role, AutoCloseable {
   private final RoleThread roleThread;
   private final RatisConsensus consensus;
   private volatile @Nullable FatalNodeException fatalException;
+  private volatile boolean isFatalExceptionExpected;
 
   TestController(RaftSettings settings, Network network) {
     SimpleMeterRegistry registry = new SimpleMeterRegistry();
@@ -49,8 +50,12 @@ final class TestController implements Role, AutoCloseable {
     return callOnRoleThread(Consensus::isInQuorum);
   }
 
-  /** Returns the exception that would have stopped the process. */
+  /**
+   * Returns the exception that would have stopped the process, after which {@link #close} accepts
+   * it.
+   */
   Optional<FatalNodeException> findFatalException() {
+    isFatalExceptionExpected = true;
     return Optional.ofNullable(fatalException);
   }
 
@@ -87,6 +92,9 @@ final class TestController implements Role, AutoCloseable {
   public void close() {
     consensus.close();
     roleThread.execute(() -> Thread.currentThread().interrupt());
+    if (fatalException != null && !isFatalExceptionExpected) {
+      throw new AssertionError("the controller failed unexpectedly", fatalException);
+    }
   }
 
   private boolean callOnRoleThread(Function<Consensus, Boolean> query) {
