@@ -10,7 +10,8 @@ import java.util.SplittableRandom;
  * Compares float64 parity, float64 parity of scaled rows, and the exact code, over all 45 erasure
  * pairs of 8+2 (journal/exact-parity.md). Prints a Markdown table.
  *
- * <pre>java -cp core/target/classes experiments/exact-parity/ParityAccuracy.java</pre>
+ * <pre>java -cp core/target/classes:packing/target/classes \
+ *     experiments/exact-parity/ParityAccuracy.java</pre>
  */
 public final class ParityAccuracy {
   private static final ErasureCode CODE = ErasureCode.of(8, 2);

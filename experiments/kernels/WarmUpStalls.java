@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * javac -cp core/target/classes -d experiments/kernels/target experiments/kernels/WarmUpStalls.java
- * java [--add-modules=jdk.incubator.vector] -cp core/target/classes:experiments/kernels/target \
+ * java [--add-modules=jdk.incubator.vector] \
+ *     -cp core/target/classes:packing/target/classes:experiments/kernels/target \
  *     WarmUpStalls none|processor|all FEATURE_COUNT
  * </pre>
  *
