@@ -44,6 +44,19 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <scope>runtime</scope>
+      <excludes>
+        <exclude>org.apache.kafka:*</exclude>
+        <exclude>org.rocksdb:*</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- Only the kafka command has these on its class path. -->
+    <dependencySet>
+      <outputDirectory>lib/kafka</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>org.apache.kafka:*</include>
+        <include>org.rocksdb:*</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>
