@@ -165,6 +165,23 @@ public final class Producer implements AutoCloseable {
     return window.addWhenFree(prepareColumns(events, createCursor));
   }
 
+  /** Sends {@code request} and commits {@code cursor} with it. */
+  public CompletableFuture<Long> send(PreparedRequest request, ByteString cursor)
+      throws InterruptedException {
+    channels.checkMayBlock();
+    List<PackedSlice> slices = List.of(request.createSlice(cursor));
+    return window.addWhenFree(() -> window.addSlices(slices));
+  }
+
+  /**
+   * Validates and packs up to {@code max_request_events} events. That is most of the cost of
+   * sending, so several threads can prepare requests that one thread sends in order.
+   */
+  public PreparedRequest prepareRequest(EventColumns events) {
+    validator.validateEvents(events);
+    return new PreparedRequest(events);
+  }
+
   /**
    * Like {@link #send(EventColumns)}, but accepts nothing and returns empty if the window is full.
    */

@@ -1,0 +1,27 @@
+package io.ecstream.client;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.Cursors;
+import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.PackedEvents;
+
+/** The validated and packed events of one request; see {@link Producer#prepareRequest}. */
+public final class PreparedRequest {
+  private final PackedEvents events;
+  private final int unpackedBytes;
+
+  PreparedRequest(EventColumns validEvents) {
+    this.events = EventPacker.packEvents(validEvents);
+    this.unpackedBytes = validEvents.getSerializedSize();
+  }
+
+  public int getEventCount() {
+    return events.getEventCount();
+  }
+
+  PackedSlice createSlice(ByteString cursor) {
+    Cursors.validateCursor(cursor);
+    return new PackedSlice(events, unpackedBytes, cursor);
+  }
+}
