@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -26,6 +27,7 @@ final class LogTracker<K> {
   private final Map<K, Integer> heldCounts = new HashMap<>();
   private final Set<K> lostKeys = new HashSet<>();
   private Consumer<K> releaseListener = key -> {};
+  private BiConsumer<ByteString, ByteString> appendListener = (key, value) -> {};
 
   LogTracker(Function<ByteString, K> keyDecoder) {
     this.keyDecoder = keyDecoder;
@@ -34,6 +36,11 @@ final class LogTracker<K> {
   /** {@code listener} learns when the node releases its last copy of a record, readable or not. */
   void setReleaseListener(Consumer<K> listener) {
     releaseListener = listener;
+  }
+
+  /** {@code listener} gets the key and the value of each append. */
+  void setAppendListener(BiConsumer<ByteString, ByteString> listener) {
+    appendListener = listener;
   }
 
   boolean isHeld(K key) {
@@ -103,6 +110,7 @@ final class LogTracker<K> {
     @Override
     public void append(
         ByteString key, ByteString value, Consumer<Optional<StoredRecord>> completion) {
+      appendListener.accept(key, value);
       log.append(
           key,
           value,

@@ -1,11 +1,15 @@
 package io.ecstream.server.simulation;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.runtime.Checksums;
+import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.RecordReference;
 import io.ecstream.verify.check.Invariant;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -32,6 +36,8 @@ final class RetentionChecker {
     for (SimulatedNode node : holders) {
       node.payloadTracker.setReleaseListener(id -> checkPayloadRelease(node, id));
       node.resultTracker.setReleaseListener(offset -> checkResultRelease(node, offset));
+      node.payloadTracker.setAppendListener(
+          (key, payload) -> checkPayloadChecksum(node, key, payload));
     }
   }
 
@@ -126,6 +132,13 @@ final class RetentionChecker {
     Invariant.RETENTION_FOLLOWS_POSITIONS.requireCondition(
         isConsumed(firstOffset),
         () -> node + " released the unconsumed results at offset " + firstOffset);
+  }
+
+  private static void checkPayloadChecksum(SimulatedNode node, ByteString key, ByteString payload) {
+    Invariant.ACKNOWLEDGED_EVENTS_ARE_SAVED.requireCondition(
+        Checksums.computeCrc32c(payload)
+            == Protobufs.parseMessage(RecordReference.parser(), key).getChecksum(),
+        () -> node + " stores a payload that does not match its source's checksum");
   }
 
   private boolean isOnBothSinks(long firstOffset) {
