@@ -75,11 +75,12 @@ public final class ParityAccuracy {
       for (int piece = 0; piece < 8; piece++) {
         replies[piece] =
             PieceProducts.computeDataProducts(
-                rowBytes.slice(piece * pieceBytes, pieceBytes), weights);
+                LittleEndian.readColumns(rowBytes.slice(piece * pieceBytes, pieceBytes), FEATURE_COUNT),
+                weights);
       }
       for (int piece = 8; piece < 10; piece++) {
         ByteBuffer parity =
-            CODE.encodeParity(rowBytes, FEATURE_COUNT)
+            CODE.encodeParity(LittleEndian.readColumns(rowBytes, FEATURE_COUNT))
                 .get(piece - 8);
         parityBytes += parity.remaining();
         replies[piece] = PieceProducts.computeParityProducts(parity, weights);

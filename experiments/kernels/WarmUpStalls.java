@@ -84,13 +84,15 @@ public final class WarmUpStalls {
       times[0] = getThreadCpuMicros();
       learner.standardizeRows(rows);
       rows = rows.asReadOnlyBuffer();
-      var parity = CODE.encodeParity(rows, featureCount);
+      var parity = CODE.encodeParity(LittleEndian.readColumns(rows, featureCount));
       times[1] = getThreadCpuMicros();
       for (int piece = 0; piece < 8; piece++) {
         int start = CODE.getFirstRow(piece, rowCount) * featureCount * 8;
         int end = CODE.getFirstRow(piece + 1, rowCount) * featureCount * 8;
         replies[piece] =
-            PieceProducts.computeDataProducts(rows.slice(start, end - start), coefficients);
+            PieceProducts.computeDataProducts(
+                LittleEndian.readColumns(rows.slice(start, end - start), featureCount),
+                coefficients);
       }
       for (int piece = 0; piece < 2; piece++) {
         replies[8 + piece] =

@@ -79,7 +79,7 @@ final class WarmUpBatch {
       int start = code.getFirstRow(piece, rowCount) * rowBytes;
       pieces.add(rows.slice(start, code.getFirstRow(piece + 1, rowCount) * rowBytes - start));
     }
-    for (ByteBuffer piece : code.encodeParity(rows, featureCount)) {
+    for (ByteBuffer piece : code.encodeParity(LittleEndian.readColumns(rows, featureCount))) {
       pieces.add(piece.asReadOnlyBuffer());
     }
     return pieces;
@@ -87,7 +87,8 @@ final class WarmUpBatch {
 
   ByteBuffer computeReply(ErasureCode code, List<ByteBuffer> pieces, int pieceIndex) {
     return pieceIndex < code.getDataPieceCount()
-        ? PieceProducts.computeDataProducts(pieces.get(pieceIndex), coefficients)
+        ? PieceProducts.computeDataProducts(
+            LittleEndian.readColumns(pieces.get(pieceIndex), coefficients.length - 1), coefficients)
         : PieceProducts.computeParityProducts(pieces.get(pieceIndex), coefficients);
   }
 

@@ -8,6 +8,7 @@ import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
+import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -81,14 +82,15 @@ public class KernelBenchmark {
 
   @Benchmark
   public List<ByteBuffer> encodeParity() {
-    return CODE.encodeParity(getNextBatch().rows, featureCount);
+    return CODE.encodeParity(LittleEndian.readColumns(getNextBatch().rows, featureCount));
   }
 
   @Benchmark
   @OperationsPerInvocation(PIECE_ROW_COUNT)
   public ByteBuffer computeDataProducts() {
     SampleBatch batch = getNextBatch();
-    return PieceProducts.computeDataProducts(batch.pieces[1], batch.coefficients);
+    return PieceProducts.computeDataProducts(
+        LittleEndian.readColumns(batch.pieces[1], featureCount), batch.coefficients);
   }
 
   @Benchmark

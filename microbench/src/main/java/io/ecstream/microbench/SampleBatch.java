@@ -42,9 +42,11 @@ final class SampleBatch {
     for (; piece < CODE.getDataPieceCount(); piece++) {
       int start = CODE.getFirstRow(piece, ROW_COUNT) * rowBytes;
       pieces[piece] = rows.slice(start, CODE.getFirstRow(piece + 1, ROW_COUNT) * rowBytes - start);
-      replies[piece] = PieceProducts.computeDataProducts(pieces[piece], coefficients);
+      replies[piece] =
+          PieceProducts.computeDataProducts(
+              LittleEndian.readColumns(pieces[piece], featureCount), coefficients);
     }
-    List<ByteBuffer> parityPieces = CODE.encodeParity(rows, featureCount);
+    List<ByteBuffer> parityPieces = CODE.encodeParity(LittleEndian.readColumns(rows, featureCount));
     for (ByteBuffer parityPiece : parityPieces) {
       pieces[piece] = parityPiece.asReadOnlyBuffer();
       replies[piece] = PieceProducts.computeParityProducts(pieces[piece], coefficients);

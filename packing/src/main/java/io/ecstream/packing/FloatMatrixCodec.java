@@ -12,12 +12,8 @@ public final class FloatMatrixCodec {
   /** With fewer rows, the column headers take most of the saving. */
   private static final int MIN_PACKED_ROWS = 8;
 
-  private static final ThreadLocal<FloatMatrixCodec> INSTANCES =
-      ThreadLocal.withInitial(FloatMatrixCodec::new);
-
-  private final PackedWriter writer = new PackedWriter(0);
-  private FloatColumnEncoder encoder = new FloatColumnEncoder(0);
-  private long[] valueBits = {};
+  private static final ThreadLocal<PackedWriter> WRITERS =
+      ThreadLocal.withInitial(() -> new PackedWriter(0));
 
   private FloatMatrixCodec() {}
 
@@ -29,38 +25,25 @@ public final class FloatMatrixCodec {
               .formatted(rows.remaining(), rowCount, columnCount));
     }
     ByteBuffer source = rows.slice().order(ByteOrder.LITTLE_ENDIAN);
-    return rowCount < MIN_PACKED_ROWS
-        ? source
-        : INSTANCES.get().packColumns(source, rowCount, columnCount);
+    return rowCount < MIN_PACKED_ROWS ? source : packColumns(source, rowCount, columnCount);
   }
 
   /** Returns the row-major matrix, which is a view of {@code packed} if that is plain. */
   public static ByteBuffer unpackMatrix(ByteBuffer packed, int rowCount, int columnCount) {
-    if (isPlain(packed, rowCount, columnCount)) {
-      return packed.slice().order(ByteOrder.LITTLE_ENDIAN);
-    }
-    byte[] rows = new byte[Math.toIntExact(countPlainBytes(rowCount, columnCount))];
-    unpackMatrix(packed, rowCount, columnCount, rows, 0);
-    return ByteBuffer.wrap(rows).order(ByteOrder.LITTLE_ENDIAN);
+    return new FloatMatrix(packed, rowCount, columnCount).unpackRows();
   }
 
-  /** Writes the row-major matrix to {@code target}, starting at {@code targetOffset}. */
-  public static void unpackMatrix(
-      ByteBuffer packed, int rowCount, int columnCount, byte[] target, int targetOffset) {
-    if (isPlain(packed, rowCount, columnCount)) {
-      packed.get(packed.position(), target, targetOffset, packed.remaining());
-      return;
-    }
-    PackedReader reader = new PackedReader(packed);
-    FloatColumnDecoder decoder = new FloatColumnDecoder(rowCount);
+  /** Returns the row-major matrix of {@code columns}. */
+  public static ByteBuffer collectRows(ColumnReader columns) {
+    int columnCount = columns.getColumnCount();
+    int rowCount = columns.getRowCount();
+    double[] values = new double[rowCount + ColumnReader.PADDING];
+    byte[] rows = new byte[Math.toIntExact(countPlainBytes(rowCount, columnCount))];
     for (int column = 0; column < columnCount; column++) {
-      scatterColumn(
-          decoder.readColumn(reader),
-          target,
-          targetOffset + column * Long.BYTES,
-          columnCount * Long.BYTES);
+      columns.readColumn(values);
+      scatterColumn(values, rowCount, rows, column * Long.BYTES, columnCount * Long.BYTES);
     }
-    reader.requireEnd();
+    return ByteBuffer.wrap(rows).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** Returns whether {@code packed} is the unpacked matrix itself. */
@@ -68,32 +51,28 @@ public final class FloatMatrixCodec {
     return packed.remaining() == countPlainBytes(rowCount, columnCount);
   }
 
-  private static long countPlainBytes(int rowCount, int columnCount) {
+  static long countPlainBytes(int rowCount, int columnCount) {
     return (long) rowCount * columnCount * Long.BYTES;
   }
 
-  private ByteBuffer packColumns(ByteBuffer rows, int rowCount, int columnCount) {
-    if (valueBits.length < rowCount) {
-      valueBits = new long[rowCount];
-      encoder = new FloatColumnEncoder(rowCount);
-    }
+  private static ByteBuffer packColumns(ByteBuffer rows, int rowCount, int columnCount) {
+    PackedWriter writer = WRITERS.get();
     writer.clearBytes();
+    FloatColumnEncoder encoder = FloatColumnEncoder.getThreadEncoder(rowCount);
+    ColumnReader columns = new PlainColumnReader(rows, rowCount, columnCount);
+    double[] values = new double[rowCount + ColumnReader.PADDING];
     for (int column = 0; column < columnCount; column++) {
-      gatherColumn(rows, rowCount, column * Long.BYTES, columnCount * Long.BYTES);
-      encoder.writeColumn(valueBits, rowCount, writer);
+      columns.readColumn(values);
+      encoder.writeColumn(values, rowCount, writer);
     }
     return writer.getSize() < rows.remaining() ? writer.toBuffer() : rows;
   }
 
-  private void gatherColumn(ByteBuffer rows, int rowCount, int firstOffset, int rowBytes) {
+  private static void scatterColumn(
+      double[] values, int rowCount, byte[] target, int firstOffset, int rowBytes) {
     for (int row = 0; row < rowCount; row++) {
-      valueBits[row] = rows.getLong(firstOffset + row * rowBytes);
-    }
-  }
-
-  private static void scatterColumn(long[] values, byte[] target, int firstOffset, int rowBytes) {
-    for (int row = 0; row < values.length; row++) {
-      PackedWriter.LONGS.set(target, firstOffset + row * rowBytes, values[row]);
+      PackedWriter.LONGS.set(
+          target, firstOffset + row * rowBytes, Double.doubleToRawLongBits(values[row]));
     }
   }
 }

@@ -17,7 +17,10 @@ public final class PackedReader {
   }
 
   public int readByte() {
-    return Byte.toUnsignedInt(bytes[skipBytes(1)]);
+    if (offset == size) {
+      throw createTruncationError(1);
+    }
+    return bytes[offset++] & 0xFF;
   }
 
   public long readLong() {
@@ -36,19 +39,19 @@ public final class PackedReader {
 
   /** Reads the {@code count} codes of an integer block into {@code codes}, and returns its base. */
   public long readCodes(long[] codes, int count) {
+    CodeBlock block = viewBlock(count);
+    block.readCodes(codes, count);
+    return block.base;
+  }
+
+  /** Advances past an integer block of {@code count} codes. */
+  CodeBlock viewBlock(int count) {
     long base = readSignedVarint();
     int width = readByte();
     if (width != Long.SIZE) {
       requireAtMost("a bit width other than 64", width, PackedWriter.MAX_UNALIGNED_WIDTH);
     }
-    long bitOffset = (long) skipBytes(PackedWriter.countCodeBytes(count, width)) * Byte.SIZE;
-    long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
-    byte[] source = bytes;
-    for (int index = 0; index < count; index++, bitOffset += width) {
-      long word = (long) PackedWriter.LONGS.get(source, (int) (bitOffset >>> 3));
-      codes[index] = (word >>> (bitOffset & 7)) & mask;
-    }
-    return base;
+    return new CodeBlock(base, width, bytes, skipBytes(PackedWriter.countCodeBytes(count, width)));
   }
 
   /** Returns the {@code count} values of an integer block. */
@@ -64,9 +67,7 @@ public final class PackedReader {
   /** Advances by {@code byteCount} and returns the previous offset. */
   int skipBytes(long byteCount) {
     if (byteCount > size - offset) {
-      throw new IllegalArgumentException(
-          "%d bytes are needed at offset %d, but the packed data has %d"
-              .formatted(byteCount, offset, size));
+      throw createTruncationError(byteCount);
     }
     int start = offset;
     offset += (int) byteCount;
@@ -92,6 +93,12 @@ public final class PackedReader {
           "%s is %s, expected at most %d".formatted(name, Long.toUnsignedString(value), max));
     }
     return (int) value;
+  }
+
+  private IllegalArgumentException createTruncationError(long byteCount) {
+    return new IllegalArgumentException(
+        "%d bytes are needed at offset %d, but the packed data has %d"
+            .formatted(byteCount, offset, size));
   }
 
   private long readVarint() {

@@ -19,8 +19,15 @@ public final class PackedWriter {
   /** A code of up to this many bits lies within the 8 bytes that start at its first bit. */
   static final int MAX_UNALIGNED_WIDTH = 57;
 
+  /** This many codes of up to {@link #MAX_GROUPED_WIDTH} bits take one load or store. */
+  static final int GROUP_SIZE = 4;
+
+  static final int MAX_GROUPED_WIDTH = MAX_UNALIGNED_WIDTH / GROUP_SIZE;
+
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final int MAX_VARINT_BYTES = 10;
 
   private byte[] bytes;
   private int size;
@@ -42,6 +49,11 @@ public final class PackedWriter {
     return ByteBuffer.wrap(Arrays.copyOf(bytes, size));
   }
 
+  /** Returns a view of the bytes written, which {@link #clearBytes} invalidates. */
+  public ByteBuffer viewBytes() {
+    return ByteBuffer.wrap(bytes, 0, size);
+  }
+
   public void writeByte(int value) {
     reserveBytes(1);
     bytes[size++] = (byte) value;
@@ -60,11 +72,12 @@ public final class PackedWriter {
   }
 
   public void writeVarint(long value) {
+    reserveBytes(MAX_VARINT_BYTES);
     long remaining = value;
     for (; remaining >>> 7 != 0; remaining >>>= 7) {
-      writeByte((int) remaining | 0x80);
+      bytes[size++] = (byte) (remaining | 0x80);
     }
-    writeByte((int) remaining);
+    bytes[size++] = (byte) remaining;
   }
 
   public void writeSignedVarint(long value) {
@@ -86,30 +99,45 @@ public final class PackedWriter {
    * Writes an integer block in which no {@code value - base} exceeds the unsigned {@code maxCode}.
    */
   void writeBlock(long[] values, int count, long base, long maxCode) {
+    writeSignedVarint(base);
+    writeCodes(values, count, base, maxCode);
+  }
+
+  /** Writes the part of an integer block after its base. */
+  void writeCodes(long[] values, int count, long base, long maxCode) {
     int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maxCode);
     int width = bitCount > MAX_UNALIGNED_WIDTH ? Long.SIZE : bitCount;
-    writeSignedVarint(base);
     writeByte(width);
     int byteCount = Math.toIntExact(countCodeBytes(count, width));
     reserveBytes(byteCount + Long.BYTES);
     byte[] target = bytes;
-    int offset = size;
-    long word = 0;
-    int usedBitCount = 0;
-    for (int index = 0; index < count; index++) {
-      long code = values[index] - base;
-      word |= code << usedBitCount;
-      usedBitCount += width;
-      if (usedBitCount >= Long.SIZE) {
-        LONGS.set(target, offset, word);
-        offset += Long.BYTES;
-        usedBitCount -= Long.SIZE;
-        // Two shifts, because a single shift by 64 would leave the code unchanged.
-        word = code >>> 1 >>> (width - 1 - usedBitCount);
-      }
+    long bitOffset = (long) size * Byte.SIZE;
+    long carry = 0;
+    int groupedCount = width <= MAX_GROUPED_WIDTH ? count & -GROUP_SIZE : 0;
+    for (int index = 0; index < groupedCount; index += GROUP_SIZE) {
+      long lowPair = (values[index] - base) | ((values[index + 1] - base) << width);
+      long highPair = (values[index + 2] - base) | ((values[index + 3] - base) << width);
+      carry =
+          writeBits(
+              target, bitOffset, carry, lowPair | (highPair << (2 * width)), GROUP_SIZE * width);
+      bitOffset += (long) GROUP_SIZE * width;
     }
-    LONGS.set(target, offset, word);
+    for (int index = groupedCount; index < count; index++) {
+      carry = writeBits(target, bitOffset, carry, values[index] - base, width);
+      bitOffset += width;
+    }
     size += byteCount;
+  }
+
+  /** {@code carry} holds the bits of the incomplete byte before this call; the result, after it. */
+  private static long writeBits(
+      byte[] target, long bitOffset, long carry, long bits, int bitCount) {
+    int carryBitCount = (int) bitOffset & 7;
+    long word = carry | (bits << carryBitCount);
+    LONGS.set(target, (int) (bitOffset >>> 3), word);
+    // Two shifts, because a single shift by 64 would leave the word unchanged.
+    int halfShift = ((carryBitCount + bitCount) & -Byte.SIZE) >> 1;
+    return word >>> halfShift >>> halfShift;
   }
 
   static long countCodeBytes(int count, int width) {

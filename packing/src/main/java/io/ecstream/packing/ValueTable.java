@@ -5,8 +5,8 @@ final class ValueTable {
   private static final int SLOT_BITS = 10;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  /** The latest entry with each hash. A collision only stores a value twice. */
-  private final int[] entryIndexesByHash = new int[1 << SLOT_BITS];
+  /** The latest entry in each slot. A collision only stores a value twice. */
+  private final int[] entryIndexesBySlot;
 
   private final long[] entries;
   private final int[] rows;
@@ -15,6 +15,7 @@ final class ValueTable {
   private int rowCount;
 
   ValueTable(int maxRowCount) {
+    entryIndexesBySlot = new int[Math.max(1 << SLOT_BITS, maxRowCount)];
     entries = new long[maxRowCount];
     rows = new int[maxRowCount];
     entryIndexes = new int[maxRowCount];
@@ -31,11 +32,37 @@ final class ValueTable {
 
   void addRow(int row, long bits) {
     int hash = (int) (((bits ^ (bits >>> 32)) * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
-    int entryIndex = entryIndexesByHash[hash];
+    addToSlot(row, bits, hash);
+  }
+
+  /** Becomes the entries of {@code sourceTable} to which the first {@code count} codes refer. */
+  void copyEntries(long[] sourceTable, long[] codes, int count) {
+    clearEntries();
+    if (sourceTable.length == 0) {
+      return;
+    }
+    // Without a branch, because the rows with missing values are unpredictable.
+    int referenceCount = 0;
+    for (int row = 0; row < count; row++) {
+      rows[referenceCount] = row;
+      referenceCount += (int) (((codes[row] - sourceTable.length) & ~codes[row]) >>> 63);
+    }
+    // Each index has its own slot, so the table cannot grow.
+    for (int index = 0; index < referenceCount; index++) {
+      long code = codes[rows[index]];
+      addToSlot(rows[index], code, (int) code);
+    }
+    for (int index = 0; index < size; index++) {
+      entries[index] = sourceTable[(int) entries[index]];
+    }
+  }
+
+  private void addToSlot(int row, long bits, int slot) {
+    int entryIndex = entryIndexesBySlot[slot];
     if (entryIndex >= size || entries[entryIndex] != bits) {
       entryIndex = size++;
       entries[entryIndex] = bits;
-      entryIndexesByHash[hash] = entryIndex;
+      entryIndexesBySlot[slot] = entryIndex;
     }
     rows[rowCount] = row;
     entryIndexes[rowCount++] = entryIndex;

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +79,40 @@ class CodecTest {
     assertThat(packed.remaining() * 8 / 500.0).isLessThanOrEqualTo(maxBitsPerValue);
   }
 
+  @ParameterizedTest
+  @EnumSource(ValueKind.class)
+  void splitsSelectsAndBoundsLikeTheUnpackedMatrix(ValueKind kind) {
+    for (ValueKind other : ValueKind.values()) {
+      for (int rowCount : new int[] {1, 9, 64, 500}) {
+        ByteBuffer rows = kind.drawValues(random, rowCount * 3, other, 0.05);
+        verifyOperations(FloatMatrixCodec.packMatrix(rows, rowCount, 3), rowCount, 3);
+      }
+    }
+  }
+
+  /** Other encoders may use any transform, base and width, and integers that wrap. */
+  @Test
+  void splitsSelectsAndBoundsArbitraryColumns() {
+    for (int iteration = 0; iteration < 5000; iteration++) {
+      PackedWriter writer = new PackedWriter(0);
+      for (int width : new int[] {random.nextInt(1, 65), 1}) {
+        writer.writeByte(random.nextBoolean() ? random.nextInt(19) : 64 + random.nextInt(53));
+        int tableSize = random.nextInt(4);
+        writer.writeVarint(tableSize);
+        random.longs(tableSize).forEach(writer::writeLong);
+        long base = random.nextLong() >> random.nextInt(Long.SIZE);
+        long maxCode = -1L >>> (Long.SIZE - width);
+        long[] integers =
+            random
+                .longs(40)
+                .map(bits -> base + ((bits >> random.nextInt(Long.SIZE)) & maxCode))
+                .toArray();
+        writer.writeBlock(integers, integers.length, base, maxCode);
+      }
+      verifyOperations(writer.toBuffer(), 40, 2);
+    }
+  }
+
   @Test
   void returnsIntegersOfEveryWidth() {
     for (int width = 1; width <= Long.SIZE; width++) {
@@ -144,6 +179,33 @@ class CodecTest {
         bytes ->
             TextColumnCodec.unpackColumn(bytes, 20, 1000).lengths().remaining() / Character.BYTES,
         20);
+  }
+
+  private void verifyOperations(ByteBuffer packed, int rowCount, int columnCount) {
+    FloatMatrix matrix = new FloatMatrix(packed, rowCount, columnCount);
+    ByteBuffer rows = matrix.unpackRows();
+    int rowBytes = columnCount * Double.BYTES;
+    int[] firstRows = {0, rowCount / 3, rowCount};
+    List<ByteBuffer> parts = matrix.splitRows(firstRows);
+    for (int part = 0; part < 2; part++) {
+      int partRowCount = firstRows[part + 1] - firstRows[part];
+      assertThat(FloatMatrixCodec.unpackMatrix(parts.get(part), partRowCount, columnCount))
+          .isEqualTo(rows.slice(firstRows[part] * rowBytes, partRowCount * rowBytes));
+    }
+
+    int row = random.nextInt(rowCount);
+    assertThat(matrix.selectRows(new int[] {0, row}).position(rowBytes))
+        .isEqualTo(rows.slice(row * rowBytes, rowBytes));
+
+    IntStream.range(0, rowCount * columnCount)
+        .mapToDouble(index -> Math.abs(rows.getDouble(index * Double.BYTES)))
+        .filter(magnitude -> !Double.isNaN(magnitude))
+        .max()
+        .ifPresent(
+            max -> {
+              assertThat(matrix.exceedsMagnitude(max)).isFalse();
+              assertThat(matrix.exceedsMagnitude(Math.nextDown(max))).isTrue();
+            });
   }
 
   /** Any exception but {@link IllegalArgumentException} fails the test. */

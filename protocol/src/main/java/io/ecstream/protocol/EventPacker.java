@@ -2,6 +2,7 @@ package io.ecstream.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.packing.FloatMatrix;
 import io.ecstream.packing.FloatMatrixCodec;
 import io.ecstream.packing.IntegerColumnCodec;
 import io.ecstream.packing.TextColumn;
@@ -79,6 +80,13 @@ public final class EventPacker {
               "features", () -> unpackMatrix(packed.getFeatures(), eventCount, featureCount)));
     }
     return events.build();
+  }
+
+  /** Throws {@link InvalidEventException} if the features of {@code packed} are malformed. */
+  static FloatMatrix viewFeatures(PackedEvents packed, int featureCount) {
+    ByteBuffer features = packed.getFeatures().asReadOnlyByteBuffer();
+    return unpackColumn(
+        "features", () -> new FloatMatrix(features, packed.getEventCount(), featureCount));
   }
 
   /** Returns {@code batch} with {@code events} instead of {@code packed_events}. */

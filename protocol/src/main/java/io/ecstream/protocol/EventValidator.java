@@ -3,6 +3,7 @@ package io.ecstream.protocol;
 import static io.ecstream.protocol.InvalidEventException.throwIfFaulty;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.packing.FloatMatrix;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.protocol.v1.PackedEvents;
@@ -42,13 +43,15 @@ public final class EventValidator {
     validateColumns(events);
   }
 
-  /** Like {@link #validateEvents}, for a packed request, whose unpacked events it returns. */
+  /** Like {@link #validateEvents}, for a packed request. Returns its events without features. */
   public EventColumns validatePackedEvents(PackedEvents packed) {
     validateEventCount(Integer.toUnsignedLong(packed.getEventCount()));
-    EventColumns events =
-        EventPacker.unpackEvents(
-            packed, job.getFeaturesCount(), EventPacker.MAX_REQUEST_TEXT_BYTES);
-    validateColumns(events);
+    EventColumns events = EventPacker.unpackEvents(packed, 0, EventPacker.MAX_REQUEST_TEXT_BYTES);
+    FloatMatrix features = EventPacker.viewFeatures(packed, job.getFeaturesCount());
+    validateAllButFeatures(events);
+    if (features.exceedsMagnitude(safeMagnitude)) {
+      validateFeatures(events, features.unpackRows());
+    }
     return events;
   }
 
@@ -69,11 +72,8 @@ public final class EventValidator {
         "served_predictions", events.getServedPredictions(), eventCount, Double.BYTES);
     validateLength(
         "features", events.getFeatures(), eventCount, job.getFeaturesCount() * Double.BYTES);
-    TextValidator.validateColumns(events);
-    validateLabels(events, eventCount);
-    validateSampleWeights(events);
-    validateServedPredictions(events);
-    validateFeatures(events);
+    validateAllButFeatures(events);
+    validateFeatures(events, Columns.viewColumn(events.getFeatures()));
   }
 
   /** Checks one event that has an integer id and no served prediction. */
@@ -116,6 +116,13 @@ public final class EventValidator {
       throw new InvalidEventException(
           0, stream, textId == null ? Long.toString(eventId) : textId, fault);
     }
+  }
+
+  private void validateAllButFeatures(EventColumns events) {
+    TextValidator.validateColumns(events);
+    validateLabels(events, Columns.countEvents(events));
+    validateSampleWeights(events);
+    validateServedPredictions(events);
   }
 
   private void validateEventCount(long eventCount) {
@@ -170,8 +177,7 @@ public final class EventValidator {
     }
   }
 
-  private void validateFeatures(EventColumns events) {
-    ByteBuffer values = Columns.viewColumn(events.getFeatures());
+  private void validateFeatures(EventColumns events, ByteBuffer values) {
     int valueCount = values.limit() / Double.BYTES;
     int featureCount = job.getFeaturesCount();
     for (int index = 0; index < valueCount; index++) {

@@ -1,6 +1,8 @@
 package io.ecstream.core.coding;
 
 import io.ecstream.core.numeric.Float64;
+import io.ecstream.core.numeric.Kernels;
+import io.ecstream.core.numeric.ValueRange;
 import java.util.Arrays;
 
 /**
@@ -52,25 +54,23 @@ record ColumnGrid(int topExponent) {
     return value == 0 || (exponent < topExponent && exponent >= topExponent - EXPONENT_COUNT);
   }
 
-  double getHighUnit() {
-    return Float64.computePowerOfTwo(topExponent - LIMB_BITS);
+  boolean containsRange(ValueRange range) {
+    return containsValue(range.maxMagnitude()) && range.lowestBitExponent() >= getLowExponent();
   }
 
-  double getLowUnit() {
-    return Float64.computePowerOfTwo(topExponent - 2 * LIMB_BITS);
+  int getHighExponent() {
+    return topExponent - LIMB_BITS;
+  }
+
+  int getLowExponent() {
+    return topExponent - 2 * LIMB_BITS;
   }
 
   /** Splits the first {@code count} of {@code values}, all of which are on this grid. */
   void splitValues(double[] values, int count, long[] highs, long[] lows) {
-    double highShifter = Float64.INTEGER_SHIFTER * getHighUnit();
-    double lowShifter = Float64.INTEGER_SHIFTER * getLowUnit();
-    long highShifterBits = Double.doubleToRawLongBits(highShifter);
-    long lowShifterBits = Double.doubleToRawLongBits(lowShifter);
-    for (int index = 0; index < count; index++) {
-      double high = values[index] + highShifter;
-      double low = (values[index] - (high - highShifter)) + lowShifter;
-      highs[index] = Double.doubleToRawLongBits(high) - highShifterBits;
-      lows[index] = Double.doubleToRawLongBits(low) - lowShifterBits;
-    }
+    double highShifter = Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(getHighExponent());
+    double lowShifter = Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(getLowExponent());
+    Kernels.getPreferred()
+        .splitValues(values, highShifter, lowShifter, highs, lows, Kernels.alignLength(count));
   }
 }

@@ -24,14 +24,13 @@ final class DigitPlanes {
     writer.writeBlock(digits, count);
   }
 
-  static long[] readPlane(PackedReader reader, int count) {
+  static void readPlane(PackedReader reader, long[] digits, int count) {
     int shift = reader.readByte();
-    long[] digits = new long[count];
+
     long base = reader.readCodes(digits, count);
     for (int index = 0; index < count; index++) {
       digits[index] = (base + digits[index]) << shift;
     }
-    return digits;
   }
 
   /** Reduces each low digit to {@code lowBitCount} signed bits, without changing the integer. */

@@ -1,7 +1,8 @@
 package io.ecstream.core.coding;
 
-import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.packing.ColumnReader;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -68,12 +69,16 @@ public final class ErasureCode {
     return pieceIndex * rowCount / dataPieceCount;
   }
 
-  /** Returns the r parity pieces of finite row-major float64 {@code rows}. */
-  public List<ByteBuffer> encodeParity(ByteBuffer rows, int featureCount) {
-    int rowCount = LittleEndian.countRows(rows, featureCount);
-    return parityPieceCount == 0
-        ? List.of()
-        : encoders.get().encodePieces(rows, rowCount, featureCount);
+  /** Returns {@link #getFirstRow} for each {@code pieceIndex} from 0 to k. */
+  public int[] computeFirstRows(int rowCount) {
+    int[] firstRows = new int[dataPieceCount + 1];
+    Arrays.setAll(firstRows, pieceIndex -> getFirstRow(pieceIndex, rowCount));
+    return firstRows;
+  }
+
+  /** Returns the r parity pieces of a micro-batch of finite values. */
+  public List<ByteBuffer> encodeParity(ColumnReader columns) {
+    return parityPieceCount == 0 ? List.of() : encoders.get().encodePieces(columns);
   }
 
   /**

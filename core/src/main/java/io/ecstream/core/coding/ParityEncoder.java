@@ -1,6 +1,8 @@
 package io.ecstream.core.coding;
 
-import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.core.numeric.Kernels;
+import io.ecstream.core.numeric.ValueRange;
+import io.ecstream.packing.ColumnReader;
 import io.ecstream.packing.PackedWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,8 +15,9 @@ import java.util.List;
 final class ParityEncoder {
   private final ErasureCode code;
   private final PackedWriter[] writers;
+  private final long[][] coefficients;
   private final ColumnDictionary dictionary = new ColumnDictionary();
-  private final int[] firstRows;
+  private int[] firstRows = {};
   private int rowCount;
   private int stripeCount;
   private double[] values = {};
@@ -25,13 +28,15 @@ final class ParityEncoder {
 
   ParityEncoder(ErasureCode code) {
     this.code = code;
-    firstRows = new int[code.getDataPieceCount() + 1];
+
     writers = new PackedWriter[code.getParityPieceCount()];
     Arrays.setAll(writers, _ -> new PackedWriter(0));
+    coefficients = new long[writers.length][];
+    Arrays.setAll(coefficients, parity -> ParityMatrix.copyRow(parity, code.getDataPieceCount()));
   }
 
-  List<ByteBuffer> encodePieces(ByteBuffer rows, int rowCount, int featureCount) {
-    resetScratch(rowCount);
+  List<ByteBuffer> encodePieces(ColumnReader columns) {
+    resetScratch(columns.getRowCount());
     Arrays.fill(highs, 0, rowCount, 1);
     for (int parity = 0; parity < writers.length; parity++) {
       writers[parity].clearBytes();
@@ -39,9 +44,9 @@ final class ParityEncoder {
       combineRows(parity, highs, highSums);
       writers[parity].writeBlock(highSums, stripeCount);
     }
-    ByteBuffer source = LittleEndian.viewBytes(rows);
-    for (int column = 0; column < featureCount; column++) {
-      ColumnGrid grid = loadColumn(source, column, featureCount);
+    for (int column = 0; column < columns.getColumnCount(); column++) {
+      columns.readColumn(values);
+      ColumnGrid grid = writeGrid(column);
       int entryCount = dictionary.encodeIndicators(values, rowCount, highs);
       if (entryCount > 0 && entryCount < stripeCount) {
         writeDictionaryColumn(grid, entryCount);
@@ -55,36 +60,27 @@ final class ParityEncoder {
   private void resetScratch(int rowCount) {
     this.rowCount = rowCount;
     stripeCount = code.countPieceRows(code.getDataPieceCount(), rowCount);
-    Arrays.setAll(firstRows, piece -> code.getFirstRow(piece, rowCount));
-    if (values.length < rowCount) {
-      values = new double[rowCount];
-      highs = new long[rowCount];
-      lows = new long[rowCount];
-      highSums = new long[stripeCount];
-      lowSums = new long[stripeCount];
+    firstRows = code.computeFirstRows(rowCount);
+    if (values.length < rowCount + ColumnReader.PADDING) {
+      values = new double[rowCount + ColumnReader.PADDING];
+      highs = new long[values.length];
+      lows = new long[values.length];
+      highSums = new long[stripeCount + ColumnReader.PADDING];
+      lowSums = new long[stripeCount + ColumnReader.PADDING];
     }
   }
 
-  /** Fills {@link #values} and writes the column's exceptions, which become zeros there. */
-  private ColumnGrid loadColumn(ByteBuffer rows, int column, int featureCount) {
-    long maxBits = 0;
-    long minBitsMinusOne = Long.MAX_VALUE;
-    for (int row = 0; row < rowCount; row++) {
-      long bits = rows.getLong((row * featureCount + column) * Double.BYTES);
-      values[row] = Double.longBitsToDouble(bits);
-      maxBits = Math.max(maxBits, bits & Long.MAX_VALUE);
-      // The subtraction turns a zero into the largest value, so the minimum is of nonzero values.
-      minBitsMinusOne = Math.min(minBitsMinusOne, (bits - 1) & Long.MAX_VALUE);
-    }
-    double maxMagnitude = Double.longBitsToDouble(maxBits);
+  /** Writes the column's exceptions, which become zeros in {@link #values}, and its grid. */
+  private ColumnGrid writeGrid(int column) {
+    ValueRange range = ValueRange.measureValues(values, rowCount);
+    double maxMagnitude = range.maxMagnitude();
     if (!Double.isFinite(maxMagnitude)) {
       throw new IllegalArgumentException(
           "rows holds %s in column %d; only finite values can be encoded"
               .formatted(maxMagnitude, column));
     }
     ColumnGrid grid = ColumnGrid.createGrid(maxMagnitude);
-    if (!grid.containsValue(maxMagnitude)
-        || !grid.containsValue(Double.longBitsToDouble(minBitsMinusOne + 1))) {
+    if (!grid.containsRange(range)) {
       grid = ColumnGrid.selectGrid(values, rowCount);
       writeExceptions(grid);
     }
@@ -143,13 +139,13 @@ final class ParityEncoder {
 
   /** Sets each stripe's sum to the parity's combination of the {@code integers} of its rows. */
   private void combineRows(int parity, long[] integers, long[] sums) {
-    Arrays.fill(sums, 0, stripeCount, 0);
-    for (int piece = 0; piece < code.getDataPieceCount(); piece++) {
-      long coefficient = ParityMatrix.getCoefficient(parity, piece);
-      int firstRow = firstRows[piece];
-      int pieceRowCount = firstRows[piece + 1] - firstRow;
-      for (int stripe = 0; stripe < pieceRowCount; stripe++) {
-        sums[stripe] += coefficient * integers[firstRow + stripe];
+    long[] factors = coefficients[parity];
+    Kernels.getPreferred()
+        .combineIntegers(integers, firstRows, factors, sums, Kernels.alignLength(stripeCount));
+    for (int piece = 0; piece < factors.length; piece++) {
+      if (firstRows[piece + 1] - firstRows[piece] < stripeCount) {
+        // The piece has no row in the last stripe, so the kernel has added the following element.
+        sums[stripeCount - 1] -= factors[piece] * integers[firstRows[piece + 1]];
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.ecstream.core.coding;
 
+import java.util.Arrays;
+
 /**
  * The integer coefficients of the parity pieces. A k+r code uses the first r rows and k columns.
  *
@@ -15,6 +17,10 @@ final class ParityMatrix {
   };
 
   private ParityMatrix() {}
+
+  static long[] copyRow(int parityIndex, int dataPieceCount) {
+    return Arrays.stream(COEFFICIENTS[parityIndex], 0, dataPieceCount).asLongStream().toArray();
+  }
 
   static int getCoefficient(int parityIndex, int dataIndex) {
     return COEFFICIENTS[parityIndex][dataIndex];

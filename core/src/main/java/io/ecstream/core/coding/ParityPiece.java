@@ -1,14 +1,14 @@
 package io.ecstream.core.coding;
 
+import io.ecstream.core.numeric.TermMatrix;
 import io.ecstream.packing.PackedReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * A parity piece of s stripes, expanded to float64 terms. Its wire format is:
+ * Expands a parity piece of s stripes to float64 terms. Its wire format is:
  *
  * <pre>
  * varint  s
@@ -29,35 +29,48 @@ final class ParityPiece {
   /** A column's high and low limbs. */
   static final int TERMS_PER_COLUMN = 2;
 
-  /** A value that is not on its column's grid, and that counts as zero in the {@link #terms}. */
+  /** A value that is not on its column's grid, and that counts as zero in the terms. */
   record OffGridValue(int stripe, int column, int coefficient, double value) {}
 
-  final int stripeCount;
-
-  /** Stripe by stripe, the {@link #TERMS_PER_COLUMN} terms of each column. */
-  final double[] terms;
-
-  /** Sorted by stripe. */
-  final List<OffGridValue> offGridValues = new ArrayList<>();
-
-  private final int termsPerStripe;
+  private final PackedReader reader;
+  private final int stripeCount;
+  private final List<OffGridValue> offGridValues = new ArrayList<>();
   private final long[] coefficientSums;
+  private final long[] entrySums;
+  private final long[] highs;
+  private final long[] lows;
+  private final long[] entryHighs = new long[ColumnDictionary.MAX_SIZE];
+  private final long[] entryLows = new long[ColumnDictionary.MAX_SIZE];
 
-  ParityPiece(ByteBuffer bytes, int featureCount) {
-    PackedReader reader = new PackedReader(bytes);
-    termsPerStripe = featureCount * TERMS_PER_COLUMN;
-    stripeCount = reader.readCount("the stripe count", Integer.MAX_VALUE / termsPerStripe);
+  ParityPiece(ByteBuffer bytes) {
+    reader = new PackedReader(bytes);
+    stripeCount = reader.readCount("the stripe count", Integer.MAX_VALUE);
     coefficientSums = reader.readBlock(stripeCount);
-    terms = new double[stripeCount * termsPerStripe];
+    entrySums = new long[stripeCount];
+    highs = new long[stripeCount];
+    lows = new long[stripeCount];
+  }
+
+  /**
+   * Fills {@code matrix} with the {@link #TERMS_PER_COLUMN} terms of each column, and returns the
+   * remaining values, sorted by stripe.
+   */
+  List<OffGridValue> readTerms(double[] coefficients, TermMatrix matrix) {
+    int featureCount = coefficients.length - 1;
+    matrix.resetColumns(stripeCount, featureCount * TERMS_PER_COLUMN);
     for (int column = 0; column < featureCount; column++) {
-      readExceptions(reader, column);
-      readColumn(reader, column);
+      readExceptions(column);
+      ColumnGrid grid = new ColumnGrid((int) reader.readSignedVarint());
+      readLimbs();
+      matrix.addColumn(highs, grid.getHighExponent(), coefficients[column]);
+      matrix.addColumn(lows, grid.getLowExponent(), coefficients[column]);
     }
     reader.requireEnd();
     offGridValues.sort(Comparator.comparingInt(OffGridValue::stripe));
+    return offGridValues;
   }
 
-  private void readExceptions(PackedReader reader, int column) {
+  private void readExceptions(int column) {
     for (int coefficient = (byte) reader.readByte();
         coefficient != END_OF_EXCEPTIONS;
         coefficient = (byte) reader.readByte()) {
@@ -68,40 +81,37 @@ final class ParityPiece {
     }
   }
 
-  private void readColumn(PackedReader reader, int column) {
-    ColumnGrid grid = new ColumnGrid((int) reader.readSignedVarint());
+  private void readLimbs() {
     int entryCount = reader.readCount("a dictionary size", ColumnDictionary.MAX_SIZE);
-    long[] highs = DigitPlanes.readPlane(reader, entryCount == 0 ? stripeCount : entryCount);
-    long[] lows = DigitPlanes.readPlane(reader, highs.length);
-    if (entryCount > 0) {
-      long[][] entrySums = new long[entryCount - 1][];
-      Arrays.setAll(entrySums, _ -> reader.readBlock(stripeCount));
-      highs = combineEntries(highs, entrySums);
-      lows = combineEntries(lows, entrySums);
+    if (entryCount == 0) {
+      DigitPlanes.readPlane(reader, highs, stripeCount);
+      DigitPlanes.readPlane(reader, lows, stripeCount);
+      return;
     }
-    double highUnit = grid.getHighUnit();
-    double lowUnit = grid.getLowUnit();
-    for (int stripe = 0; stripe < stripeCount; stripe++) {
-      int offset = stripe * termsPerStripe + column * TERMS_PER_COLUMN;
-      terms[offset] = (double) highs[stripe] * highUnit;
-      terms[offset + 1] = (double) lows[stripe] * lowUnit;
+    DigitPlanes.readPlane(reader, entryHighs, entryCount);
+    DigitPlanes.readPlane(reader, entryLows, entryCount);
+    // Starts as if every row had the last entry, and adds the difference of each other entry.
+    int last = entryCount - 1;
+    setLimbs(entryHighs[last], entryLows[last]);
+    for (int entry = 0; entry < last; entry++) {
+      long base = reader.readCodes(entrySums, stripeCount);
+      addLimbs(base, entryHighs[entry] - entryHighs[last], entryLows[entry] - entryLows[last]);
     }
   }
 
-  /** Starts as if every row had the last entry, and adds the difference of each other entry. */
-  private long[] combineEntries(long[] limbs, long[][] entrySums) {
-    long lastLimb = limbs[entrySums.length];
-    long[] sums = new long[stripeCount];
+  private void setLimbs(long high, long low) {
     for (int stripe = 0; stripe < stripeCount; stripe++) {
-      sums[stripe] = lastLimb * coefficientSums[stripe];
+      long factor = coefficientSums[stripe];
+      highs[stripe] = high * factor;
+      lows[stripe] = low * factor;
     }
-    for (int entry = 0; entry < entrySums.length; entry++) {
-      long difference = limbs[entry] - lastLimb;
-      long[] factors = entrySums[entry];
-      for (int stripe = 0; stripe < stripeCount; stripe++) {
-        sums[stripe] += difference * factors[stripe];
-      }
+  }
+
+  private void addLimbs(long base, long high, long low) {
+    for (int stripe = 0; stripe < stripeCount; stripe++) {
+      long factor = base + entrySums[stripe];
+      highs[stripe] += high * factor;
+      lows[stripe] += low * factor;
     }
-    return sums;
   }
 }

@@ -2,10 +2,10 @@ package io.ecstream.core.coding;
 
 import io.ecstream.core.numeric.ExactDotProduct;
 import io.ecstream.core.numeric.FixedPointProducts;
-import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.core.numeric.TermList;
+import io.ecstream.core.numeric.TermMatrix;
+import io.ecstream.packing.ColumnReader;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,41 +16,51 @@ import java.util.Optional;
  * <p>{@code coefficients} holds the weights and then the intercept, which the decoder adds.
  */
 public final class PieceProducts {
+  private static final ThreadLocal<TermMatrix> MATRICES = ThreadLocal.withInitial(TermMatrix::new);
+
   private PieceProducts() {}
 
-  /** Returns the reply for a data piece of finite row-major float64 {@code rows}. */
-  public static ByteBuffer computeDataProducts(ByteBuffer rows, double[] coefficients) {
-    double[] weights = Arrays.copyOf(coefficients, coefficients.length - 1);
-    LittleEndian.countRows(rows, weights.length);
-    return computeProducts(LittleEndian.decodeDoubles(rows), weights, List.of());
+  /** Returns the reply for a data piece of finite values. */
+  public static ByteBuffer computeDataProducts(ColumnReader columns, double[] coefficients) {
+    if (columns.getColumnCount() != coefficients.length - 1) {
+      throw new IllegalArgumentException(
+          "the piece has %d columns, but the model has %d weights"
+              .formatted(columns.getColumnCount(), coefficients.length - 1));
+    }
+    TermMatrix matrix = MATRICES.get();
+    matrix.resetColumns(columns.getRowCount(), columns.getColumnCount());
+    for (int column = 0; column < columns.getColumnCount(); column++) {
+      matrix.addColumn(columns, coefficients[column]);
+    }
+    return computeProducts(matrix, List.of());
   }
 
   /** Returns the reply for a piece of {@link ErasureCode#encodeParity}. */
   public static ByteBuffer computeParityProducts(ByteBuffer parityPiece, double[] coefficients) {
-    int featureCount = coefficients.length - 1;
-    ParityPiece piece = new ParityPiece(parityPiece, featureCount);
-    double[] weights = new double[featureCount * ParityPiece.TERMS_PER_COLUMN];
-    Arrays.setAll(weights, index -> coefficients[index / ParityPiece.TERMS_PER_COLUMN]);
-    return computeProducts(piece.terms, weights, piece.offGridValues);
+    TermMatrix matrix = MATRICES.get();
+    return computeProducts(matrix, new ParityPiece(parityPiece).readTerms(coefficients, matrix));
   }
 
   private static ByteBuffer computeProducts(
-      double[] values, double[] weights, List<ParityPiece.OffGridValue> offGridValues) {
+      TermMatrix matrix, List<ParityPiece.OffGridValue> offGridValues) {
     Optional<FixedPointProducts> products =
-        offGridValues.isEmpty() ? FixedPointProducts.tryCompute(values, weights) : Optional.empty();
+        offGridValues.isEmpty() ? FixedPointProducts.tryCompute(matrix) : Optional.empty();
     return products
         .map(Reply::writeFixedPointReply)
-        .orElseGet(() -> computeTermLists(values, weights, offGridValues));
+        .orElseGet(() -> computeTermLists(matrix, offGridValues));
   }
 
   private static ByteBuffer computeTermLists(
-      double[] values, double[] weights, List<ParityPiece.OffGridValue> offGridValues) {
-    byte[] termCounts = new byte[values.length / weights.length];
+      TermMatrix matrix, List<ParityPiece.OffGridValue> offGridValues) {
+    double[] weights = matrix.copyWeights();
+    double[] values = new double[weights.length];
+    byte[] termCounts = new byte[matrix.getRowCount()];
     TermList terms = new TermList(termCounts.length * FixedPointProducts.DIGIT_COUNT);
     ExactDotProduct product = new ExactDotProduct(weights, weights.length, terms);
     int nextIndex = 0;
     for (int row = 0; row < termCounts.length; row++) {
-      product.addRow(values, row * weights.length);
+      matrix.copyRow(row, values);
+      product.addRow(values, 0);
       while (nextIndex < offGridValues.size() && offGridValues.get(nextIndex).stripe() == row) {
         ParityPiece.OffGridValue value = offGridValues.get(nextIndex++);
         product.addMultiple(

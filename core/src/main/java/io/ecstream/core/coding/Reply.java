@@ -81,7 +81,7 @@ final class Reply {
       }
       DigitPlanes.writePlane(digits[digit], rowCount, writer);
     }
-    return writer.toBuffer();
+    return writer.viewBytes();
   }
 
   static ByteBuffer writeTermListReply(byte[] termCounts, TermList terms) {
@@ -101,10 +101,11 @@ final class Reply {
     }
     int lowestExponent = (int) reader.readSignedVarint();
     int digitBits = reader.readByte();
+    long[] digits = new long[rowCount];
     double[] values = new double[rowCount * FixedPointProducts.DIGIT_COUNT];
     for (int digit = 0; digit < FixedPointProducts.DIGIT_COUNT; digit++) {
       double unit = Float64.computePowerOfTwo(lowestExponent + digit * digitBits);
-      long[] digits = DigitPlanes.readPlane(reader, rowCount);
+      DigitPlanes.readPlane(reader, digits, rowCount);
       for (int row = 0; row < rowCount; row++) {
         values[row * FixedPointProducts.DIGIT_COUNT + digit] = (double) digits[row] * unit;
       }

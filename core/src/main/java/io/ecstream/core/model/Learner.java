@@ -2,6 +2,7 @@ package io.ecstream.core.model;
 
 import io.ecstream.core.numeric.Kernels;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.packing.ColumnReader;
 import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
@@ -47,6 +48,11 @@ public final class Learner {
   public void standardizeRows(ByteBuffer writableRows) {
     LittleEndian.countRows(writableRows, job.getFeatureCount());
     standardizer.standardizeRows(LittleEndian.viewDoubles(writableRows));
+  }
+
+  /** Returns {@code columns} with the values that {@link #standardizeRows} would give. */
+  public ColumnReader standardizeColumns(ColumnReader columns) {
+    return standardizer.standardizeColumns(columns);
   }
 
   /** Returns the exact margin of each standardized row, rounded once. */

@@ -1,6 +1,7 @@
 package io.ecstream.core.model;
 
 import io.ecstream.core.numeric.Kernels;
+import io.ecstream.packing.ColumnReader;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.List;
 /** Applies the offsets and scales of the features to rows. Thread-safe. */
 final class Standardizer {
   private static final int TARGET_CHUNK_LENGTH = 1024;
+
   private static final Kernels KERNELS = Kernels.getPreferred();
 
   private final int chunkLength;
@@ -27,6 +29,20 @@ final class Standardizer {
     Arrays.setAll(offsets, index -> features.get(index % featureCount).offset());
     Arrays.setAll(scales, index -> features.get(index % featureCount).scale());
     chunks = ThreadLocal.withInitial(() -> new double[capacity]);
+  }
+
+  ColumnReader standardizeColumns(ColumnReader columns) {
+    return new ColumnReader(columns.getRowCount(), columns.getColumnCount()) {
+      private int nextColumn;
+
+      @Override
+      public void readColumn(double[] values) {
+        columns.readColumn(values);
+        KERNELS.standardizeColumn(
+            values, offsets[nextColumn], scales[nextColumn], Kernels.alignLength(getRowCount()));
+        nextColumn++;
+      }
+    };
   }
 
   void standardizeRows(DoubleBuffer rows) {

@@ -18,104 +18,89 @@ public record FixedPointProducts(long[][] digits, int lowestExponent, int digitB
   private static final int BIN_BITS = 50;
 
   /**
-   * Returns the products of the finite row-major {@code values}, or empty if they span more bits
-   * than the digits hold (182 for 40 weights).
+   * Returns the products of the rows of {@code terms}, or empty if they span more bits than the
+   * digits hold (182 for 40 weights).
    */
-  public static Optional<FixedPointProducts> tryCompute(double[] values, double[] weights) {
-    int digitBits = BIN_BITS - (Integer.SIZE - Integer.numberOfLeadingZeros(weights.length));
-    double[] maxMagnitudes = new double[weights.length];
-    double[] minMagnitudes = new double[weights.length];
-    findMagnitudes(values, maxMagnitudes, minMagnitudes);
+  public static Optional<FixedPointProducts> tryCompute(TermMatrix terms) {
+    int digitBits = BIN_BITS - (Integer.SIZE - Integer.numberOfLeadingZeros(terms.columnCount));
     double magnitudeSum = 0;
     int lowestBitExponent = Integer.MAX_VALUE;
-    for (int column = 0; column < weights.length; column++) {
-      if (weights[column] != 0 && maxMagnitudes[column] != 0) {
-        magnitudeSum += Math.abs(weights[column]) * maxMagnitudes[column];
-        int exponent = Math.getExponent(weights[column]) + Math.getExponent(minMagnitudes[column]);
-        lowestBitExponent = Math.min(lowestBitExponent, exponent - 2 * Float64.FRACTION_BITS);
+    for (int column = 0; column < terms.columnCount; column++) {
+      double weight = terms.weights[column];
+      ValueRange range = terms.ranges[column];
+      if (weight != 0 && range.maxMagnitude() != 0) {
+        magnitudeSum += Math.abs(weight) * range.maxMagnitude();
+        lowestBitExponent =
+            Math.min(
+                lowestBitExponent,
+                Math.getExponent(weight) - Float64.FRACTION_BITS + range.lowestBitExponent());
       }
     }
     int topExponent = magnitudeSum == 0 ? 0 : Math.getExponent(magnitudeSum) + 1;
     int lowestExponent = topExponent - BIN_BITS - (DIGIT_COUNT - 1) * digitBits;
     if (topExponent > TermList.MAX_UNSCALED_EXPONENT
         || lowestExponent < TermList.MIN_UNSCALED_EXPONENT
-        || (lowestBitExponent < lowestExponent
-            && findLowestBitExponent(values, weights) < lowestExponent)) {
+        || lowestBitExponent < lowestExponent) {
       return Optional.empty();
     }
     long[][] digits = new long[DIGIT_COUNT][];
-    Arrays.setAll(digits, _ -> new long[values.length / weights.length]);
+    Arrays.setAll(digits, _ -> new long[terms.getRowCount()]);
     FixedPointProducts products = new FixedPointProducts(digits, lowestExponent, digitBits);
-    products.sumRows(values, weights);
+    products.sumColumns(terms);
     return Optional.of(products);
   }
 
-  /** Finds each column's largest magnitude, and its smallest that is not zero. */
-  private static void findMagnitudes(double[] values, double[] maxima, double[] minima) {
-    for (int column = 0; column < maxima.length; column++) {
-      long maxBits = 0;
-      long minBitsMinusOne = Long.MAX_VALUE;
-      for (int index = column; index < values.length; index += maxima.length) {
-        long bits = Double.doubleToRawLongBits(values[index]);
-        maxBits = Math.max(maxBits, bits & Long.MAX_VALUE);
-        minBitsMinusOne = Math.min(minBitsMinusOne, (bits - 1) & Long.MAX_VALUE);
-      }
-      maxima[column] = Double.longBitsToDouble(maxBits);
-      minima[column] = Double.longBitsToDouble(minBitsMinusOne + 1);
+  private void sumColumns(TermMatrix terms) {
+    int rowCount = terms.getRowCount();
+    double[][] bins = new double[DIGIT_COUNT][];
+    for (int digit = 0; digit < DIGIT_COUNT; digit++) {
+      bins[digit] = new double[rowCount];
+      Arrays.fill(bins[digit], getShifter(digit));
     }
-  }
-
-  /** Returns the exponent of the lowest set bit of any product: small values may have few bits. */
-  private static int findLowestBitExponent(double[] values, double[] weights) {
-    int lowestExponent = Integer.MAX_VALUE;
-    for (int column = 0; column < weights.length; column++) {
-      int weightExponent = Float64.getLowestBitExponent(weights[column]);
-      for (int index = column; index < values.length; index += weights.length) {
-        if (values[index] != 0 && weights[column] != 0) {
-          lowestExponent =
-              Math.min(
-                  lowestExponent, weightExponent + Float64.getLowestBitExponent(values[index]));
-        }
+    for (int column = 0; column < terms.columnCount; column++) {
+      addProducts(terms.columns[column], terms.weights[column], bins[0], bins[1], bins[2], bins[3]);
+    }
+    for (int digit = 0; digit < DIGIT_COUNT; digit++) {
+      long shifterBits = Double.doubleToRawLongBits(getShifter(digit));
+      for (int row = 0; row < rowCount; row++) {
+        digits[digit][row] = Double.doubleToRawLongBits(bins[digit][row]) - shifterBits;
       }
     }
-    return lowestExponent;
   }
 
   /**
    * Each digit is a float64 bin that starts at a shifter. Adding to it rounds to the digit's grid,
    * and the remainder goes to the next lower bin, so no addition loses a bit.
    */
-  private void sumRows(double[] values, double[] weights) {
-    double shifter0 = getShifter(0);
-    double shifter1 = getShifter(1);
-    double shifter2 = getShifter(2);
-    double shifter3 = getShifter(3);
-    for (int row = 0; row < digits[0].length; row++) {
-      int offset = row * weights.length;
-      double bin0 = shifter0;
-      double bin1 = shifter1;
-      double bin2 = shifter2;
-      double bin3 = shifter3;
-      for (int column = 0; column < weights.length; column++) {
-        double product = values[offset + column] * weights[column];
-        double error = Math.fma(values[offset + column], weights[column], -product);
-        double sum = bin3 + product;
-        product -= sum - bin3;
-        bin3 = sum;
-        sum = bin2 + product;
-        product -= sum - bin2;
-        bin2 = sum + error;
-        error -= bin2 - sum;
-        sum = bin1 + product;
-        product -= sum - bin1;
-        bin1 = sum + error;
-        error -= bin1 - sum;
-        bin0 += product + error;
-      }
-      digits[0][row] = Double.doubleToRawLongBits(bin0) - Double.doubleToRawLongBits(shifter0);
-      digits[1][row] = Double.doubleToRawLongBits(bin1) - Double.doubleToRawLongBits(shifter1);
-      digits[2][row] = Double.doubleToRawLongBits(bin2) - Double.doubleToRawLongBits(shifter2);
-      digits[3][row] = Double.doubleToRawLongBits(bin3) - Double.doubleToRawLongBits(shifter3);
+  private static void addProducts(
+      double[] values,
+      double weight,
+      double[] bins0,
+      double[] bins1,
+      double[] bins2,
+      double[] bins3) {
+    for (int row = 0; row < bins0.length; row++) {
+      double value = values[row];
+      double bin0 = bins0[row];
+      double bin1 = bins1[row];
+      double bin2 = bins2[row];
+      double bin3 = bins3[row];
+      double product = value * weight;
+      double error = Math.fma(value, weight, -product);
+      double sum3 = bin3 + product;
+      product -= sum3 - bin3;
+      double partial2 = bin2 + product;
+      product -= partial2 - bin2;
+      double sum2 = partial2 + error;
+      error -= sum2 - partial2;
+      double partial1 = bin1 + product;
+      product -= partial1 - bin1;
+      double sum1 = partial1 + error;
+      error -= sum1 - partial1;
+      bins0[row] = bin0 + (product + error);
+      bins1[row] = sum1;
+      bins2[row] = sum2;
+      bins3[row] = sum3;
     }
   }
 

@@ -7,6 +7,7 @@ public final class Float64 {
 
   static final int FRACTION_BITS = 52;
   static final int EXPONENT_BIAS = 1023;
+  static final long INFINITY_BITS = 0x7FFL << FRACTION_BITS;
 
   /** The exponent of the smallest subnormal. */
   public static final int LOWEST_BIT_EXPONENT = -1074;
@@ -19,14 +20,6 @@ public final class Float64 {
         exponent >= Double.MIN_EXPONENT
             ? (long) (exponent + EXPONENT_BIAS) << FRACTION_BITS
             : 1L << (exponent - LOWEST_BIT_EXPONENT));
-  }
-
-  /** Returns the exponent of the lowest set bit of a finite nonzero {@code value}. */
-  static int getLowestBitExponent(double value) {
-    long bits = Double.doubleToRawLongBits(value) | (1L << FRACTION_BITS);
-    return Math.max(Math.getExponent(value), Double.MIN_EXPONENT)
-        - FRACTION_BITS
-        + Long.numberOfTrailingZeros(bits);
   }
 
   /** Returns the largest magnitude from {@code start} up to {@code end}, or NaN if one is NaN. */

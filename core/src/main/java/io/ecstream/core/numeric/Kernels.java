@@ -4,8 +4,8 @@ package io.ecstream.core.numeric;
  * The inner loops, over arrays of float64 values. Implementations are stateless and give the same
  * bits, except where a method states an error bound.
  *
- * <p>Every {@code length} is a positive multiple of {@link #ALIGNMENT}, so no loop has a tail. A
- * row is read past its end up to that length: arrays have {@code ALIGNMENT} spare finite elements.
+ * <p>Every {@code length} is a multiple of {@link #ALIGNMENT}, so no loop has a tail. A row is read
+ * past its end up to that length: arrays have {@code ALIGNMENT} spare finite elements.
  */
 public interface Kernels {
   /** The lane count of the widest vector used. */
@@ -32,8 +32,29 @@ public interface Kernels {
   /** Replaces each value with {@code (value - offset) / scale}, or with 0 if that is NaN. */
   void standardizeValues(double[] values, double[] offsets, double[] scales, int length);
 
+  /** Like {@link #standardizeValues}, with one offset and scale for all values. */
+  void standardizeColumn(double[] values, double offset, double scale, int length);
+
   /** Returns the largest magnitude, or NaN if a value is NaN. */
   double findMaxMagnitude(double[] values, int length);
+
+  /** Returns the smallest magnitude other than 0 and NaN, or infinity if there is none. */
+  double findMinMagnitude(double[] values, int length);
+
+  /**
+   * Rounds each value to {@code highs[i]} ulps of {@code highShifter}, and the remainder to {@code
+   * lows[i]} ulps of {@code lowShifter}.
+   */
+  void splitValues(
+      double[] values,
+      double highShifter,
+      double lowShifter,
+      long[] highs,
+      long[] lows,
+      int length);
+
+  /** Sets each {@code sums[i]} to the sum of {@code factors[j] * integers[offsets[j] + i]}. */
+  void combineIntegers(long[] integers, int[] offsets, long[] factors, long[] sums, int length);
 
   /**
    * Splits each row's dot product into an exact multiple of ulp({@code shifter}) and a remainder,

@@ -1,5 +1,7 @@
 package io.ecstream.core.numeric;
 
+import io.ecstream.packing.ColumnReader;
+import io.ecstream.packing.FloatMatrix;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.DoubleBuffer;
@@ -30,6 +32,11 @@ public final class LittleEndian {
     double[] values = new double[countRows(buffer, 1)];
     viewDoubles(buffer).get(values);
     return values;
+  }
+
+  /** Returns the columns of row-major float64 {@code rows}. */
+  public static ColumnReader readColumns(ByteBuffer rows, int featureCount) {
+    return new FloatMatrix(rows, countRows(rows, featureCount), featureCount).readColumns();
   }
 
   /** Returns the number of rows of {@code featureCount} float64 values in {@code rows}. */

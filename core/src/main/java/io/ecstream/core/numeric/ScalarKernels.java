@@ -26,6 +26,58 @@ final class ScalarKernels implements Kernels {
     return Float64.findMaxMagnitude(values, 0, length);
   }
 
+  /** Clears NaN with a mask, because missing values would make a branch unpredictable. */
+  @Override
+  public void standardizeColumn(double[] values, double offset, double scale, int length) {
+    for (int index = 0; index < length; index++) {
+      long bits = Double.doubleToRawLongBits((values[index] - offset) / scale);
+      long nanMask = (Float64.INFINITY_BITS - (bits & Long.MAX_VALUE)) >> 63;
+      values[index] = Double.longBitsToDouble(bits & ~nanMask);
+    }
+  }
+
+  @Override
+  public double findMinMagnitude(double[] values, int length) {
+    // The subtraction turns a zero into the largest value.
+    long minBitsMinusOne = Float64.INFINITY_BITS - 1;
+    for (int index = 0; index < length; index++) {
+      minBitsMinusOne =
+          Math.min(
+              minBitsMinusOne, (Double.doubleToRawLongBits(values[index]) - 1) & Long.MAX_VALUE);
+    }
+    return Double.longBitsToDouble(minBitsMinusOne + 1);
+  }
+
+  @Override
+  public void splitValues(
+      double[] values,
+      double highShifter,
+      double lowShifter,
+      long[] highs,
+      long[] lows,
+      int length) {
+    long highShifterBits = Double.doubleToRawLongBits(highShifter);
+    long lowShifterBits = Double.doubleToRawLongBits(lowShifter);
+    for (int index = 0; index < length; index++) {
+      double high = values[index] + highShifter;
+      double low = (values[index] - (high - highShifter)) + lowShifter;
+      highs[index] = Double.doubleToRawLongBits(high) - highShifterBits;
+      lows[index] = Double.doubleToRawLongBits(low) - lowShifterBits;
+    }
+  }
+
+  @Override
+  public void combineIntegers(
+      long[] integers, int[] offsets, long[] factors, long[] sums, int length) {
+    for (int index = 0; index < length; index++) {
+      long sum = 0;
+      for (int term = 0; term < factors.length; term++) {
+        sum += factors[term] * integers[offsets[term] + index];
+      }
+      sums[index] = sum;
+    }
+  }
+
   @Override
   public void estimateDotProducts(
       double[] rows,

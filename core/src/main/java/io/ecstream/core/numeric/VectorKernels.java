@@ -54,6 +54,57 @@ final class VectorKernels implements Kernels {
   }
 
   @Override
+  public void standardizeColumn(double[] values, double offset, double scale, int length) {
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      DoubleVector value = DoubleVector.fromArray(DOUBLES, values, index).sub(offset).div(scale);
+      DoubleVector.zero(DOUBLES).blend(value, value.eq(value)).intoArray(values, index);
+    }
+  }
+
+  @Override
+  public double findMinMagnitude(double[] values, int length) {
+    LongVector minBitsMinusOne = LongVector.broadcast(LONGS, Float64.INFINITY_BITS - 1);
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      LongVector bits = DoubleVector.fromArray(DOUBLES, values, index).reinterpretAsLongs();
+      minBitsMinusOne = minBitsMinusOne.min(bits.sub(1).and(Long.MAX_VALUE));
+    }
+    return minBitsMinusOne.add(1).reinterpretAsDoubles().reduceLanes(VectorOperators.MIN);
+  }
+
+  @Override
+  public void splitValues(
+      double[] values,
+      double highShifter,
+      double lowShifter,
+      long[] highs,
+      long[] lows,
+      int length) {
+    long highShifterBits = Double.doubleToRawLongBits(highShifter);
+    long lowShifterBits = Double.doubleToRawLongBits(lowShifter);
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      DoubleVector value = DoubleVector.fromArray(DOUBLES, values, index);
+      DoubleVector high = value.add(highShifter);
+      DoubleVector low = value.sub(high.sub(highShifter)).add(lowShifter);
+      high.reinterpretAsLongs().sub(highShifterBits).intoArray(highs, index);
+      low.reinterpretAsLongs().sub(lowShifterBits).intoArray(lows, index);
+    }
+  }
+
+  @Override
+  public void combineIntegers(
+      long[] integers, int[] offsets, long[] factors, long[] sums, int length) {
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      LongVector sum = LongVector.zero(LONGS);
+      for (int term = 0; term < factors.length; term++) {
+        sum =
+            sum.add(
+                LongVector.fromArray(LONGS, integers, offsets[term] + index).mul(factors[term]));
+      }
+      sum.intoArray(sums, index);
+    }
+  }
+
+  @Override
   public void estimateDotProducts(
       double[] rows,
       int rowCount,

@@ -56,8 +56,14 @@ public final class VectorWarmUp {
     double[] values = new double[ROW_COUNT * ROW_LENGTH];
     double[] zeros = new double[ROW_LENGTH];
     long[] integers = new long[ROW_LENGTH];
+    int[] offsets = new int[ROW_COUNT];
+    long[] factors = new long[ROW_COUNT];
     List<IntConsumer> probes = new ArrayList<>();
     probes.add(length -> kernels.standardizeValues(values, zeros, zeros, length));
+    probes.add(length -> kernels.standardizeColumn(values, 0, 1, length));
+    probes.add(length -> kernels.splitValues(values, 1.5, 1.5, integers, integers, length));
+    probes.add(length -> kernels.combineIntegers(integers, offsets, factors, integers, length));
+    probes.add(length -> kernels.findMinMagnitude(values, length));
     probes.add(length -> kernels.findMaxMagnitude(values, length));
 
     probes.add(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.ecstream.core.ExactOracle;
 import io.ecstream.core.RowDistribution;
+import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -81,7 +82,7 @@ class ErasureCodeTest {
   @CsvSource({"NORMAL, 45", "FEW_VALUES, 18", "RANDOM_BITS, 460"})
   void boundsParityBytesPerRow(RowDistribution distribution, int maxBytesPerRow) {
     ByteBuffer rows = createView(distribution.drawRows(new SplittableRandom(1), 500, 40));
-    assertThat(CODE.encodeParity(rows, 40))
+    assertThat(CODE.encodeParity(LittleEndian.readColumns(rows, 40)))
         .hasSize(2)
         .allSatisfy(piece -> assertThat(piece.remaining()).isLessThan(500 * maxBytesPerRow));
   }
@@ -89,10 +90,14 @@ class ErasureCodeTest {
   @Test
   void keepsOneOutlierFromWideningItsColumn() {
     double[] rows = RowDistribution.NORMAL.drawRows(new SplittableRandom(1), 500, 40);
-    int pieceBytes = CODE.encodeParity(createView(rows), 40).getFirst().remaining();
+    int pieceBytes =
+        CODE.encodeParity(LittleEndian.readColumns(createView(rows), 40)).getFirst().remaining();
     rows[0] = 1e200;
     rows[1] = 1e-200;
-    assertThat(CODE.encodeParity(createView(rows), 40).getFirst().remaining())
+    assertThat(
+            CODE.encodeParity(LittleEndian.readColumns(createView(rows), 40))
+                .getFirst()
+                .remaining())
         .isLessThan(pieceBytes + 50);
   }
 
@@ -113,11 +118,11 @@ class ErasureCodeTest {
     assertThatIllegalArgumentException().isThrownBy(() -> ErasureCode.of(8, 5));
     assertThatIllegalArgumentException().isThrownBy(() -> ErasureCode.of(0, 1));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> CODE.encodeParity(createView(1, 2, 3), 2));
+        .isThrownBy(() -> CODE.encodeParity(LittleEndian.readColumns(createView(1, 2, 3), 2)));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> CODE.encodeParity(createView(1, Double.NaN), 2))
+        .isThrownBy(() -> CODE.encodeParity(LittleEndian.readColumns(createView(1, Double.NaN), 2)))
         .withMessageContaining("NaN");
-    ByteBuffer parity = CODE.encodeParity(createView(1, 2), 2).getFirst();
+    ByteBuffer parity = CODE.encodeParity(LittleEndian.readColumns(createView(1, 2), 2)).getFirst();
     assertThatIllegalArgumentException()
         .isThrownBy(() -> PieceProducts.computeParityProducts(parity, new double[4]));
     @Nullable ByteBuffer[] replies = computeReplies(CODE, new double[8], new double[2]);
@@ -164,9 +169,13 @@ class ErasureCodeTest {
       int start = code.getFirstRow(piece, rowCount) * featureCount;
       int end = code.getFirstRow(piece + 1, rowCount) * featureCount;
       ByteBuffer pieceRows = createView(Arrays.copyOfRange(rows, start, end));
-      replies[piece] = createView(PieceProducts.computeDataProducts(pieceRows, coefficients));
+      replies[piece] =
+          createView(
+              PieceProducts.computeDataProducts(
+                  LittleEndian.readColumns(pieceRows, featureCount), coefficients));
     }
-    for (ByteBuffer parity : code.encodeParity(createView(rows), featureCount)) {
+    for (ByteBuffer parity :
+        code.encodeParity(LittleEndian.readColumns(createView(rows), featureCount))) {
       replies[piece++] =
           createView(PieceProducts.computeParityProducts(createView(parity), coefficients));
     }

@@ -32,6 +32,8 @@ class KernelsTest {
       double[] residuals = random.doubles(ROW_COUNT, -1, 1).toArray();
       assertSameBits(kernels -> standardizeValues(kernels, rows));
       assertSameBits(kernels -> kernels.findMaxMagnitude(rows, LENGTH));
+      assertSameBits(kernels -> kernels.findMinMagnitude(rows, LENGTH));
+      assertSameBits(kernels -> encodeColumn(kernels, rows));
       assertSameBits(kernels -> computeSigmoids(kernels, Arrays.copyOf(rows, LENGTH)));
       assertSameBits(kernels -> accumulateGradient(kernels, rows, residuals));
     }
@@ -86,6 +88,19 @@ class KernelsTest {
       assertThat(computeSigmoids(kernels, margins))
           .containsExactly(0, 0, Double.MIN_VALUE, 0.5, 0.5, 1, 1, 1);
     }
+  }
+
+  private static Object[] encodeColumn(Kernels kernels, double[] rows) {
+    double[] values = Arrays.copyOf(rows, LENGTH);
+    values[1] = Double.NaN;
+    kernels.standardizeColumn(values, 0.1, -3, LENGTH);
+    assertThat(values).startsWith((rows[0] - 0.1) / -3, 0);
+    long[] highs = new long[LENGTH];
+    long[] lows = new long[LENGTH];
+    long[] sums = new long[ROW_LENGTH];
+    kernels.splitValues(values, 0x1.8p10, 0x1.8p-35, highs, lows, LENGTH);
+    kernels.combineIntegers(highs, new int[] {0, STRIDE}, new long[] {2, -3}, sums, ROW_LENGTH);
+    return new Object[] {values, highs, lows, sums};
   }
 
   private static void assertSameBits(Function<Kernels, Object> operation) {

@@ -1,6 +1,5 @@
 package io.ecstream.server.holder;
 
-import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.ErasureCode;
@@ -23,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Turns the payloads of a dispatch into manifests and pieces, and sends them. Thread-safe. */
 final class DispatchEncoder {
@@ -32,7 +30,7 @@ final class DispatchEncoder {
 
   private final Consumer<TrainingRun> trainer;
 
-  private record LoadedBatch(OrderedBatch entry, Rows rows, Supplier<Rows> standardizedRows) {}
+  private record LoadedBatch(OrderedBatch entry, Rows rows) {}
 
   /** {@code trainer} gets the labelled rows of dispatches that this node is to train on. */
   DispatchEncoder(Network network, Learner learner, Consumer<TrainingRun> trainer) {
@@ -51,11 +49,7 @@ final class DispatchEncoder {
         continue;
       }
       MicroBatch batch = PayloadFormat.readMicroBatch(entry, payload, learner.getFeatureCount());
-      batches.add(
-          new LoadedBatch(
-              entry,
-              batch.rows(),
-              Suppliers.memoize(() -> batch.rows().standardizeRows(learner))::get));
+      batches.add(new LoadedBatch(entry, batch.rows()));
       Manifest.Builder manifest =
           Manifest.newBuilder().setBatch(entry.getBatch()).setEvents(batch.resultColumns());
       if (dispatch.getTrainer() == Trainer.TRAINER_SINK && entry.getLabelledCount() > 0) {
@@ -83,7 +77,7 @@ final class DispatchEncoder {
         runs.add(
             new TrainingRun(sinkId, dispatch.getDispatchId(), learner, number, new ArrayList<>()));
       }
-      runs.getLast().rowsByBatch().add(batch.standardizedRows().get().selectLabelledRows());
+      runs.getLast().rowsByBatch().add(batch.rows().selectLabelledRows().standardizeRows(learner));
     }
     return runs;
   }
@@ -94,13 +88,12 @@ final class DispatchEncoder {
         ErasureCode.of(dataPieceCount, dispatch.getProcessorIdsCount() - dataPieceCount);
     // With k = 1 every parity piece equals the data piece, whose packed form is smaller.
     int packedPieceCount = dataPieceCount == 1 ? code.getPieceCount() : dataPieceCount;
-    List<Piece> dataPieces = List.of();
+    boolean includesLabels = dispatch.getTrainer() == Trainer.TRAINER_PROCESSORS;
+    List<List<Piece>> piecesByBatch =
+        batches.stream().map(batch -> createDataPieces(code, batch, includesLabels)).toList();
     for (int pieceIndex = 0; pieceIndex < packedPieceCount; pieceIndex++) {
-      if (pieceIndex < dataPieceCount) {
-        dataPieces =
-            createDataPieces(
-                code, pieceIndex, batches, dispatch.getTrainer() == Trainer.TRAINER_PROCESSORS);
-      }
+      int dataIndex = pieceIndex % dataPieceCount;
+      List<Piece> dataPieces = piecesByBatch.stream().map(pieces -> pieces.get(dataIndex)).toList();
       sendToProcessor(sinkId, dispatch, pieceIndex, dataPieces);
     }
     if (packedPieceCount < code.getPieceCount()) {
@@ -109,18 +102,13 @@ final class DispatchEncoder {
   }
 
   private static List<Piece> createDataPieces(
-      ErasureCode code, int pieceIndex, List<LoadedBatch> batches, boolean includesLabels) {
+      ErasureCode code, LoadedBatch batch, boolean includesLabels) {
+    boolean hasGradient = includesLabels && batch.entry().getLabelledCount() > 0;
+    Rows rows = hasGradient ? batch.rows() : batch.rows().dropLabels();
     List<Piece> pieces = new ArrayList<>();
-    for (LoadedBatch batch : batches) {
-      boolean hasGradient = includesLabels && batch.entry().getLabelledCount() > 0;
-      Rows rows = hasGradient ? batch.rows() : batch.rows().dropLabels();
-      int firstRow = code.getFirstRow(pieceIndex, rows.rowCount());
-      int endRow = code.getFirstRow(pieceIndex + 1, rows.rowCount());
+    for (Rows part : rows.splitRows(code.computeFirstRows(rows.rowCount()))) {
       pieces.add(
-          Piece.newBuilder()
-              .setBatch(batch.entry().getBatch())
-              .setRows(rows.sliceRows(firstRow, endRow).packRows())
-              .build());
+          Piece.newBuilder().setBatch(batch.entry().getBatch()).setRows(part.packRows()).build());
     }
     return pieces;
   }
@@ -129,9 +117,7 @@ final class DispatchEncoder {
       String sinkId, Dispatch dispatch, ErasureCode code, List<LoadedBatch> batches) {
     List<List<ByteBuffer>> parityByBatch = new ArrayList<>();
     for (LoadedBatch batch : batches) {
-      ByteString features = batch.standardizedRows().get().features();
-      parityByBatch.add(
-          code.encodeParity(features.asReadOnlyByteBuffer(), learner.getFeatureCount()));
+      parityByBatch.add(code.encodeParity(batch.rows().readStandardizedColumns(learner)));
     }
     for (int parityIndex = 0; parityIndex < code.getParityPieceCount(); parityIndex++) {
       List<Piece> pieces = new ArrayList<>();

@@ -77,7 +77,9 @@ final class ProcessorWarmUp implements Network {
       values[index] = isValid && index % 7 != 0 ? value : Double.NaN;
     }
     ByteString features = ByteString.copyFrom(LittleEndian.encodeDoubles(values));
-    return new Rows(rowCount, features, false, encodeZeros(rowCount), ByteString.EMPTY).packRows();
+    return new Rows(
+            rowCount, featureCount, features, false, encodeZeros(rowCount), ByteString.EMPTY)
+        .packRows();
   }
 
   private static NodeMessage createPieces(int batch, PackedRows rows) {

@@ -26,10 +26,12 @@ public record MicroBatch(PackedEvents resultColumns, Rows rows) {
   }
 
   static MicroBatch fromColumns(EventColumns events, boolean isStandardized) {
+    int rowCount = Columns.countEvents(events);
     return new MicroBatch(
         EventPacker.packEvents(events.toBuilder().clearFeatures().clearSampleWeights().build()),
         new Rows(
-            Columns.countEvents(events),
+            rowCount,
+            events.getFeatures().size() / Double.BYTES / rowCount,
             events.getFeatures(),
             isStandardized,
             events.getLabels(),

@@ -5,24 +5,30 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
+import io.ecstream.packing.ColumnReader;
+import io.ecstream.packing.FloatMatrix;
+import io.ecstream.packing.FloatMatrixCodec;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.server.wire.PackedRows;
 import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * The numeric columns of some events, unpacked as little-endian float64 values.
+ * The numeric columns of some events, as little-endian float64 values.
  *
- * @param features row-major
+ * @param features a {@link FloatMatrix}, packed or plain
  * @param isStandardized true only for rows from version 1 of the {@link PayloadFormat}
  * @param labels NaN means no label; empty if the rows are only to be scored
  * @param sampleWeights empty if all are 1
  */
 public record Rows(
     int rowCount,
+    int featureCount,
     ByteString features,
     boolean isStandardized,
     ByteString labels,
@@ -32,30 +38,44 @@ public record Rows(
     int rowCount = packed.getRowCount();
     return new Rows(
         rowCount,
-        EventPacker.unpackMatrix(packed.getFeatures(), rowCount, featureCount),
+        featureCount,
+        packed.getFeatures(),
         packed.getIsStandardized(),
         EventPacker.unpackOptionalColumn(packed.getLabels(), rowCount),
         EventPacker.unpackOptionalColumn(packed.getSampleWeights(), rowCount));
   }
 
   public PackedRows packRows() {
+    boolean isPlain =
+        FloatMatrixCodec.isPlain(features.asReadOnlyByteBuffer(), rowCount, featureCount);
     return PackedRows.newBuilder()
         .setRowCount(rowCount)
-        .setFeatures(EventPacker.packMatrix(features, rowCount))
+        .setFeatures(isPlain ? EventPacker.packMatrix(features, rowCount) : features)
         .setIsStandardized(isStandardized)
         .setLabels(EventPacker.packMatrix(labels, rowCount))
         .setSampleWeights(EventPacker.packMatrix(sampleWeights, rowCount))
         .build();
   }
 
-  /** Returns the rows as the model of {@code learner} sees them. */
+  /** Returns the features as the model of {@code learner} sees them. */
+  public ColumnReader readStandardizedColumns(Learner learner) {
+    ColumnReader columns = viewFeatures().readColumns();
+    return isStandardized ? columns : learner.standardizeColumns(columns);
+  }
+
+  /** Returns the rows with plain, standardized features. */
   public Rows standardizeRows(Learner learner) {
-    if (isStandardized) {
-      return this;
-    }
-    byte[] values = features.toByteArray();
-    learner.standardizeRows(ByteBuffer.wrap(values));
-    return new Rows(rowCount, UnsafeByteOperations.unsafeWrap(values), true, labels, sampleWeights);
+    ByteBuffer values =
+        isStandardized
+            ? viewFeatures().unpackRows()
+            : FloatMatrixCodec.collectRows(readStandardizedColumns(learner));
+    return new Rows(
+        rowCount,
+        featureCount,
+        UnsafeByteOperations.unsafeWrap(values),
+        true,
+        labels,
+        sampleWeights);
   }
 
   /** Returns the gradient of the labelled rows. */
@@ -73,12 +93,20 @@ public record Rows(
   }
 
   public Rows dropLabels() {
-    return new Rows(rowCount, features, isStandardized, ByteString.EMPTY, ByteString.EMPTY);
+    return new Rows(
+        rowCount, featureCount, features, isStandardized, ByteString.EMPTY, ByteString.EMPTY);
   }
 
-  /** Returns the rows from {@code firstRow} up to {@code endRow}, sharing their bytes. */
-  public Rows sliceRows(int firstRow, int endRow) {
-    return transformColumns(endRow - firstRow, column -> sliceColumn(column, firstRow, endRow));
+  /** Returns the rows from {@code firstRows[i]} up to {@code firstRows[i + 1]}, for each i. */
+  public List<Rows> splitRows(int[] firstRows) {
+    List<Rows> parts = new ArrayList<>();
+    for (ByteBuffer part : viewFeatures().splitRows(firstRows)) {
+      int firstRow = firstRows[parts.size()];
+      int endRow = firstRows[parts.size() + 1];
+      parts.add(
+          deriveRows(endRow - firstRow, part, column -> sliceColumn(column, firstRow, endRow)));
+    }
+    return parts;
   }
 
   public Rows selectLabelledRows() {
@@ -87,13 +115,20 @@ public record Rows(
         IntStream.range(0, rowCount).filter(row -> !Double.isNaN(values.get(row))).toArray();
     return rows.length == rowCount
         ? this
-        : transformColumns(rows.length, column -> selectFromColumn(column, rows));
+        : deriveRows(
+            rows.length, viewFeatures().selectRows(rows), column -> selectFromColumn(column, rows));
   }
 
-  private Rows transformColumns(int newRowCount, UnaryOperator<ByteString> transform) {
+  private FloatMatrix viewFeatures() {
+    return new FloatMatrix(features.asReadOnlyByteBuffer(), rowCount, featureCount);
+  }
+
+  private Rows deriveRows(
+      int newRowCount, ByteBuffer newFeatures, UnaryOperator<ByteString> transform) {
     return new Rows(
         newRowCount,
-        transform.apply(features),
+        featureCount,
+        UnsafeByteOperations.unsafeWrap(newFeatures),
         isStandardized,
         transform.apply(labels),
         transform.apply(sampleWeights));

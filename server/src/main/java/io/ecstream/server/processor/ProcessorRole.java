@@ -147,10 +147,9 @@ public final class ProcessorRole implements Role {
           PieceProducts.computeParityProducts(
               piece.getParity().asReadOnlyByteBuffer(), coefficients);
     } else {
-      Rows rows =
-          Rows.unpackRows(piece.getRows(), learner.getFeatureCount()).standardizeRows(learner);
+      Rows rows = Rows.unpackRows(piece.getRows(), learner.getFeatureCount());
       products =
-          PieceProducts.computeDataProducts(rows.features().asReadOnlyByteBuffer(), coefficients);
+          PieceProducts.computeDataProducts(rows.readStandardizedColumns(learner), coefficients);
       if (!rows.labels().isEmpty()) {
         reply.setGradient(
             UnsafeByteOperations.unsafeWrap(rows.computeGradient(learner, coefficients).toBytes()));

@@ -11,6 +11,7 @@ import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.ReferenceRun;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
@@ -51,7 +52,7 @@ final class ScriptedPipeline {
   static final long MAX_HEDGE_DELAY_MILLIS = Settings.DEFAULTS.maxHedgeDelay().toMillis();
   private static final int ROW_COUNT = 2;
   private static final ByteString ZEROS = ByteString.copyFrom(new byte[ROW_COUNT * Double.BYTES]);
-  private static final Rows ROWS = new Rows(ROW_COUNT, ZEROS, false, ZEROS, ByteString.EMPTY);
+  private static final Rows ROWS = new Rows(ROW_COUNT, 1, ZEROS, false, ZEROS, ByteString.EMPTY);
 
   final RecordingNetwork network = new RecordingNetwork();
   private final Job job = Job.withDefaults(List.of(new Feature("x", 0, 1)));
@@ -188,7 +189,8 @@ final class ScriptedPipeline {
   void sendReplies(Dispatch dispatch, long batch, int... pieceIndexes) {
     ByteString products =
         ByteString.copyFrom(
-            PieceProducts.computeDataProducts(ByteBuffer.allocate(Double.BYTES), new double[2]));
+            PieceProducts.computeDataProducts(
+                LittleEndian.readColumns(ByteBuffer.allocate(Double.BYTES), 1), new double[2]));
     for (int pieceIndex : pieceIndexes) {
       PieceReplies.Builder replies =
           PieceReplies.newBuilder()

@@ -179,7 +179,7 @@ class HandoffTrainerTest {
   }
 
   private static Rows createRows(long batch) {
-    return new Rows(1, encodeValue(batch + 1), true, encodeValue(batch % 2), ByteString.EMPTY);
+    return new Rows(1, 1, encodeValue(batch + 1), true, encodeValue(batch % 2), ByteString.EMPTY);
   }
 
   private static ByteString encodeValue(long value) {

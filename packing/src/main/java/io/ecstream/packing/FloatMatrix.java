@@ -1,0 +1,168 @@
+package io.ecstream.packing;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.DoubleBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A matrix as {@link FloatMatrixCodec} returns it, packed or plain. Operations work on one column
+ * at a time, which stays in the L1 cache, so none needs the unpacked matrix. Immutable.
+ */
+public final class FloatMatrix {
+  private final ByteBuffer bytes;
+  private final int rowCount;
+  private final int columnCount;
+
+  /** Empty if the matrix is plain. */
+  private final PackedColumn[] columns;
+
+  /**
+   * Views {@code bytes} from position to limit.
+   *
+   * @throws IllegalArgumentException if they are not a matrix of this size
+   */
+  public FloatMatrix(ByteBuffer bytes, int rowCount, int columnCount) {
+    this.bytes = bytes.slice();
+    this.rowCount = rowCount;
+    this.columnCount = columnCount;
+    if (FloatMatrixCodec.isPlain(bytes, rowCount, columnCount)) {
+      columns = new PackedColumn[0];
+      return;
+    }
+    PackedReader reader = new PackedReader(bytes);
+    columns = new PackedColumn[columnCount];
+    for (int column = 0; column < columnCount; column++) {
+      columns[column] = new PackedColumn(reader, rowCount);
+    }
+    reader.requireEnd();
+  }
+
+  public ColumnReader readColumns() {
+    if (isPlain()) {
+      return new PlainColumnReader(bytes, rowCount, columnCount);
+    }
+    return new ColumnReader(rowCount, columnCount) {
+      private final long[] codes = new long[getRowCount()];
+      private int nextColumn;
+
+      @Override
+      public void readColumn(double[] values) {
+        unpackColumn(columns[nextColumn++], codes, values);
+      }
+    };
+  }
+
+  /** Returns the plain matrix, which is a view of this one if that is plain. */
+  public ByteBuffer unpackRows() {
+    return isPlain()
+        ? bytes.slice().order(ByteOrder.LITTLE_ENDIAN)
+        : FloatMatrixCodec.collectRows(readColumns());
+  }
+
+  /** Returns the plain matrix of the rows with the indexes {@code rows}. */
+  public ByteBuffer selectRows(int[] rows) {
+    if (isPlain()) {
+      int rowBytes = columnCount * Double.BYTES;
+      ByteBuffer selected = ByteBuffer.allocate(rows.length * rowBytes);
+      for (int index = 0; index < rows.length; index++) {
+        selected.put(index * rowBytes, bytes, rows[index] * rowBytes, rowBytes);
+      }
+      return selected;
+    }
+    return FloatMatrixCodec.collectRows(
+        new ColumnReader(rows.length, columnCount) {
+          private final long[] codes = new long[rows.length];
+          private int nextColumn;
+
+          @Override
+          public void readColumn(double[] values) {
+            PackedColumn column = columns[nextColumn++];
+            for (int index = 0; index < rows.length; index++) {
+              codes[index] = column.block.readCode(rows[index]);
+            }
+            column.convertCodes(codes, rows.length, values);
+          }
+        });
+  }
+
+  /**
+   * Returns a packed or plain matrix of the rows from {@code firstRows[i]} up to {@code firstRows[i
+   * + 1]}, for each i. Packed columns keep their transforms, so no value is converted.
+   */
+  public List<ByteBuffer> splitRows(int[] firstRows) {
+    if (isPlain()) {
+      return splitPlainRows(firstRows);
+    }
+    PackedWriter[] writers = new PackedWriter[firstRows.length - 1];
+    for (int part = 0; part < writers.length; part++) {
+      writers[part] = new PackedWriter(bytes.remaining() / writers.length + 16 * columnCount);
+    }
+    FloatColumnEncoder encoder = FloatColumnEncoder.getThreadEncoder(rowCount);
+    long[] codes = new long[rowCount];
+    for (PackedColumn column : columns) {
+      column.block.readCodes(codes, rowCount);
+      for (int part = 0; part < writers.length; part++) {
+        encoder.writeSlice(column, codes, firstRows[part], firstRows[part + 1], writers[part]);
+      }
+    }
+    List<ByteBuffer> parts = new ArrayList<>();
+    for (int part = 0; part < writers.length; part++) {
+      int partRowCount = firstRows[part + 1] - firstRows[part];
+      if (writers[part].getSize() >= FloatMatrixCodec.countPlainBytes(partRowCount, columnCount)) {
+        return splitPlainRows(firstRows);
+      }
+      parts.add(writers[part].viewBytes());
+    }
+    return parts;
+  }
+
+  /**
+   * Returns whether the magnitude of a value exceeds {@code maxMagnitude}; that of NaN does not.
+   */
+  public boolean exceedsMagnitude(double maxMagnitude) {
+    if (isPlain()) {
+      return exceedsMagnitude(unpackRows().asDoubleBuffer(), maxMagnitude);
+    }
+    for (PackedColumn column : columns) {
+      if (column.computeMagnitudeBound() > maxMagnitude) {
+        double[] values = new double[rowCount];
+        unpackColumn(column, new long[rowCount], values);
+        if (exceedsMagnitude(DoubleBuffer.wrap(values), maxMagnitude)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean exceedsMagnitude(DoubleBuffer values, double maxMagnitude) {
+    for (int index = 0; index < values.limit(); index++) {
+      if (Math.abs(values.get(index)) > maxMagnitude) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isPlain() {
+    return columns.length == 0;
+  }
+
+  private void unpackColumn(PackedColumn column, long[] codes, double[] values) {
+    column.block.readCodes(codes, rowCount);
+    column.convertCodes(codes, rowCount, values);
+  }
+
+  private List<ByteBuffer> splitPlainRows(int[] firstRows) {
+    ByteBuffer rows = unpackRows();
+    int rowBytes = columnCount * Double.BYTES;
+    List<ByteBuffer> parts = new ArrayList<>();
+    for (int part = 0; part + 1 < firstRows.length; part++) {
+      int start = firstRows[part] * rowBytes;
+      parts.add(rows.slice(start, firstRows[part + 1] * rowBytes - start));
+    }
+    return parts;
+  }
+}
