@@ -89,8 +89,8 @@ public final class MonitoringClient {
               .sslProvider(SslProvider.JDK)
               .keyManager(files.certificateFile().toFile(), files.keyFile().toFile())
               .trustManager(files.authorityFile().toFile());
-      tlsSocketFactory =
-          ((JdkSslContext) TlsContexts.buildContext(builder)).context().getSocketFactory();
+      try { tlsSocketFactory = ((JdkSslContext) builder.build()).context().getSocketFactory();
+} catch (SSLException e) { throw TlsFiles.createUnusableError(e); }
     }
     return tlsSocketFactory;
   }

@@ -1,6 +1,7 @@
 package io.ecstream.config.certificates;
 
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ConfigException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -20,5 +21,11 @@ public record TlsFiles(Path authorityFile, Path certificateFile, Path keyFile) {
   public static @Nullable TlsFiles findFiles(ClusterConfig config, String name) {
     Path tlsDirectory = config.tlsDirectory();
     return tlsDirectory == null ? null : locate(tlsDirectory, name);
+  }
+
+  /** Returns the error for files from which no TLS context can be built. */
+  public static ConfigException createUnusableError(SSLException cause) {
+    return new ConfigException(
+        "the files in tls_directory are not usable: " + cause.getMessage(), cause);
   }
 }

@@ -41,7 +41,7 @@ public final class TlsContexts {
     try {
       return builder.build();
     } catch (SSLException e) {
-      throw new ConfigException("the files in tls_directory are not usable: " + e.getMessage(), e);
+      throw TlsFiles.createUnusableError(e);
     }
   }
 
