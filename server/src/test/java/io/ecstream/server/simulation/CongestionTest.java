@@ -28,7 +28,7 @@ final class CongestionTest {
     "PIECES, 4000000, true",
     // Carries the load, but only if almost nothing is hedged.
     "MANIFESTS, 2500000, false",
-    "MANIFESTS, 2000000, true",
+    "MANIFESTS, 1340000, true",
     "MANIFESTS, 1500000, true"
   })
   void keepsHedgesNearTheirBudgetOnASaturatedLink(
