@@ -20,7 +20,7 @@ processors is killed, and the others, the sources and the sinks pause for 120 of
 | --- | --- |
 | A new driver dispatched 1,024 micro-batches at once. They shared the links, so none finished within 300 ms, and the other sink took over. The first result made the slower sink discard its window | `CongestionWindow`; a handover instead of a competition (`DriverSelection`) |
 | A suspicion hedged at once and without a budget, and under congestion every peer is suspected. Round trips were measured from the latest hedge, which hid the congestion | Every hedge waits three measured latencies (`LatencyEstimator`). A node's own pauses do not count (`RunningClock`) |
-| Every unconfirmed record was copied again every 50 ms | `CopyTimeouts` |
+| Every unconfirmed record was copied again every 50 ms | `CopyTimeouts`, and a budget of 10% with a burst of 256 records. A copy counts as lost only once its target has confirmed a later one |
 | Each controller resent all unapplied entries every 20 ms: 6 GB offered where 12 MB were needed | One repeat in flight, by a counter that the follower echoes |
 | A producer resent its window after every silence of 100 ms | `AdaptiveTimeout`; not measured by itself |
 
@@ -73,6 +73,8 @@ fixed timeouts.
 - **No backoff once the hedge budget is spent.** Two rows of `CongestionTest` exceeded their limit.
 - **A copy timeout of up to 400 ms from the first send.** After an earlier outage, two dead targets
   took 1,017 ms in seed 3401, against P8. The first two sends now wait at most 250 ms.
+- **Copy timeouts without a budget.** Once copies shared a connection with manifests, targets were
+  silent for a second at a time, and 2.6 copies were repeated per micro-batch.
 - **A window that shrinks with latency** was rejected without a run. A disk serves in proportion to the
   queued requests, so reads would starve behind writes ([throughput.md](throughput.md)).
 - **Proposal retries** were a wrong guess. One proposal is in flight per node, and it is repeated less

@@ -26,6 +26,9 @@ final class CopyTargets {
     long unconfirmedBytes;
     long lastSyncNanos;
 
+    /** The highest index, among all sends of this source, of a copy that the node has confirmed. */
+    long confirmedSendIndex;
+
     private Target(String nodeId, long nowNanos) {
       this.nodeId = nodeId;
 

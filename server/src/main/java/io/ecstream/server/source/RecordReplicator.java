@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * finish in the order in which they started.
  */
 final class RecordReplicator {
+  private static final double MAX_HEDGE_BUDGET = 256;
+  private static final double HEDGE_BUDGET_PER_RECORD = 0.1;
 
   private static final class PendingRecord {
     final StoreRecord record;
@@ -38,6 +40,7 @@ final class RecordReplicator {
     @Nullable Target target;
     boolean isSendRefused;
     int sendCount;
+    long sendIndex;
     long waitStartNanos;
     @Nullable String remoteHolderId;
 
@@ -66,7 +69,9 @@ final class RecordReplicator {
   private final Interval hedgeInterval = Interval.ofNanos(COPY_CHECK_INTERVAL_NANOS);
   private final Counter hedgeCounter;
   private final Timer syncTimer;
+  private double hedgeBudget = MAX_HEDGE_BUDGET;
   private long nextIndex;
+  private long nextSendIndex;
   private long lastFinishNanos;
 
   RecordReplicator(Environment environment, ClusterConfig config, NodeServices services) {
@@ -123,6 +128,10 @@ final class RecordReplicator {
       boolean isLatestTarget = pending.target != null && pending.target.nodeId.equals(senderId);
       timeouts.recordLatency(
           nowNanos - (isLatestTarget ? pending.waitStartNanos : pending.startNanos));
+      if (pending.target != null && isLatestTarget && pending.sendCount == 1) {
+        pending.target.confirmedSendIndex =
+            Math.max(pending.target.confirmedSendIndex, pending.sendIndex);
+      }
       pending.remoteHolderId = senderId;
       pending.assignTarget(null);
     } else {
@@ -176,6 +185,7 @@ final class RecordReplicator {
     if (isSyncedTwice) {
       reference.addHolderIds(environment.getNodeId()).addHolderIds(pending.remoteHolderId);
       lastFinishNanos = nowNanos;
+      hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGE_BUDGET_PER_RECORD);
       syncTimer.record(nowNanos - pending.startNanos, TimeUnit.NANOSECONDS);
     }
     pending.assignTarget(null);
@@ -198,17 +208,44 @@ final class RecordReplicator {
           || Math.min(waitNanos, nowNanos - target.lastSyncNanos)
               >= timeouts.getSilenceTimeoutNanos(pending.sendCount)) {
         targets.penalizeTarget(target.nodeId, nowNanos);
-      } else if (waitNanos < timeouts.getLossTimeoutNanos()) {
+      } else if (waitNanos < timeouts.getLossTimeoutNanos()
+          || !isCopyLost(pending, target, nowNanos)) {
         return;
       }
-      hedgeCounter.increment();
+      if (!pending.isSendRefused && !tryChargeHedge(pending)) {
+        return;
+      }
     }
     sendCopy(pending, nowNanos);
+  }
+
+  /**
+   * Returns whether {@code target} has confirmed a later send, or else whether {@code pending} has
+   * been the oldest record for the loss timeout. Any other copy is probably still queued.
+   */
+  private boolean isCopyLost(PendingRecord pending, Target target, long nowNanos) {
+    return pending.sendIndex < target.confirmedSendIndex
+        || (isOldest(pending) && nowNanos - lastFinishNanos >= timeouts.getLossTimeoutNanos());
+  }
+
+  private boolean isOldest(PendingRecord pending) {
+    return pending == pendingRecords.firstEntry().getValue();
+  }
+
+  /** Without budget, only the oldest record is hedged. */
+  private boolean tryChargeHedge(PendingRecord pending) {
+    if (hedgeBudget < 1 && !isOldest(pending)) {
+      return false;
+    }
+    hedgeBudget = Math.max(0, hedgeBudget - 1);
+    hedgeCounter.increment();
+    return true;
   }
 
   private void sendCopy(PendingRecord pending, long nowNanos) {
     Target target = targets.selectTarget(pending.target, nowNanos);
     pending.assignTarget(target);
+    pending.sendIndex = nextSendIndex++;
     pending.waitStartNanos = nowNanos;
     pending.isSendRefused =
         !environment

@@ -7,7 +7,6 @@ import io.ecstream.server.simulation.LoadedCluster.Figures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,14 +57,15 @@ final class OverloadTest {
     assertThat(figures.dispatchesPerBatch()).isLessThan(2);
   }
 
-  @Test
-  void copiesDoNotMultiplyOnSaturatedLinks() {
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, 200_000, 300_000})
+  void copiesDoNotMultiplyOnSaturatedLinks(long bytesPerSecond) {
     LoadedCluster run = new LoadedCluster(1);
     var _ =
         run.faults.limitLink(
             (senderId, receiverId) ->
                 senderId.startsWith("source") && receiverId.matches("(source|sink).*"),
-            300_000);
+            bytesPerSecond);
 
     run.cluster.scheduler.runFor(FAULT_DURATION);
 
