@@ -1,12 +1,14 @@
 package io.ecstream.core;
 
 import io.ecstream.core.coding.ErasureCode;
+import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
-import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.core.numeric.VectorWarmUp;
+import io.ecstream.packing.FloatMatrix;
+import io.ecstream.packing.FloatMatrixCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,18 +20,21 @@ public final class KernelWarmUp {
 
   private KernelWarmUp() {}
 
-  /** Warms up standardization and parity encoding. */
+  /** Warms up what a holder does with packed features: validating, splitting and encoding. */
   public static void warmUpEncoder(Job job, ErasureCode code) {
     VectorWarmUp.awaitCompilation();
     Learner learner = new Learner(job);
     List<Runnable> tasks = new ArrayList<>();
     for (WarmUpBatch batch : WarmUpBatch.createBatches(job, code)) {
-      ByteBuffer rawRows = LittleEndian.allocateBytes(batch.rows.remaining());
+      int[] firstRows = code.computeFirstRows(batch.rowCount);
       tasks.add(
           () -> {
-            rawRows.put(0, batch.rows, 0, rawRows.remaining()).putDouble(0, Double.NaN);
-            learner.standardizeRows(rawRows);
-            batch.encodePieces(code);
+            FloatMatrix features = batch.viewRawFeatures();
+            features.exceedsMagnitude(Double.MAX_VALUE);
+            features.selectRows(new int[] {0});
+            features.splitRows(firstRows);
+            FloatMatrixCodec.collectRows(features.readColumns());
+            code.encodeParity(learner.standardizeColumns(features.readColumns()));
           });
     }
     runTasks(tasks);
@@ -42,10 +47,16 @@ public final class KernelWarmUp {
     List<Runnable> tasks = new ArrayList<>();
     for (WarmUpBatch batch : WarmUpBatch.createBatches(job, code)) {
       List<ByteBuffer> pieces = batch.encodePieces(code);
+      int[] firstRows = code.computeFirstRows(batch.rowCount);
+      ByteBuffer lastPiece = batch.viewRawFeatures().splitRows(firstRows).getLast();
+      int lastRowCount = batch.rowCount - firstRows[code.getDataPieceCount() - 1];
       tasks.add(
           () -> {
-            batch.computeReply(code, pieces, 0);
-            batch.computeReply(code, pieces, code.getDataPieceCount() - 1);
+            PieceProducts.computeDataProducts(
+                learner.standardizeColumns(
+                    new FloatMatrix(lastPiece, lastRowCount, job.getFeatureCount()).readColumns()),
+                batch.coefficients);
+
             batch.computeReply(code, pieces, code.getPieceCount() - 1);
             computeGradient(learner, batch).toBytes();
           });

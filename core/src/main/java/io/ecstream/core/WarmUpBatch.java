@@ -2,8 +2,11 @@ package io.ecstream.core;
 
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.coding.PieceProducts;
+import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.packing.FloatMatrix;
+import io.ecstream.packing.FloatMatrixCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +22,7 @@ final class WarmUpBatch {
   final ByteBuffer rows;
   final ByteBuffer labels;
   final ByteBuffer sampleWeights;
+  private final ByteBuffer packedFeatures;
 
   private enum Content {
     NORMAL,
@@ -30,7 +34,8 @@ final class WarmUpBatch {
   }
 
   private WarmUpBatch(
-      int featureCount, int rowCount, Content content, double labelShare, SplittableRandom random) {
+      Job job, int rowCount, Content content, double labelShare, SplittableRandom random) {
+    int featureCount = job.getFeatureCount();
     this.rowCount = rowCount;
     coefficients = new double[featureCount + 1];
     for (int index = 0; content != Content.ZERO_MODEL && index <= featureCount; index++) {
@@ -49,6 +54,9 @@ final class WarmUpBatch {
       weightValues[row] = Math.scalb(1.0, random.nextInt(20));
     }
     rows = LittleEndian.encodeDoubles(values).asReadOnlyBuffer();
+    packedFeatures =
+        FloatMatrixCodec.packMatrix(createRawFeatures(job, values, random), rowCount, featureCount)
+            .asReadOnlyBuffer();
     labels = LittleEndian.encodeDoubles(labelValues).asReadOnlyBuffer();
     sampleWeights = LittleEndian.encodeDoubles(weightValues).asReadOnlyBuffer();
   }
@@ -60,15 +68,19 @@ final class WarmUpBatch {
     int smallRowCount = code.getDataPieceCount() + 1;
     int largeRowCount = Math.max(smallRowCount, Math.min(500, MAX_VALUES / featureCount));
     List<WarmUpBatch> batches = new ArrayList<>();
-    batches.add(new WarmUpBatch(featureCount, largeRowCount, Content.NORMAL, 1, random));
-    batches.add(new WarmUpBatch(featureCount, largeRowCount - 1, Content.NORMAL, 0.05, random));
-    batches.add(new WarmUpBatch(featureCount, 1, Content.NORMAL, 1, random));
-    batches.add(new WarmUpBatch(featureCount, 2, Content.NORMAL, 0, random));
+    batches.add(new WarmUpBatch(job, largeRowCount, Content.NORMAL, 1, random));
+    batches.add(new WarmUpBatch(job, largeRowCount - 1, Content.NORMAL, 0.05, random));
+    batches.add(new WarmUpBatch(job, 1, Content.NORMAL, 1, random));
+    batches.add(new WarmUpBatch(job, 2, Content.NORMAL, 0, random));
     for (Content content : Content.values()) {
       int rowCount = content == Content.EXTREMES ? 2 : smallRowCount;
-      batches.add(new WarmUpBatch(featureCount, rowCount, content, 0.9, random));
+      batches.add(new WarmUpBatch(job, rowCount, content, 0.9, random));
     }
     return batches;
+  }
+
+  FloatMatrix viewRawFeatures() {
+    return new FloatMatrix(packedFeatures, rowCount, coefficients.length - 1);
   }
 
   List<ByteBuffer> encodePieces(ErasureCode code) {
@@ -90,6 +102,25 @@ final class WarmUpBatch {
         ? PieceProducts.computeDataProducts(
             LittleEndian.readColumns(pieces.get(pieceIndex), coefficients.length - 1), coefficients)
         : PieceProducts.computeParityProducts(pieces.get(pieceIndex), coefficients);
+  }
+
+  /** Derives flags, decimals and missing values from {@code values}, all valid in {@code job}. */
+  private static ByteBuffer createRawFeatures(Job job, double[] values, SplittableRandom random) {
+    double[] rawValues = new double[values.length];
+    for (int index = 0; index < values.length; index++) {
+      int column = index % job.getFeatureCount();
+      double value =
+          switch (column % 4) {
+            case 0 -> random.nextInt(8) == 0 ? Double.NaN : Math.rint(values[index] * 100) / 100;
+            case 1 -> values[index] > 0 ? 1 : 0;
+            case 2 -> Math.rint(values[index] * 1e6);
+            default -> values[index];
+          };
+      Feature feature = job.features().get(column);
+      boolean isValid = Double.isFinite((value - feature.offset()) / feature.scale());
+      rawValues[index] = isValid ? value : Double.NaN;
+    }
+    return LittleEndian.encodeDoubles(rawValues);
   }
 
   private static double drawValue(Content content, SplittableRandom random) {

@@ -162,7 +162,8 @@ final class FloatColumnEncoder {
 
   private static boolean isDecimal(double value, double power) {
     double integer = (value * power + SHIFTER) - SHIFTER;
+    double decoded = power == 1 ? integer : integer / power;
     return Math.abs(integer) < MAX_INTEGER
-        && Double.doubleToRawLongBits(integer / power) == Double.doubleToRawLongBits(value);
+        && Double.doubleToRawLongBits(decoded) == Double.doubleToRawLongBits(value);
   }
 }
