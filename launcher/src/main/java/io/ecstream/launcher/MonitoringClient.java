@@ -6,7 +6,6 @@ import io.ecstream.config.ConfigException;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.Identity;
 import io.ecstream.config.certificates.TlsFiles;
-import io.ecstream.server.security.TlsContexts;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -89,8 +89,11 @@ public final class MonitoringClient {
               .sslProvider(SslProvider.JDK)
               .keyManager(files.certificateFile().toFile(), files.keyFile().toFile())
               .trustManager(files.authorityFile().toFile());
-      try { tlsSocketFactory = ((JdkSslContext) builder.build()).context().getSocketFactory();
-} catch (SSLException e) { throw TlsFiles.createUnusableError(e); }
+      try {
+        tlsSocketFactory = ((JdkSslContext) builder.build()).context().getSocketFactory();
+      } catch (SSLException e) {
+        throw TlsFiles.createUnusableError(e);
+      }
     }
     return tlsSocketFactory;
   }

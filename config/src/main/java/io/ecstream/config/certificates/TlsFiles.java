@@ -3,6 +3,7 @@ package io.ecstream.config.certificates;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ConfigException;
 import java.nio.file.Path;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The PEM files of one identity in a {@code tls_directory}. Keys are unencrypted PKCS#8. */

@@ -1,6 +1,5 @@
 package io.ecstream.server.security;
 
-import io.ecstream.config.ConfigException;
 import io.ecstream.config.certificates.Credential;
 import io.ecstream.config.certificates.TlsFiles;
 import io.netty.handler.ssl.ClientAuth;

@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The nodes that can hold a source's second copy. The one with the fewest unconfirmed bytes is
  * chosen, and a sink only if every other source is unavailable or far behind this source's own
- * disk. But each of only two sources would then receive every event, so the standby sink shares
- * their copies (journal/second-copy-placement.md).
+ * disk. But each of only two sources would then receive every event, so at high rates the standby
+ * sink shares their copies (journal/second-copy-placement.md).
  */
 final class CopyTargets {
   private static final long SINK_BIAS_BYTES = 8 << 20;
+
+  /** About 40 MB/s. Below that, copies stay on the sources, so a sink may fail along with one. */
+  private static final long SHARING_BIAS_BYTES = 256 << 10;
 
   /** One candidate. */
   static final class Target {
@@ -55,7 +58,7 @@ final class CopyTargets {
     }
     sinks = config.getNodeIds(NodeRole.SINK).stream().map(id -> new Target(id, nowNanos)).toList();
     targets.addAll(sinks);
-    standbyBiasBytes = sourceIds.size() == 2 ? 0 : SINK_BIAS_BYTES;
+    standbyBiasBytes = sourceIds.size() == 2 ? SHARING_BIAS_BYTES : SINK_BIAS_BYTES;
     recordDriver(sinks.getFirst().nodeId);
     List<String> eligibleIds = CopyPlacement.listEligibleIds(config, sourceId);
     targets.removeIf(target -> !eligibleIds.contains(target.nodeId));

@@ -46,9 +46,10 @@ class CopyTargetsTest {
     areSourcesConnected = true;
     CopyTargets targets = createTargets("a", "b", "c", "d");
     CopyTargets.Target first = targets.selectTarget(null, 0);
-    assertThat(first.nodeId).isEqualTo("source-1");
+    first.unconfirmedBytes = 100_000;
+    assertThat(targets.selectTarget(null, 0).nodeId).isEqualTo("source-1");
 
-    first.unconfirmedBytes = 1;
+    first.unconfirmedBytes = 300_000;
     assertThat(targets.selectTarget(null, 0).nodeId).isEqualTo("sink-1");
 
     targets.recordDriver("sink-1");
