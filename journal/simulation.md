@@ -78,16 +78,24 @@ None lost data or gave a wrong result. All five cost time or progress.
 
 Each is a patch in `experiments/planted-bugs`, so production code has no switch for it.
 
-| Bug | Invariant | Seeds of 200 that report it |
+| Bug | Invariant | Seeds that report it |
 | --- | --- | --- |
-| Acknowledge before the second sync | P1 | 200 |
-| Release payload when one sink has the results | P1 | 21 |
-| Skip the directory sync of a new segment | P1 | 18 |
-| Release results for the fastest subscriber | P2 | 46 |
-| Accept a gap in a producer's sequence | P3 | 6 |
-| Score with a stale version | P4 | 175 |
-| Wait for reply k+1 | P5 | 8 |
-| Drop partial gradients | P6 | 54 |
-| Ignore the backlog bound at the commit | P7 | 34 |
-| Take over from a failed sink after 2 s | P8 | 13 |
-| Never repair payload | convergence | 14 |
+| Acknowledge before the second sync | P1 | 219 of 220 |
+| Confirm a copy without its checksum | P1 | 10 of 40 |
+| Release payload when one node has the results | P1 | 31 of 220 |
+| Skip the directory sync of a new segment | P1 | 12 of 220 |
+| Never repair payload | P1 | 13 of 220 |
+| Release results for the fastest subscriber | P2 | 9 of 220 |
+| Accept a gap in a producer's sequence | P3 | 5 of 220 |
+| Score with a stale version | P4 | 36 of 40 |
+| Wait for reply k+1 | P5 | 5 of 220 |
+| Drop partial gradients | P6 | 10 of 40 |
+| Standardize twice | P6 | 27 of 40 |
+| Hand off a stale model | P6 | 13 of 40 |
+| Drop the exceptions of a parity piece | P6 | 23 of 40 |
+| Pack a column without its signs | P6 | 25 of 40 |
+| Ignore the backlog bound at the commit | P7 | 32 of 220 |
+| Take over from a failed sink after 2 s | P8 | 12 of 220 |
+
+The 40 seeds are `-Dsimulation.seeds=0..19` of both tests. At first no seed reported the unverified copy
+under P1, because the checker counted a record by its key. It now verifies every stored payload.
