@@ -88,7 +88,8 @@ public final class ControllerRole implements Role {
     if (consensus.isInQuorum()) {
       HistoryPosition applied = getAppliedPosition();
       long nowNanos = environment.getNanoTime();
-      followers.values().forEach(follower -> follower.pushUpdates(applied, nowNanos));
+      boolean isLeader = consensus.isLeader();
+      followers.values().forEach(follower -> follower.pushUpdates(applied, isLeader, nowNanos));
     }
     return CONTROLLER_POLL_INTERVAL_NANOS;
   }

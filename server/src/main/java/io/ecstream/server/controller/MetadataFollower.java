@@ -92,13 +92,18 @@ final class MetadataFollower {
     }
   }
 
-  /** Sends the announcement, snapshot and proposals that are due and not sent yet. */
-  void pushUpdates(HistoryPosition applied, long nowNanos) {
+  /**
+   * Sends what is due and not sent yet. Only the leader announces unasked, because it applies an
+   * entry first.
+   */
+  void pushUpdates(HistoryPosition applied, boolean isLeader, long nowNanos) {
     if (nowNanos - lastRequestNanos > FOLLOWER_TIMEOUT_NANOS) {
       discardSnapshot();
       return;
     }
-    if (!applied.equals(announcedPosition) && !releaseRule.hasReported(nodeId, applied)) {
+    if (isLeader
+        && !applied.equals(announcedPosition)
+        && !releaseRule.hasReported(nodeId, applied)) {
       announcePosition(applied);
     }
     pushSnapshot(applied);

@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -38,8 +39,11 @@ final class CommandChannel {
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final int COMMAND_OVERHEAD_BYTES = 512;
 
-  /** All sources together make at most 250 proposals a second, until each waits the maximum. */
-  private static final int PROPOSAL_MILLIS_PER_SOURCE = 4;
+  /** Under load, all sources together make 125 proposals a second, or each waits the maximum. */
+  private static final int PROPOSAL_MILLIS_PER_SOURCE = 8;
+
+  /** From this many commands in a proposal on, the next one waits the whole interval. */
+  private static final int LOADED_COMMAND_COUNT = 4;
 
   private static final int MAX_PROPOSAL_MILLIS = 24;
   private static final long MAX_DEFERRAL_NANOS = 72_000_000;
@@ -59,7 +63,7 @@ final class CommandChannel {
   private final Interval retryInterval = Interval.ofNanos(PROPOSAL_RETRY_INTERVAL_NANOS);
 
   /** Fewer, larger commits cost the controllers less and give the sinks longer runs to dispatch. */
-  private final Interval proposalInterval;
+  private final long maxProposalIntervalNanos;
 
   private final long maxDeferralNanos;
 
@@ -71,12 +75,16 @@ final class CommandChannel {
   private boolean defersProposals;
   private long lastProposalNanos;
 
+  /** Is 0 after a proposal of one command, so that an idle node adds no latency. */
+  private long proposalIntervalNanos;
+
   CommandChannel(Environment environment, ClusterConfig config) {
     this.environment = environment;
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
     int sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
-    proposalInterval =
-        Interval.ofMillis(Math.min(MAX_PROPOSAL_MILLIS, PROPOSAL_MILLIS_PER_SOURCE * sourceCount));
+    maxProposalIntervalNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            Math.min(MAX_PROPOSAL_MILLIS, PROPOSAL_MILLIS_PER_SOURCE * sourceCount));
     limits = LimitSets.createCurrent(config.settings().maxBacklogBytes());
     maxDeferralNanos =
         Math.min(MAX_DEFERRAL_NANOS, PlanSelector.MAX_HANDOFF_INTERVAL_NANOS * sourceCount);
@@ -146,7 +154,7 @@ final class CommandChannel {
       }
     } else if (!queue.isEmpty()
         && (!defersProposals || nowNanos - lastProposalNanos >= maxDeferralNanos)
-        && proposalInterval.tryRestart(nowNanos)) {
+        && nowNanos - lastProposalNanos >= proposalIntervalNanos) {
       lastProposalNanos = nowNanos;
       proposeQueuedCommands(session.getNextSequence());
       retryInterval.restart(nowNanos);
@@ -184,6 +192,10 @@ final class CommandChannel {
       proposalBytes += pending.getChargedBytes();
     }
     queuedBytes -= proposalBytes;
+    proposalIntervalNanos =
+        Math.min(
+            maxProposalIntervalNanos,
+            maxProposalIntervalNanos * (inFlightCommands.size() - 1) / (LOADED_COMMAND_COUNT - 1));
     inFlightSequence = sequence;
     inFlightProposal = createProposal().setCommandList(list).build().toByteString();
     sendProposal(inFlightProposal, false);

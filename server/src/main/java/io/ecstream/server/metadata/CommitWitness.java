@@ -17,15 +17,9 @@ final class CommitWitness {
     controllerIds.forEach(id -> announcedPositions.put(id, HistoryPosition.getDefaultInstance()));
   }
 
-  /** Returns whether {@code position} is above all earlier announcements. */
-  boolean recordAnnouncement(String controllerId, HistoryPosition position) {
-    if (!announcedPositions.containsKey(controllerId)) {
-      return false;
-    }
-    boolean isHighest = Histories.POSITION_ORDER.compare(position, getHighestPosition()) > 0;
+  void recordAnnouncement(String controllerId, HistoryPosition position) {
     announcedPositions.merge(
         controllerId, position, BinaryOperator.maxBy(Histories.POSITION_ORDER));
-    return isHighest;
   }
 
   WitnessReport createReport(boolean isComplete) {

@@ -15,6 +15,7 @@ import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.WitnessReport;
 import io.micrometer.core.instrument.Gauge;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -102,10 +103,14 @@ public final class MetadataReplica {
     commandChannel.submitCommand(command.build(), completion);
   }
 
+  /** Reports to {@code controllerId} only; the others get the report with the next request. */
   public void handleAnnouncement(String controllerId, HistoryPosition position) {
-    if (witness.recordAnnouncement(controllerId, position)) {
-      sendToControllers(
-          NodeMessage.newBuilder().setWitnessReport(witness.createReport(isSessionOpen())).build());
+    if (controllerIds.contains(controllerId)) {
+      witness.recordAnnouncement(controllerId, position);
+      WitnessReport report = witness.createReport(isSessionOpen());
+      environment
+          .getNetwork()
+          .send(controllerId, NodeMessage.newBuilder().setWitnessReport(report).build());
     }
   }
 
@@ -167,10 +172,6 @@ public final class MetadataReplica {
       commandChannel.poll(state, nowNanos);
       historyGuard.recordProgress(state, nowNanos);
     }
-  }
-
-  private void sendToControllers(NodeMessage message) {
-    controllerIds.forEach(controllerId -> environment.getNetwork().send(controllerId, message));
   }
 
   private void followControllers(long nowNanos) {

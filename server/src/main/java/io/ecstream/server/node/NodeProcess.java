@@ -47,8 +47,8 @@ final class NodeProcess {
     ProcessMetrics.registerMeters(registry);
     transportGroup = EventLoops.createGroup("transport", getIoThreadCount(node.role()));
     executors =
-        node.role() == NodeRole.PROCESSOR
-            ? NodeExecutors.createSingleThreaded(failureHandler, transportGroup.next())
+        node.role() == NodeRole.PROCESSOR || node.role() == NodeRole.CONTROLLER
+            ? NodeExecutors.createOnEventLoop(failureHandler, transportGroup.next())
             : NodeExecutors.createPooled(failureHandler, registry);
     network = new NettyNetwork(config, node.id(), transportGroup, executors.role(), registry);
     environment = new ProcessEnvironment(node.id(), executors, network, registry);

@@ -27,14 +27,18 @@ public record NodeExecutors(RoleExecutor role, Executor compute, Executor blocki
         Executors.newFixedThreadPool(
             Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors()),
             createThreadFactory("worker", failureHandler)),
-        Executors.newCachedThreadPool(createThreadFactory("disk", failureHandler)));
+        createBlockingExecutor(failureHandler));
   }
 
-  /** Returns executors that all use {@code eventLoop}, for a role that never blocks. */
-  public static NodeExecutors createSingleThreaded(
+  /** Returns executors that use {@code eventLoop}, except for blocking tasks. */
+  public static NodeExecutors createOnEventLoop(
       UncaughtExceptionHandler failureHandler, EventExecutor eventLoop) {
     RoleExecutor executor = new EventLoopRoleExecutor(eventLoop, failureHandler);
-    return new NodeExecutors(executor, executor, executor);
+    return new NodeExecutors(executor, executor, createBlockingExecutor(failureHandler));
+  }
+
+  private static Executor createBlockingExecutor(UncaughtExceptionHandler failureHandler) {
+    return Executors.newCachedThreadPool(createThreadFactory("disk", failureHandler));
   }
 
   private static ThreadFactory createThreadFactory(

@@ -164,6 +164,21 @@ class ControllerRoleTest {
     assertThat(sendFollowRequest(0, needsSnapshot)).anyMatch(hasContent);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void announcesWithoutARequestOnlyAsTheLeader(boolean isLeader) {
+    consensus.isLeader = isLeader;
+    announcedCount = 0;
+    sendFollowRequest(0, false);
+
+    commitProposal(10);
+    role.poll();
+
+    assertThat(network.takeMessages(SOURCE_ID))
+        .filteredOn(NodeMessage::hasCommitAnnouncement)
+        .hasSize(isLeader ? 1 : 0);
+  }
+
   @Test
   void isUnhealthyWithASlowDisk() {
     assertThat(role.isHealthy()).isTrue();

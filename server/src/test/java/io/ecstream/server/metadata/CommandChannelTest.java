@@ -1,34 +1,64 @@
 package io.ecstream.server.metadata;
 
 import static io.ecstream.server.transport.SocketFixtures.createConfig;
+import static io.ecstream.server.transport.SocketFixtures.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.server.runtime.RecordingNetwork;
 import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.simulation.SimulatedDisk;
-import io.ecstream.server.simulation.SimulatedNetwork;
 import io.ecstream.server.simulation.SimulatedProcess;
 import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.ReportSinkProgress;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommandChannelTest {
+  private static final String CONTROLLER_ID = "controller-0";
+
+  private final Scheduler scheduler = new Scheduler();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final RecordingNetwork network = new RecordingNetwork();
+  private final MetadataState state = new MetadataState();
+  private final CommandChannel channel =
+      new CommandChannel(
+          new SimulatedProcess(
+              "source-0", scheduler, random, network, new SimulatedDisk(random, 0)),
+          createConfig(
+              null,
+              createNode(CONTROLLER_ID, "127.0.0.1:1"),
+              createNode("source-0", "127.0.0.1:2"),
+              createNode("source-1", "127.0.0.1:3")));
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 6", "4, 16", "100, 16"})
+  void waitsLongerAfterAProposalOfMoreCommands(int commandCount, int expectedDelayMillis) {
+    assertThat(commitNextProposal()).as("the proposal that opens the session").isTrue();
+    for (int index = 0; index < commandCount; index++) {
+      submitProgressReport();
+    }
+    assertThat(commitNextProposal()).isTrue();
+
+    submitProgressReport();
+    int delayMillis = 0;
+    while (!commitNextProposal() && delayMillis < 1000) {
+      scheduler.runFor(Duration.ofMillis(1));
+      delayMillis++;
+    }
+
+    assertThat(delayMillis).isEqualTo(expectedDelayMillis);
+  }
+
   @Test
   void rejectsACommandThatConsensusWouldDrop() {
-    Scheduler scheduler = new Scheduler();
-    SplittableRandom random = new SplittableRandom(1);
-    SimulatedProcess process =
-        new SimulatedProcess(
-            "sink-0",
-            scheduler,
-            random,
-            new SimulatedNetwork(scheduler, random).getEndpoint("sink-0"),
-            new SimulatedDisk(random, 0));
-    CommandChannel channel = new CommandChannel(process, createConfig(null));
     List<Outcome> outcomes = new ArrayList<>();
 
     channel.submitCommand(
@@ -42,5 +72,21 @@ class CommandChannelTest {
     assertThat(outcomes)
         .extracting(outcome -> ((Outcome.Failed) outcome).status().getCode())
         .containsExactly(Status.Code.INVALID_ARGUMENT);
+  }
+
+  private void submitProgressReport() {
+    channel.submitCommand(
+        Command.newBuilder().setReportSinkProgress(ReportSinkProgress.getDefaultInstance()).build(),
+        _ -> {});
+  }
+
+  /** Polls the channel, and returns whether it sent a proposal. */
+  private boolean commitNextProposal() {
+    channel.poll(state, scheduler.getNowNanos());
+    List<NodeMessage> messages = network.takeMessages(CONTROLLER_ID);
+    for (NodeMessage message : messages) {
+      channel.handleAppliedProposal(state.applyProposal(message.getPropose().getProposal()));
+    }
+    return !messages.isEmpty();
   }
 }

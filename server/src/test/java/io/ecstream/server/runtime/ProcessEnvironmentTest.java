@@ -40,7 +40,7 @@ class ProcessEnvironmentTest {
     Thread.UncaughtExceptionHandler handler = (thread, exception) -> failure.complete(exception);
     NodeExecutors executors =
         isSingleThreaded
-            ? NodeExecutors.createSingleThreaded(handler, group.next())
+            ? NodeExecutors.createOnEventLoop(handler, group.next())
             : NodeExecutors.createPooled(handler, registry);
     Network network =
         new NettyNetwork(
