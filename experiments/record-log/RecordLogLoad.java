@@ -85,6 +85,11 @@ public final class RecordLogLoad implements Environment {
   }
 
   @Override
+  public long getUnixTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public long getNanoTime() {
     return System.nanoTime();
   }

@@ -1,7 +1,9 @@
 package io.ecstream.cli;
 
+import io.ecstream.client.AdminClient;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,5 +24,9 @@ public final class ConfigOption {
 
   public ClusterConfig readConfig() {
     return ClusterConfigFile.read(getFile());
+  }
+
+  public AdminClient createAdminClient() {
+    return new AdminClient(ClientConfigs.createAdmin(readConfig()));
   }
 }

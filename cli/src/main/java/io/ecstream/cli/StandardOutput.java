@@ -11,6 +11,11 @@ public final class StandardOutput extends OutputStream {
     new StandardOutput().write(text.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Writes where an import, a job update or another change entered the order. */
+  public static void writeChange(long batch, long firstOffset) throws IOException {
+    writeText("{\"batch\": %s, \"first_offset\": %s}\n".formatted(batch, firstOffset));
+  }
+
   @Override
   public void write(int value) throws IOException {
     write(new byte[] {(byte) value});

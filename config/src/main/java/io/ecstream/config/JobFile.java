@@ -24,6 +24,16 @@ public final class JobFile {
     return parseJob(YamlValue.read(file));
   }
 
+  /** Like {@link #read}, for the text of a job file. */
+  public static Job parseText(String text) {
+    return parseJob(YamlValue.parseText("job_file", text));
+  }
+
+  /** Parses the value of a job file's {@code optimizer} key. */
+  public static OptimizerSettings parseOptimizerText(String text) {
+    return parseOptimizer(YamlValue.parseText("optimizer", text));
+  }
+
   /** Returns YAML that {@link #read} parses to an equal job. */
   public static String format(Job job) {
     return YamlFormatter.format(toDocument(job));
@@ -110,7 +120,7 @@ public final class JobFile {
     return entry;
   }
 
-  private static Map<String, Object> toEntry(OptimizerSettings optimizer) {
+  public static Map<String, Object> toEntry(OptimizerSettings optimizer) {
     Map<String, Object> entry = new LinkedHashMap<>();
     entry.put("type", EnumNames.format(optimizer.type()));
     entry.put("learning_rate", optimizer.learningRate());

@@ -1,8 +1,11 @@
 package io.ecstream.config;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Reader;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -37,10 +40,24 @@ import org.yaml.snakeyaml.resolver.Resolver;
 record YamlValue(Path file, String keyPath, Node node) {
   private static final int MAX_FILE_CODE_POINTS = 64 << 20;
 
+  private interface StreamOpener {
+    InputStream openStream() throws IOException;
+  }
+
   static YamlValue read(Path file) {
+    return parseStream(file, () -> Files.newInputStream(file));
+  }
+
+  /** Errors give {@code name} instead of a file name. */
+  static YamlValue parseText(String name, String text) {
+    return parseStream(
+        Path.of(name), () -> new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private static YamlValue parseStream(Path file, StreamOpener opener) {
     LoaderOptions options = new LoaderOptions();
     options.setCodePointLimit(MAX_FILE_CODE_POINTS);
-    try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
+    try (Reader reader = new UnicodeReader(opener.openStream())) {
       ParserImpl parser = new ParserImpl(new StreamReader(reader), options);
       Node root = new Composer(parser, new Resolver(), options).getSingleNode();
       if (root == null) {

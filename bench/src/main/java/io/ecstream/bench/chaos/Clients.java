@@ -82,7 +82,9 @@ final class Clients implements AutoCloseable {
   RecordingProducer openProducer(String producerId) throws InterruptedException {
     int index = producers.size();
     ProducerOptions options =
-        new ProducerOptions(windowBytes, index % clientConfig.sourceAddresses().size());
+        ProducerOptions.DEFAULTS
+            .withMaxWindowBytes(windowBytes)
+            .withPreferredSourceIndex(index % clientConfig.sourceAddresses().size());
     producers.add(
         new RecordingProducer(index, Producer.open(clientConfig, producerId, options), clock));
     return producers.getLast();

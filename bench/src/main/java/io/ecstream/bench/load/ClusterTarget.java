@@ -14,6 +14,7 @@ import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.verify.check.StartState;
@@ -115,7 +116,12 @@ public final class ClusterTarget implements LoadTarget {
                     + " them, delete the subscription, or name another with --subscription")
                 .formatted(subscription, lag));
       }
-      ExportModelResponse exported = admin.exportModel();
+      ExportModelResponse exported =
+          admin.exportModel(ExportModelRequest.newBuilder().setIncludesJob(true).build());
+      if (exported.getJobEpoch() != 0 || exported.getIsFrozen()) {
+        throw new IllegalStateException(
+            "the benchmark needs a cluster that trains its first job, but the job was updated or the model is frozen; use a new cluster");
+      }
       if (config.job().optimizer().type() != OptimizerSettings.Type.SGD) {
         // The export lacks the optimizer state, and an import resets it to a known value.
         admin.importModel(exported.getCoefficients());

@@ -61,7 +61,7 @@ final class ClusterSpecOptions {
   void requireAgreement(ClusterConfig config) {
     if (jobFile != null && !JobFile.read(jobFile).equals(config.job())) {
       throw new ConfigException(
-          "--job %s differs from the job that this cluster was created with; omit --job to continue that job, or use a new directory"
+          "--job %s differs from the job that this cluster was created with; omit --job, then change the job with 'ecstream job update'"
               .formatted(jobFile));
     }
     requireEqual("--processors", processorCount, config.getNodes(NodeRole.PROCESSOR).size());

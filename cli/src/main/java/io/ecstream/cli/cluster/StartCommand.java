@@ -1,7 +1,10 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.client.AdminClient;
 import io.ecstream.config.ConfigException;
+import io.ecstream.config.JobFile;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.launcher.LocalCluster;
 import java.io.IOException;
@@ -51,11 +54,27 @@ final class StartCommand implements Callable<Integer> {
       }
       throw e;
     }
+    if (!isNew) {
+      verifyFirstJob(cluster);
+    }
     errors.printf(
         "The cluster serves with %d nodes. Configuration: %s%n",
         cluster.getConfig().nodes().size(), cluster.getConfigFile());
     errors.println("Dashboard: " + cluster.getDashboardUrl());
     return 0;
+  }
+
+  /** Nodes that were already running have not seen an edit of the file. */
+  private static void verifyFirstJob(LocalCluster cluster) throws InterruptedException {
+    try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(cluster.getConfig()))) {
+      if (!JobFile.parseText(admin.fetchJobFile(0).getJobFile())
+          .computeFingerprint()
+          .equals(cluster.getConfig().job().computeFingerprint())) {
+        throw new ConfigException(
+            "the job in %s is not the job that this cluster recorded at its first start; restore it, then change the job with 'ecstream job update'"
+                .formatted(cluster.getConfigFile()));
+      }
+    }
   }
 
   private LocalCluster openExistingCluster() throws IOException {

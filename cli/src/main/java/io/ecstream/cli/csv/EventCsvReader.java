@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an input CSV as validated events. Background threads parse ahead of the caller. */
@@ -21,6 +22,7 @@ public final class EventCsvReader implements Closeable {
   private final Path file;
   private final CsvOptions options;
   private final CsvInput input;
+  private final JobDescription job;
   private final EventParser parser;
   private final BlockPipeline<ParsedBlock> blocks;
   private @Nullable CsvException failure;
@@ -31,6 +33,7 @@ public final class EventCsvReader implements Closeable {
     this.file = file;
     this.options = options;
     this.input = input;
+    this.job = job;
     this.isMinusOneLabelKnown = options.minusOneLabel != null;
     this.parser = new EventParser(input.getHeader(), options, job);
     this.blocks =
@@ -40,13 +43,29 @@ public final class EventCsvReader implements Closeable {
   /** Opens {@code file}, which is standard input if it is "-". */
   public static EventCsvReader open(Path file, CsvOptions options, JobDescription job)
       throws IOException {
+    return open(file, options, _ -> job);
+  }
+
+  /** Opens {@code file} for the job that {@code selectJob} returns for its header. */
+  public static EventCsvReader open(
+      Path file, CsvOptions options, Function<CsvHeader, JobDescription> selectJob)
+      throws IOException {
     CsvInput input = CsvInput.open(file, options, REQUIRED_COLUMNS);
     try {
-      return new EventCsvReader(file, options, input, job);
+      return new EventCsvReader(file, options, input, selectJob.apply(input.getHeader()));
     } catch (RuntimeException e) {
       input.close();
       throw e;
     }
+  }
+
+  public CsvHeader getHeader() {
+    return input.getHeader();
+  }
+
+  /** Returns the job whose feature columns the events have. */
+  public JobDescription getJob() {
+    return job;
   }
 
   public String getInputName() {

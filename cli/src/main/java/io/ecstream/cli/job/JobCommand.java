@@ -1,18 +1,28 @@
 package io.ecstream.cli.job;
 
+import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.client.AdminClient;
 import io.ecstream.config.JobFile;
+import io.ecstream.core.model.Job;
+import io.ecstream.protocol.v1.ChangeResponse;
+import io.ecstream.protocol.v1.JobFileResponse;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code ecstream job}. */
-@Command(name = "job", description = "Create a job file.", synopsisSubcommandLabel = "COMMAND")
+@Command(
+    name = "job",
+    description = "Create a job file, and show or change a cluster's job.",
+    synopsisSubcommandLabel = "COMMAND")
 public final class JobCommand {
   @Spec private CommandSpec spec;
 
@@ -32,5 +42,42 @@ public final class JobCommand {
     StandardOutput.writeText(
         JobFile.format(
             inferenceOptions.inferJob(file, csvOptions, spec.commandLine().getErr()).job()));
+  }
+
+  @Command(name = "show", description = "Print the cluster's current job as a job file.")
+  void showJob(
+      @Mixin ConfigOption configOption,
+      @Option(
+              names = "--epoch",
+              paramLabel = "N",
+              description = "Print the job after N job updates instead.")
+          @Nullable Long epoch)
+      throws IOException, InterruptedException {
+    try (AdminClient admin = configOption.createAdminClient()) {
+      JobFileResponse job = epoch == null ? admin.fetchLatestJobFile() : admin.fetchJobFile(epoch);
+      StandardOutput.writeText("# job epoch " + job.getJobEpoch() + "\n" + job.getJobFile());
+    }
+  }
+
+  @Command(
+      name = "update",
+      description = {
+        "Change the optimizer, the scaling or the features of a running cluster.",
+        "Weights are matched by feature name, and running producers continue. Leave cluster.yaml unchanged.",
+        "Prints the update's batch number, and the first offset that the new job scores."
+      })
+  void updateJob(
+      @Mixin ConfigOption configOption,
+      @Parameters(
+              paramLabel = "JOB",
+              description = "The whole new job, such as an edited output of 'job show'.")
+          Path jobFile)
+      throws IOException, InterruptedException {
+    Job job = JobFile.read(jobFile);
+    try (AdminClient admin = configOption.createAdminClient()) {
+      ChangeResponse response =
+          admin.updateJob(JobFile.format(job), admin.fetchLatestJobFile().getJobEpoch());
+      StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
+    }
   }
 }

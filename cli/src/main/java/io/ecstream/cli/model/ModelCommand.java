@@ -3,50 +3,145 @@ package io.ecstream.cli.model;
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.client.AdminClient;
-import io.ecstream.config.ClusterConfig;
-import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.config.JobFile;
+import io.ecstream.core.model.Job;
 import io.ecstream.protocol.CoefficientArrays;
-import io.ecstream.protocol.v1.Coefficients;
+import io.ecstream.protocol.v1.ChangeResponse;
+import io.ecstream.protocol.v1.ExportModelRequest;
+import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.JobFileResponse;
+import io.ecstream.protocol.v1.ModelSummary;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code ecstream model}. */
 @Command(
     name = "model",
-    description = "Export and import the model as JSON.",
+    description = "List, export, import, roll back and freeze the model.",
     synopsisSubcommandLabel = "COMMAND")
 public final class ModelCommand {
-  @Command(name = "export", description = "Print the model after every acknowledged event.")
-  void exportModel(@Mixin ConfigOption configOption) throws IOException, InterruptedException {
-    ClusterConfig config = configOption.readConfig();
-    try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {
-      StandardOutput.writeText(ModelFile.formatModel(config.job(), admin.exportModel()));
+  private static final String OUTPUT_DESCRIPTION =
+      "Prints the change's batch number, and the first offset to which it applies.";
+
+  @Spec private CommandSpec spec;
+
+  @Command(name = "list", description = "Print the model versions that the cluster keeps.")
+  void listModels(
+      @Mixin ConfigOption configOption,
+      @Option(names = "--json", description = "Print JSON.") boolean printsJson)
+      throws IOException, InterruptedException {
+    try (AdminClient admin = configOption.createAdminClient()) {
+      List<ModelSummary> models = admin.listModels();
+      StandardOutput.writeText(
+          printsJson ? ModelList.formatJson(models) : ModelList.formatTable(models));
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = {
+        "Print the model after every acknowledged event, or a kept version, as JSON.",
+        "The cluster keeps the exported version."
+      })
+  void exportModel(
+      @Mixin ConfigOption configOption,
+      @ArgGroup @Nullable ModelSelection selection,
+      @Option(
+              names = "--with-state",
+              description = "Include the optimizer state, for 'model import' and 'replay --model'.")
+          boolean includesState)
+      throws IOException, InterruptedException {
+    ExportModelRequest.Builder request =
+        Objects.requireNonNullElseGet(selection, ModelSelection::new).createRequest();
+    try (AdminClient admin = configOption.createAdminClient()) {
+      ExportModelResponse model =
+          admin.exportModel(request.setIncludesOptimizerState(includesState).build());
+      Job job = JobFile.parseText(model.getJobFile());
+      StandardOutput.writeText(
+          includesState
+              ? ModelFile.formatModelWithState(job, model)
+              : ModelFile.formatModel(job, model));
     }
   }
 
   @Command(
       name = "import",
       description = {
-        "Replace the model and reset the optimizer state, as one ordered update.",
-        "Prints the update's batch number, and the first offset that the new model scores."
+        "Replace the model, as one ordered update.",
+        "Resets the optimizer state unless the file has one.",
+        OUTPUT_DESCRIPTION
       })
   void importModel(
       @Mixin ConfigOption configOption,
       @Parameters(paramLabel = "MODEL", description = "A JSON file as written by 'model export'.")
           Path modelFile)
       throws IOException, InterruptedException {
-    ClusterConfig config = configOption.readConfig();
-    Coefficients coefficients =
-        CoefficientArrays.toMessage(ModelFile.readCoefficients(modelFile, config.job()));
-    try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {
-      ImportModelResponse response = admin.importModel(coefficients);
-      StandardOutput.writeText(
-          "{\"batch\": %s, \"first_offset\": %s}\n"
-              .formatted(response.getBatch(), response.getFirstOffset()));
+    try (AdminClient admin = configOption.createAdminClient()) {
+      JobFileResponse latest = admin.fetchLatestJobFile();
+      ModelFile.Content content =
+          ModelFile.readModel(modelFile, JobFile.parseText(latest.getJobFile()));
+      ImportModelRequest.Builder request =
+          ImportModelRequest.newBuilder()
+              .setJobEpoch(latest.getJobEpoch())
+              .setCoefficients(CoefficientArrays.toMessage(content.model().getCoefficients()));
+      if (content.state() != null) {
+        Arrays.stream(content.model().getOptimizerState()).forEach(request::addOptimizerState);
+      }
+      ImportModelResponse response = admin.importModel(request.build());
+      StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
+    }
+  }
+
+  @Command(
+      name = "rollback",
+      description = {
+        "Make a kept version, with its optimizer state, the next version.",
+        "A version of an earlier job is converted to the current job.",
+        OUTPUT_DESCRIPTION
+      })
+  void rollBackModel(
+      @Mixin ConfigOption configOption, @ArgGroup(multiplicity = "1") ModelSelection selection)
+      throws IOException, InterruptedException {
+    try (AdminClient admin = configOption.createAdminClient()) {
+      long version = admin.exportModel(selection.createRequest().build()).getModelVersion();
+      ChangeResponse response = admin.rollBackModel(version);
+      spec.commandLine().getErr().println("Rolled back to version " + version + ".");
+      StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
+    }
+  }
+
+  @Command(
+      name = "freeze",
+      description = {"Stop training; labelled events are only scored.", OUTPUT_DESCRIPTION})
+  void freezeModel(@Mixin ConfigOption configOption) throws IOException, InterruptedException {
+    setModelFrozen(configOption, true);
+  }
+
+  @Command(
+      name = "unfreeze",
+      description = {"Resume training, on later events only.", OUTPUT_DESCRIPTION})
+  void unfreezeModel(@Mixin ConfigOption configOption) throws IOException, InterruptedException {
+    setModelFrozen(configOption, false);
+  }
+
+  private static void setModelFrozen(ConfigOption configOption, boolean isFrozen)
+      throws IOException, InterruptedException {
+    try (AdminClient admin = configOption.createAdminClient()) {
+      ChangeResponse response = admin.setModelFrozen(isFrozen);
+      StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
     }
   }
 }

@@ -11,27 +11,53 @@ import io.ecstream.config.EnumNames;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.Model;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Formats and reads the JSON form of a model, which docs/files.md describes. */
 public final class ModelFile {
   private static final List<String> MODEL_KEYS =
-      List.of("loss", "version", "next_batch", "features", "weights", "intercept");
+      List.of("loss", "version", "next_batch", "features", "weights", "intercept", "state");
   private static final List<String> FEATURE_KEYS = List.of("name", "offset", "scale");
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+  /**
+   * A parsed file.
+   *
+   * @param model converted to the job; with a reset optimizer state if {@code state} is null
+   */
+  public record Content(Model model, long nextBatch, @Nullable TrainingState state) {}
+
   private ModelFile() {}
 
   public static String formatModel(Job job, ExportModelResponse model) {
+    return createDocument(job, model).toPrettyString() + "\n";
+  }
+
+  static String formatModelWithState(Job job, ExportModelResponse model) {
+    ObjectNode document = createDocument(job, model);
+    new TrainingState(
+            model.getNextOffset(),
+            model.getJobEpoch(),
+            model.getIsFrozen(),
+            job.optimizer(),
+            model.getOptimizerStateList())
+        .writeState(document.putObject("state"));
+    return document.toPrettyString() + "\n";
+  }
+
+  private static ObjectNode createDocument(Job job, ExportModelResponse model) {
     ObjectNode document =
         MAPPER
             .createObjectNode()
@@ -48,19 +74,17 @@ public final class ModelFile {
     }
     model.getCoefficients().getWeightsList().forEach(document.putArray("weights")::add);
     document.put("intercept", model.getCoefficients().getIntercept());
-    return document.toPrettyString() + "\n";
+    return document;
   }
 
   /**
-   * Returns the weights in the order of the job's features, followed by the intercept.
+   * Reads a model, and matches its weights to the job's features by name.
    *
    * @throws IllegalArgumentException if the file is not a model of {@code job}
    */
-  public static double[] readCoefficients(Path file, Job job) throws IOException {
+  public static Content readModel(Path file, Job job) throws IOException {
     try {
-      double[] coefficients = parseCoefficients(MAPPER.readTree(Files.readAllBytes(file)), job);
-      new Learner(job).validateCoefficients(coefficients);
-      return coefficients;
+      return parseContent(MAPPER.readTree(Files.readAllBytes(file)), job);
     } catch (JsonProcessingException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
       throw new IllegalArgumentException(
@@ -68,6 +92,34 @@ public final class ModelFile {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  private static Content parseContent(JsonNode document, Job job) {
+    Learner learner = new Learner(job);
+    Model model =
+        learner
+            .importCoefficients(learner.createInitialModel(), parseCoefficients(document, job))
+            .withVersion(document.path("version").asLong());
+    long nextBatch = document.path("next_batch").asLong();
+    if (!document.has("state")) {
+      return new Content(model, nextBatch, null);
+    }
+    TrainingState state = TrainingState.parseState(document.get("state"));
+    if (!List.copyOf(indexFeatures(document).keySet()).equals(job.getFeatureNames())) {
+      throw new IllegalArgumentException(
+          "with a state, features must be in the job's order; remove the state");
+    }
+    Job origin =
+        new Job(
+            job.features(),
+            Collections.nCopies(job.getFeatureCount(), 0.0),
+            0,
+            job.loss(),
+            state.optimizer(),
+            job.maxBatchEvents());
+    double[] values = state.optimizerState().stream().mapToDouble(Double::doubleValue).toArray();
+    model = new Learner(origin).createModel(model.getVersion(), model.getCoefficients(), values);
+    return new Content(learner.convertModel(model, origin, model.getVersion()), nextBatch, state);
   }
 
   private static double[] parseCoefficients(JsonNode model, Job job) {
@@ -128,7 +180,7 @@ public final class ModelFile {
     }
   }
 
-  private static void checkKeys(JsonNode node, String description, List<String> knownKeys) {
+  static void checkKeys(JsonNode node, String description, List<String> knownKeys) {
     if (!node.isObject()) {
       throw new IllegalArgumentException(
           "%s must be an object with the keys %s".formatted(description, knownKeys));
@@ -142,7 +194,7 @@ public final class ModelFile {
     }
   }
 
-  private static double getNumber(JsonNode node, String description) {
+  static double getNumber(JsonNode node, String description) {
     if (!node.isNumber()) {
       throw new IllegalArgumentException(
           "%s is %s, expected a number"

@@ -9,8 +9,8 @@ import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.client.ProducerInspector.CommittedState;
+import io.ecstream.client.ProducerOptions;
 import io.ecstream.config.ClusterConfig;
-import io.ecstream.config.JobDescriptions;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends the events of a CSV that its producer id has not yet committed. */
 public final class CsvSender {
   private final ClientConfig clientConfig;
-  private final JobDescription job;
+
   private final CsvOptions csvOptions;
   private final SendOptions sendOptions;
   private final double eventsPerSecond;
@@ -43,7 +43,7 @@ public final class CsvSender {
       double eventsPerSecond,
       PrintWriter errors) {
     this.clientConfig = ClientConfigs.create(config);
-    this.job = JobDescriptions.describeJob(config.job());
+
     this.csvOptions = csvOptions;
     this.sendOptions = sendOptions;
     this.eventsPerSecond = eventsPerSecond;
@@ -57,8 +57,18 @@ public final class CsvSender {
    */
   public long sendFile(Path file, @Nullable String producerId)
       throws IOException, InterruptedException {
-    try (EventCsvReader reader = openReader(file)) {
-      InputPosition position = new InputPosition(reader);
+    try (ProducerInspector inspector = new ProducerInspector(clientConfig)) {
+      return sendFile(inspector, file, producerId);
+    }
+  }
+
+  private long sendFile(ProducerInspector inspector, Path file, @Nullable String producerId)
+      throws IOException, InterruptedException {
+    List<JobDescription> jobs = inspector.fetchJobs();
+    try (EventCsvReader reader =
+        EventCsvReader.open(file, csvOptions, header -> new InputLayout(header, jobs).parsedJob)) {
+      InputLayout layout = new InputLayout(reader.getHeader(), jobs);
+      InputPosition position = new InputPosition(reader, layout);
       List<EventColumns> leadingEvents =
           position.peekEvents(DefaultProducerIds.LEADING_EVENT_COUNT);
       if (leadingEvents.isEmpty()) {
@@ -66,8 +76,13 @@ public final class CsvSender {
         return 0;
       }
       PrefixMatcher matcher =
-          new PrefixMatcher(reader, () -> openReader(file), sendOptions.skipsChangedEvents);
-      CommittedState state = matcher.selectCandidate(fetchCandidates(leadingEvents, producerId));
+          new PrefixMatcher(
+              reader,
+              layout,
+              () -> EventCsvReader.open(file, csvOptions, layout.parsedJob),
+              sendOptions.skipsChangedEvents);
+      CommittedState state =
+          matcher.selectCandidate(fetchCandidates(inspector, leadingEvents, producerId));
       if (state.committedSequence() > 0) {
         errors.printf(
             Locale.ROOT,
@@ -82,12 +97,14 @@ public final class CsvSender {
           if (producerId == null && state.committedSequence() < 2 && leadingEvents.size() == 2) {
             DefaultProducerIds.commitAlias(clientConfig, leadingEvents.get(1), state.producerId());
           }
-          try (Producer producer = Producer.open(clientConfig, state.producerId())) {
+          ProducerOptions options =
+              ProducerOptions.DEFAULTS.withJobEpoch(layout.sentJob.getJobEpoch());
+          try (Producer producer = Producer.open(clientConfig, state.producerId(), options)) {
             matcher.skipCommittedEvents(
                 position,
                 new CommittedState(
                     state.producerId(), producer.getCommittedSequence(), producer.getCursor()));
-            sendEvents(producer, position);
+            sendEvents(producer, position, layout);
           }
         }
       } catch (CsvException e) {
@@ -99,36 +116,33 @@ public final class CsvSender {
     }
   }
 
-  private EventCsvReader openReader(Path file) throws IOException {
-    return EventCsvReader.open(file, csvOptions, job);
-  }
-
-  private List<CommittedState> fetchCandidates(
-      List<EventColumns> leadingEvents, @Nullable String producerId) throws InterruptedException {
-    try (ProducerInspector inspector = new ProducerInspector(clientConfig)) {
-      if (!inspector.fetchJob().equals(job)) {
-        throw new IllegalArgumentException(
-            "the cluster runs another job than the one in --config; use the cluster's own cluster.yaml");
-      }
-      return producerId != null
-          ? List.of(inspector.fetchState(producerId))
-          : DefaultProducerIds.fetchCandidates(inspector, leadingEvents);
-    }
+  private static List<CommittedState> fetchCandidates(
+      ProducerInspector inspector, List<EventColumns> leadingEvents, @Nullable String producerId)
+      throws InterruptedException {
+    return producerId != null
+        ? List.of(inspector.fetchState(producerId))
+        : DefaultProducerIds.fetchCandidates(inspector, leadingEvents);
   }
 
   /** At an invalid row, throws once the events before it are committed. */
   // Producer.flush throws the failure of any of the futures.
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void sendEvents(Producer producer, InputPosition position) throws InterruptedException {
+  private void sendEvents(Producer producer, InputPosition position, InputLayout layout)
+      throws InterruptedException {
+    if (!layout.missingNames.isEmpty()) {
+      errors.printf(
+          "Warning: the input has only the features of job epoch %d, so these are missing in every event: %s%n",
+          layout.sentJob.getJobEpoch(), String.join(", ", layout.missingNames));
+    }
     RateLimiter limiter = new RateLimiter(eventsPerSecond);
-    ScalingCheck scalingCheck = new ScalingCheck(job, errors);
+    ScalingCheck scalingCheck = new ScalingCheck(layout.sentJob, errors);
     try (ProgressReporter progress = new ProgressReporter(errors, "events acknowledged")) {
       progress.setProblemSupplier(() -> producer.getStatus().problem());
       try {
         int loadedCount;
         while ((loadedCount = loadSendableEvents(position)) > 0) {
           int eventCount = (int) Math.min(loadedCount, limiter.getMaxRequestEvents());
-          EventColumns events = position.takeEvents(eventCount);
+          EventColumns events = layout.selectSentColumns(position.takeEvents(eventCount));
           scalingCheck.addEvents(events);
           limiter.awaitPermit(eventCount);
           producer

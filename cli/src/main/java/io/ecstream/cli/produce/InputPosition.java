@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** Takes events from a CSV, and compares those taken so far with an {@link InputCursor}. */
 final class InputPosition {
   private final EventCsvReader reader;
+  private final InputLayout layout;
   private final PrefixDigest digest = new PrefixDigest();
   private EventChecksums checksums = EventChecksums.EMPTY;
   private ByteString firstEventHash = ByteString.EMPTY;
   private @Nullable EventColumns untakenEvents;
 
-  InputPosition(EventCsvReader reader) {
+  InputPosition(EventCsvReader reader, InputLayout layout) {
+    this.layout = layout;
     this.reader = reader;
   }
 
@@ -27,10 +29,14 @@ final class InputPosition {
     return digest.getEventCount();
   }
 
-  /** Returns the next 1 to {@code maxEventCount} events without taking them; none at the end. */
+  /**
+   * Returns the hashed columns of the next 1 to {@code maxEventCount} events without taking them;
+   * none at the end.
+   */
   List<EventColumns> peekEvents(int maxEventCount) throws InterruptedException {
     return IntStream.range(0, Math.min(maxEventCount, loadEvents()))
         .mapToObj(row -> Columns.sliceEvents(Objects.requireNonNull(untakenEvents), row, 1))
+        .map(layout::selectHashedColumns)
         .toList();
   }
 
@@ -68,11 +74,12 @@ final class InputPosition {
     untakenEvents =
         remainingCount > 0 ? Columns.sliceEvents(available, eventCount, remainingCount) : null;
     EventColumns events = Columns.sliceEvents(available, 0, eventCount);
+    EventColumns hashedEvents = layout.selectHashedColumns(events);
     if (getEventCount() == 0) {
-      firstEventHash = PrefixDigest.hashEvents(Columns.sliceEvents(events, 0, 1));
+      firstEventHash = PrefixDigest.hashEvents(Columns.sliceEvents(hashedEvents, 0, 1));
     }
-    checksums = checksums.addEvents(events, getEventCount());
-    digest.addEvents(events);
+    checksums = checksums.addEvents(hashedEvents, getEventCount());
+    digest.addEvents(hashedEvents);
     return events;
   }
 

@@ -17,11 +17,17 @@ final class PrefixMatcher {
   }
 
   private final EventCsvReader reader;
+  private final InputLayout layout;
   private final ReaderFactory readerFactory;
   private final boolean skipsChangedEvents;
 
-  PrefixMatcher(EventCsvReader reader, ReaderFactory readerFactory, boolean skipsChangedEvents) {
+  PrefixMatcher(
+      EventCsvReader reader,
+      InputLayout layout,
+      ReaderFactory readerFactory,
+      boolean skipsChangedEvents) {
     this.reader = reader;
+    this.layout = layout;
     this.readerFactory = readerFactory;
     this.skipsChangedEvents = skipsChangedEvents;
   }
@@ -34,7 +40,7 @@ final class PrefixMatcher {
     CommittedState selected = candidates.getFirst();
     if (candidates.size() > 1 && reader.isRegularFile()) {
       try (EventCsvReader secondReader = readerFactory.openReader()) {
-        InputPosition position = new InputPosition(secondReader);
+        InputPosition position = new InputPosition(secondReader, layout);
         for (CommittedState candidate :
             candidates.stream()
                 .sorted(Comparator.comparingLong(CommittedState::committedSequence))
@@ -76,7 +82,7 @@ final class PrefixMatcher {
       return description;
     }
     try (EventCsvReader secondReader = readerFactory.openReader()) {
-      InputPosition position = new InputPosition(secondReader);
+      InputPosition position = new InputPosition(secondReader, layout);
       if (!position.skipToIndex(eventIndex) || position.loadEvents() == 0) {
         return description;
       }

@@ -30,8 +30,8 @@ final class EventFinder {
     }
   }
 
-  /** An event with its raw feature values. */
-  record Event(ByteBuffer features, double sampleWeight) {}
+  /** An event, with the raw values of the features that {@code reader} parses. */
+  record Event(EventCsvReader reader, ByteBuffer features, double sampleWeight) {}
 
   private final Queue<EventCsvReader> unfinishedReaders;
   private final Map<Key, Queue<Event>> pendingEvents = new HashMap<>();
@@ -69,14 +69,14 @@ final class EventFinder {
       EventColumns events = reader.readEvents();
       if (events != null) {
         unfinishedReaders.add(reader);
-        addEvents(events);
+        addEvents(reader, events);
         return true;
       }
     }
     return false;
   }
 
-  private void addEvents(EventColumns events) {
+  private void addEvents(EventCsvReader reader, EventColumns events) {
     int eventCount = Columns.countEvents(events);
     ByteBuffer streamLengths = Columns.viewColumn(events.getStreamLengths());
     byte[] streamNames = events.getStreamNames().toByteArray();
@@ -94,7 +94,7 @@ final class EventFinder {
       double sampleWeight = sampleWeights.hasRemaining() ? sampleWeights.getDouble() : 1;
       pendingEvents
           .computeIfAbsent(key, _ -> new ArrayDeque<>(1))
-          .add(new Event(features.slice(row * rowBytes, rowBytes), sampleWeight));
+          .add(new Event(reader, features.slice(row * rowBytes, rowBytes), sampleWeight));
     }
   }
 }

@@ -1,54 +1,53 @@
 package io.ecstream.cli.replay;
 
+import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.InputFeatures;
 import io.ecstream.client.Result;
-import io.ecstream.core.model.Job;
+import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.ReferenceRun;
 import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares results, in offset order, with the uncoded run of their events. Every method throws
  * {@link IllegalArgumentException} at the first disagreement.
  */
 final class ReplayChecker {
-  private final Job job;
-  private final Learner learner;
-  private final ReferenceRun reference;
+  private static final String CHANGE_OPTIONS =
+      "each change of the run needs its --import, --job-update, --rollback, --freeze or --unfreeze";
+
+  private final ReplayedRun run;
   private final EventFinder finder;
-  private final NavigableMap<Long, double[]> pendingImports;
+  private final int maxBatchEvents;
+  private final Map<EventCsvReader, FeatureMapping> mappings = new HashMap<>();
+  private @Nullable Learner mappedLearner;
 
   // The current micro-batch.
   private final List<Result> results = new ArrayList<>();
-  private final ByteBuffer features;
-  private final ByteBuffer labels;
-  private final ByteBuffer sampleWeights;
+  private final List<EventFinder.Event> events = new ArrayList<>();
 
   private long nextOffset;
   private long batchCount;
 
-  /** {@code imports} maps the batch number of each model import to its coefficients. */
-  ReplayChecker(Job job, EventFinder finder, Map<Long, double[]> imports) {
-    this.job = job;
-    this.learner = new Learner(job);
-    this.reference = new ReferenceRun(job);
+  ReplayChecker(ReplayedRun run, EventFinder finder) {
+    this.run = run;
     this.finder = finder;
-    this.pendingImports = new TreeMap<>(imports);
-    int columnBytes = job.getBatchEventLimit() * Double.BYTES;
-    features = LittleEndian.allocateBytes(columnBytes * job.getFeatureCount());
-    labels = LittleEndian.allocateBytes(columnBytes);
-    sampleWeights = LittleEndian.allocateBytes(columnBytes);
+    nextOffset = run.getFirstOffset();
+    maxBatchEvents = run.getJobsByEpoch().lastEntry().getValue().getBatchEventLimit();
   }
 
   void addResult(Result result) throws InterruptedException {
     if (result.offset() != nextOffset) {
       throw createMismatch(
-          result, "expected offset %d; the results must be complete from 0".formatted(nextOffset));
+          result,
+          "expected offset %d; the results must be complete from %d"
+              .formatted(nextOffset, run.getFirstOffset()));
     }
     if (!results.isEmpty() && result.batch() != results.getLast().batch()) {
       if (result.batch() < results.getLast().batch()) {
@@ -56,7 +55,7 @@ final class ReplayChecker {
       }
       checkBatch();
     }
-    if (results.size() == job.getBatchEventLimit()) {
+    if (results.size() == maxBatchEvents) {
       throw createMismatch(
           result, "batch %d has more than %d events".formatted(result.batch(), results.size()));
     }
@@ -66,9 +65,7 @@ final class ReplayChecker {
       throw createMismatch(result, "the result is a duplicate or has no input event (" + key + ")");
     }
     results.add(result);
-    features.put(event.features());
-    labels.putDouble(result.label());
-    sampleWeights.putDouble(event.sampleWeight());
+    events.add(event);
     nextOffset++;
   }
 
@@ -77,9 +74,18 @@ final class ReplayChecker {
     if (results.isEmpty()) {
       return;
     }
-    Map<Long, double[]> dueImports = pendingImports.headMap(results.getFirst().batch());
-    dueImports.values().forEach(reference::importCoefficients);
-    dueImports.clear();
+    ReferenceRun reference = run.advanceToBatch(results.getFirst().batch());
+    Learner learner = reference.getLearner();
+    int columnBytes = results.size() * Double.BYTES;
+    ByteBuffer features = LittleEndian.allocateBytes(columnBytes * learner.getFeatureCount());
+    ByteBuffer labels = LittleEndian.allocateBytes(columnBytes);
+    ByteBuffer sampleWeights = LittleEndian.allocateBytes(columnBytes);
+    for (int row = 0; row < results.size(); row++) {
+      EventFinder.Event event = events.get(row);
+      features.put(getMapping(event.reader(), learner).mapRows(event.features()));
+      labels.putDouble(results.get(row).label());
+      sampleWeights.putDouble(event.sampleWeight());
+    }
     long version = reference.getModel().getVersion();
     learner.standardizeRows(features.flip());
     double[] predictions = reference.processBatch(features, labels.flip(), sampleWeights.flip());
@@ -87,9 +93,7 @@ final class ReplayChecker {
       checkResult(results.get(row), version, predictions[row]);
     }
     results.clear();
-    features.clear();
-    labels.clear();
-    sampleWeights.clear();
+    events.clear();
     batchCount++;
   }
 
@@ -97,12 +101,24 @@ final class ReplayChecker {
     return batchCount;
   }
 
+  private FeatureMapping getMapping(EventCsvReader reader, Learner learner) {
+    if (learner != mappedLearner) {
+      mappedLearner = learner;
+      mappings.clear();
+    }
+    return mappings.computeIfAbsent(
+        reader,
+        _ ->
+            new FeatureMapping(
+                InputFeatures.listNames(reader.getJob()), learner.getJob().getFeatureNames()));
+  }
+
   private static void checkResult(Result result, long version, double prediction) {
     if (result.modelVersion() != version) {
       throw createMismatch(
           result,
-          "model_version is %d, expected %d; pass --import BATCH=FILE for each model import of the run"
-              .formatted(result.modelVersion(), version));
+          "model_version is %d, expected %d; %s"
+              .formatted(result.modelVersion(), version, CHANGE_OPTIONS));
     }
     if (Double.compare(result.prediction(), prediction) != 0) {
       throw createMismatch(

@@ -4,12 +4,12 @@ import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.InputFeatures;
 import io.ecstream.cli.csv.ResultCsvReader;
-import io.ecstream.cli.model.ModelFile;
 import io.ecstream.client.Result;
 import io.ecstream.config.JobDescriptions;
-import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
+import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,8 +33,7 @@ import picocli.CommandLine.Spec;
 public final class ReplayCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Option(names = "--job", required = true, paramLabel = "FILE", description = "The job file.")
-  private Path jobFile;
+  @Mixin private RunHistory history;
 
   @Option(
       names = "--input",
@@ -47,14 +46,15 @@ public final class ReplayCommand implements Callable<Integer> {
       names = "--results",
       required = true,
       paramLabel = "FILE",
-      description = "The results from offset 0, as written by consume.")
+      description = "The results from offset 0 or that of --model, as written by consume.")
   private Path resultFile;
 
   @Option(
-      names = "--import",
-      paramLabel = "BATCH=FILE",
-      description = "A model import of the run, with the batch number that it printed. Repeatable.")
-  private Map<Long, Path> importFiles = new HashMap<>();
+      names = "--input-epoch",
+      paramLabel = "FILE=EPOCH",
+      description =
+          "The producer of this input started under job EPOCH, so it sent no column that a later job appended. Repeatable.")
+  private Map<Path, Long> inputEpochs = new HashMap<>();
 
   @Option(names = "--partial", description = "Accept input events that have no result yet.")
   private boolean isPartial;
@@ -63,18 +63,18 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Job job = JobFile.read(jobFile);
-    Map<Long, double[]> imports = new HashMap<>();
-    for (Map.Entry<Long, Path> entry : importFiles.entrySet()) {
-      imports.put(entry.getKey(), ModelFile.readCoefficients(entry.getValue(), job));
+    if (!inputFiles.containsAll(inputEpochs.keySet())) {
+      throw new IllegalArgumentException(
+          "each FILE of --input-epoch must be spelled as in its --input");
     }
+    ReplayedRun run = new ReplayedRun(history);
     List<EventCsvReader> readers = new ArrayList<>();
     try {
       for (Path file : inputFiles) {
-        readers.add(EventCsvReader.open(file, csvOptions, JobDescriptions.describeJob(job)));
+        readers.add(openInput(file, run));
       }
       EventFinder finder = new EventFinder(readers);
-      checkResults(new ReplayChecker(job, finder, imports), finder);
+      checkResults(run, finder);
     } finally {
       for (EventCsvReader reader : readers) {
         reader.close();
@@ -83,17 +83,49 @@ public final class ReplayCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void checkResults(ReplayChecker checker, EventFinder finder)
+  private EventCsvReader openInput(Path file, ReplayedRun run) throws IOException {
+    Long epoch = inputEpochs.get(file);
+    Map<Long, Job> candidates =
+        epoch == null
+            ? run.getJobsByEpoch()
+            : run.getJobsByEpoch().subMap(epoch, true, epoch, true);
+    List<JobDescription> jobs =
+        candidates.values().stream().map(JobDescriptions::describeJob).toList();
+    if (jobs.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--input-epoch of %s is not the epoch of --job or a --job-update; correct it, or remove the columns that were not sent"
+              .formatted(file));
+    }
+    // With --model, the input may belong to an earlier job than any that is given.
+    return EventCsvReader.open(
+        file,
+        csvOptions,
+        header ->
+            history.modelFile == null
+                ? InputFeatures.mergeFeatures(InputFeatures.findMatchingJobs(header, jobs))
+                : InputFeatures.retainColumns(header, InputFeatures.mergeFeatures(jobs)));
+  }
+
+  private void checkResults(ReplayedRun run, EventFinder finder)
       throws IOException, InterruptedException {
+    ReplayChecker checker = new ReplayChecker(run, finder);
     try (ResultCsvReader results = new ResultCsvReader(resultFile);
         ProgressReporter progress =
             new ProgressReporter(spec.commandLine().getErr(), "results checked")) {
       for (Result result = results.readResult(); result != null; result = results.readResult()) {
-        checker.addResult(result);
-        progress.addCount(1);
+        if (result.offset() >= run.getFirstOffset() || progress.getCount() > 0) {
+          checker.addResult(result);
+          progress.addCount(1);
+        }
       }
       checker.checkBatch();
-      EventFinder.Key remainingEvent = isPartial ? null : finder.findRemainingEvent();
+      if (history.modelFile != null && progress.getCount() == 0) {
+        throw new IllegalArgumentException(
+            "%s has no result from offset %d, where --model starts; pass an earlier version"
+                .formatted(resultFile, run.getFirstOffset()));
+      }
+      EventFinder.Key remainingEvent =
+          isPartial || history.modelFile != null ? null : finder.findRemainingEvent();
       if (remainingEvent != null) {
         throw new IllegalArgumentException(
             "an input event has no result (%s); consume the rest, or pass --partial"

@@ -68,7 +68,8 @@ class ModelFileTest {
   }
 
   private double[] readModel(String content) throws IOException {
-    return ModelFile.readCoefficients(
-        Files.writeString(directory.resolve("model.json"), content), JOB);
+    return ModelFile.readModel(Files.writeString(directory.resolve("model.json"), content), JOB)
+        .model()
+        .getCoefficients();
   }
 }

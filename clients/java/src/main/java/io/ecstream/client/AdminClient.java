@@ -2,6 +2,7 @@ package io.ecstream.client;
 
 import com.google.common.collect.Lists;
 import io.ecstream.protocol.v1.AdminGrpc;
+import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteProducerRequest;
@@ -10,22 +11,30 @@ import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.DescribeProducerRequest;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.FreezeModelRequest;
+import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.JobFileResponse;
+import io.ecstream.protocol.v1.ListModelsRequest;
 import io.ecstream.protocol.v1.ListProducersRequest;
 import io.ecstream.protocol.v1.ListProducersResponse;
 import io.ecstream.protocol.v1.ListSubscriptionsRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.ModelSummary;
 import io.ecstream.protocol.v1.ProducerDescription;
 import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.protocol.v1.RollBackModelRequest;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.protocol.v1.UpdateJobRequest;
 import io.grpc.Status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Manages subscriptions, producer ids and the model. Thread-safe. Each call is retried across the
- * sinks for {@link ClientConfig#timeout}, and then throws {@link UnknownOutcomeException}.
+ * Manages subscriptions, producer ids, the job and the model. Thread-safe. Each call is retried
+ * across the sinks for {@link ClientConfig#timeout}, and then throws {@link
+ * UnknownOutcomeException}.
  */
 public final class AdminClient implements AutoCloseable {
   private static final int MAX_CONCURRENT_DELETIONS = 64;
@@ -123,21 +132,84 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  /** Returns the model after everything that was committed before the call. */
-  public ExportModelResponse exportModel() throws InterruptedException {
+  public JobFileResponse fetchLatestJobFile() throws InterruptedException {
     return caller.callMethod(
-        AdminGrpc.getExportModelMethod(), ExportModelRequest.getDefaultInstance());
+        AdminGrpc.getGetJobFileMethod(), GetJobRequest.newBuilder().setIsLatest(true).build());
+  }
+
+  public JobFileResponse fetchJobFile(long jobEpoch) throws InterruptedException {
+    return caller.callMethod(
+        AdminGrpc.getGetJobFileMethod(), GetJobRequest.newBuilder().setJobEpoch(jobEpoch).build());
   }
 
   /**
-   * Replaces the coefficients and resets the optimizer state, once, at one position in the order.
+   * Replaces the job, once, at one entry of the order.
+   *
+   * @param jobFile the text of a job file
+   * @param expectedJobEpoch the epoch of the latest job; the call fails if there is a later one
+   */
+  public ChangeResponse updateJob(String jobFile, long expectedJobEpoch)
+      throws InterruptedException {
+    return caller.callMethod(
+        AdminGrpc.getUpdateJobMethod(),
+        UpdateJobRequest.newBuilder()
+            .setJobFile(jobFile)
+            .setExpectedJobEpoch(expectedJobEpoch)
+            .setChangeToken(UnaryCaller.createToken())
+            .build());
+  }
+
+  /** Returns the kept model versions in ascending order. */
+  public List<ModelSummary> listModels() throws InterruptedException {
+    return caller
+        .callMethod(AdminGrpc.getListModelsMethod(), ListModelsRequest.getDefaultInstance())
+        .getModelsList();
+  }
+
+  /**
+   * Returns the model after everything that was committed before the call. Fails if its features or
+   * their scaling are not those of the cluster's first job.
+   */
+  public ExportModelResponse exportModel() throws InterruptedException {
+    return exportModel(ExportModelRequest.getDefaultInstance());
+  }
+
+  public ExportModelResponse exportModel(ExportModelRequest request) throws InterruptedException {
+    return caller.callMethod(AdminGrpc.getExportModelMethod(), request);
+  }
+
+  /**
+   * Replaces the coefficients and resets the optimizer state, once, at one entry of the order.
+   * Fails if the features or their scaling are no longer those of the cluster's first job.
    */
   public ImportModelResponse importModel(Coefficients coefficients) throws InterruptedException {
+    return importModel(ImportModelRequest.newBuilder().setCoefficients(coefficients).build());
+  }
+
+  /** Imports a model of any job epoch. This method sets the {@code import_token}. */
+  public ImportModelResponse importModel(ImportModelRequest request) throws InterruptedException {
     return caller.callMethod(
         AdminGrpc.getImportModelMethod(),
-        ImportModelRequest.newBuilder()
-            .setCoefficients(coefficients)
-            .setImportToken(UnaryCaller.createToken())
+        request.toBuilder().setImportToken(UnaryCaller.createToken()).build());
+  }
+
+  /** Makes a kept version, with its optimizer state, the next version. */
+  public ChangeResponse rollBackModel(long modelVersion) throws InterruptedException {
+    return caller.callMethod(
+        AdminGrpc.getRollBackModelMethod(),
+        RollBackModelRequest.newBuilder()
+            .setModelVersion(modelVersion)
+            .setChangeToken(UnaryCaller.createToken())
+            .build());
+  }
+
+  /** Stops or resumes training. */
+  public ChangeResponse setModelFrozen(boolean isFrozen) throws InterruptedException {
+    return caller.callMethod(
+        AdminGrpc.getFreezeModelMethod(),
+        FreezeModelRequest.newBuilder()
+            .setIsFrozen(isFrozen)
+            .setChangeToken(UnaryCaller.createToken())
             .build());
   }
 

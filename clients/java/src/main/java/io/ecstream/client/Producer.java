@@ -7,7 +7,6 @@ import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.JobDescription;
 import java.time.Duration;
@@ -82,13 +81,12 @@ public final class Producer implements AutoCloseable {
                   options.preferredSourceIndex(), ThreadLocalRandom.current().nextInt(sourceCount)),
               sourceCount);
       UnaryCaller caller = new UnaryCaller(channels, config.timeout(), preferredIndex);
-      JobDescription job =
-          caller.callMethod(IngestGrpc.getGetJobMethod(), GetJobRequest.getDefaultInstance());
+      JobDescription job = caller.callMethod(IngestGrpc.getGetJobMethod(), options.job());
       ProducerOwner owner = new ProducerOwner(caller, producerId);
       ProduceSession session =
           new ProduceSession(
               channels,
-              owner.openEpoch(),
+              owner.openEpoch().toBuilder().setJobEpoch(job.getJobEpoch()).build(),
               job.getMaxRequestEvents(),
               options.maxWindowBytes(),
               preferredIndex);

@@ -6,6 +6,8 @@ import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Reads the state of producer ids without creating them or fencing an instance. Thread-safe. */
 public final class ProducerInspector implements AutoCloseable {
@@ -23,8 +25,15 @@ public final class ProducerInspector implements AutoCloseable {
     this.caller = new UnaryCaller(channels, config.timeout(), 0);
   }
 
-  public JobDescription fetchJob() throws InterruptedException {
-    return caller.callMethod(IngestGrpc.getGetJobMethod(), GetJobRequest.getDefaultInstance());
+  /** Returns the last job of each list of feature names that the cluster has had, oldest first. */
+  public List<JobDescription> fetchJobs() throws InterruptedException {
+    List<JobDescription> jobs = new ArrayList<>();
+    GetJobRequest request = GetJobRequest.newBuilder().setIsLatest(true).build();
+    while (request.getJobEpoch() >= 0) {
+      jobs.add(0, caller.callMethod(IngestGrpc.getGetJobMethod(), request));
+      request = GetJobRequest.newBuilder().setJobEpoch(jobs.get(0).getFeaturesEpoch() - 1).build();
+    }
+    return jobs;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.v1.GetJobRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,9 +9,13 @@ import org.jspecify.annotations.Nullable;
  * @param maxWindowBytes sending blocks while the uncommitted events take this many bytes
  * @param preferredSourceIndex the index in {@link ClientConfig#sourceAddresses} of the source to
  *     use while it is healthy, or null for a random one
+ * @param job the job whose feature columns the events have. The default is the cluster's first job,
+ *     so that a job update cannot change the meaning of a program's columns.
  */
-public record ProducerOptions(long maxWindowBytes, @Nullable Integer preferredSourceIndex) {
-  public static final ProducerOptions DEFAULTS = new ProducerOptions(64L << 20, null);
+public record ProducerOptions(
+    long maxWindowBytes, @Nullable Integer preferredSourceIndex, GetJobRequest job) {
+  public static final ProducerOptions DEFAULTS =
+      new ProducerOptions(64L << 20, null, GetJobRequest.getDefaultInstance());
 
   public ProducerOptions {
     if (maxWindowBytes < 1) {
@@ -20,10 +25,23 @@ public record ProducerOptions(long maxWindowBytes, @Nullable Integer preferredSo
   }
 
   public ProducerOptions withMaxWindowBytes(long maxWindowBytes) {
-    return new ProducerOptions(maxWindowBytes, preferredSourceIndex);
+    return new ProducerOptions(maxWindowBytes, preferredSourceIndex, job);
   }
 
   public ProducerOptions withPreferredSourceIndex(int preferredSourceIndex) {
-    return new ProducerOptions(maxWindowBytes, preferredSourceIndex);
+    return new ProducerOptions(maxWindowBytes, preferredSourceIndex, job);
+  }
+
+  public ProducerOptions withJobEpoch(long jobEpoch) {
+    return new ProducerOptions(
+        maxWindowBytes,
+        preferredSourceIndex,
+        GetJobRequest.newBuilder().setJobEpoch(jobEpoch).build());
+  }
+
+  /** Selects the latest job at opening. Order the columns by {@link Producer#getJob}. */
+  public ProducerOptions withLatestJob() {
+    return new ProducerOptions(
+        maxWindowBytes, preferredSourceIndex, GetJobRequest.newBuilder().setIsLatest(true).build());
   }
 }

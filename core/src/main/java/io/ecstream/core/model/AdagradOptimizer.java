@@ -5,8 +5,18 @@ record AdagradOptimizer(double learningRate, double l2) implements Optimizer {
   private static final double EPSILON = 1e-10;
 
   @Override
-  public double[] createState(double[] coefficients) {
-    return new double[coefficients.length];
+  public int getVariableCount() {
+    return 1;
+  }
+
+  @Override
+  public double getSquaredSum(double[] state, int index) {
+    return state[index];
+  }
+
+  @Override
+  public void setState(double[] state, int index, double value, double squaredSum) {
+    state[index] = squaredSum;
   }
 
   @Override

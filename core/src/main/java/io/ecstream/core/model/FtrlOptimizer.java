@@ -7,17 +7,25 @@ package io.ecstream.core.model;
 record FtrlOptimizer(double learningRate, double l1, double l2) implements Optimizer {
   private static final double BETA = 1;
 
-  /** Chooses n = 0 and the z whose closed-form minimizer is the given coefficient. */
   @Override
-  public double[] createState(double[] coefficients) {
-    double[] state = new double[2 * coefficients.length];
-    for (int index = 0; index < coefficients.length; index++) {
-      double penaltyFactor = index == coefficients.length - 1 ? 0 : 1;
-      state[index] =
-          -coefficients[index] * (BETA / learningRate + penaltyFactor * l2)
-              - Math.signum(coefficients[index]) * penaltyFactor * l1;
-    }
-    return state;
+  public int getVariableCount() {
+    return 2;
+  }
+
+  @Override
+  public double getSquaredSum(double[] state, int index) {
+    return state[state.length / 2 + index];
+  }
+
+  /** Chooses the z whose closed-form minimizer is {@code value}. */
+  @Override
+  public void setState(double[] state, int index, double value, double squaredSum) {
+    int count = state.length / 2;
+    double penaltyFactor = index == count - 1 ? 0 : 1;
+    state[count + index] = squaredSum;
+    state[index] =
+        -value * ((BETA + Math.sqrt(squaredSum)) / learningRate + penaltyFactor * l2)
+            - Math.signum(value) * penaltyFactor * l1;
   }
 
   @Override

@@ -56,6 +56,28 @@ public record Job(
     return features.size();
   }
 
+  public List<String> getFeatureNames() {
+    return features.stream().map(Feature::name).toList();
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code next} could refuse requests of this job. */
+  public void validateSuccessor(Job next) {
+    if (next.loss != loss) {
+      throw new IllegalArgumentException(
+          "a job update cannot change the loss, which defines the labels; keep it or start a new cluster");
+    }
+    if (next.maxBatchEvents != maxBatchEvents) {
+      throw new IllegalArgumentException(
+          "a job update cannot change batch.max_events from %d to %d, since running producers size their requests by it; keep it"
+              .formatted(maxBatchEvents, next.maxBatchEvents));
+    }
+    if (next.getBatchEventLimit() < getBatchEventLimit()) {
+      throw new IllegalArgumentException(
+          "%d events of %d features exceed the %d bytes of a micro-batch; use fewer features"
+              .formatted(getBatchEventLimit(), next.getFeatureCount(), MAX_BATCH_FEATURE_BYTES));
+    }
+  }
+
   /**
    * Returns {@code maxBatchEvents}, reduced so that a micro-batch has at most 4 MiB of features.
    */

@@ -16,9 +16,15 @@ import java.util.Arrays;
 public final class Learner {
   public static final double MAX_SAMPLE_WEIGHT = 1e6;
 
+  /** Leaves room for the sums of later updates. */
+  private static final double MAX_STATE_MAGNITUDE = 1e280;
+
+  private static final double STATE_TOLERANCE = 1e-9;
+
   private final Job job;
   private final Optimizer optimizer;
   private final Standardizer standardizer;
+  private final byte[] rowParameters;
   private final ThreadLocal<RowBlock> blocks;
   private final ThreadLocal<GradientCalculator> calculators;
 
@@ -26,8 +32,18 @@ public final class Learner {
     this.job = job;
     optimizer = Optimizer.create(job.optimizer());
     standardizer = new Standardizer(job.features());
+    rowParameters = RowParameters.encodeJob(job);
     blocks = ThreadLocal.withInitial(() -> new RowBlock(job.getFeatureCount()));
     calculators = ThreadLocal.withInitial(() -> new GradientCalculator(job, blocks.get()));
+  }
+
+  public Job getJob() {
+    return job;
+  }
+
+  /** Returns the job's {@link RowParameters}. The array is shared: do not modify it. */
+  public byte[] getRowParameters() {
+    return rowParameters;
   }
 
   public int getFeatureCount() {
@@ -121,6 +137,45 @@ public final class Learner {
     double[] state = model.getOptimizerState().clone();
     optimizer.applyUpdate(coefficients, state, gradient.toDoubles(), gradient.getLabelledCount());
     return new Model(model.getVersion() + 1, coefficients, state);
+  }
+
+  /** Converts {@code model}, which belongs to {@code sourceJob}, to this job. */
+  public Model convertModel(Model model, Job sourceJob, long version) {
+    return new ModelConverter(model, sourceJob, job).convertModel(version);
+  }
+
+  /**
+   * Returns a model from exported values.
+   *
+   * @throws IllegalArgumentException if they are not values from which this job can train
+   */
+  public Model createModel(long version, double[] coefficients, double[] optimizerState) {
+    validateCoefficients(coefficients);
+    int stateLength = optimizer.getVariableCount() * coefficients.length;
+    if (optimizerState.length != stateLength) {
+      throw new IllegalArgumentException(
+          "optimizer_state has %d values, but the job's optimizer has %d"
+              .formatted(optimizerState.length, stateLength));
+    }
+    for (int index = 0; index < coefficients.length; index++) {
+      Ranges.requireRange(
+          "a sum of squares in optimizer_state",
+          optimizer.getSquaredSum(optimizerState, index),
+          0,
+          MAX_STATE_MAGNITUDE);
+    }
+    // FTRL derives the coefficients from its state, so an update by 0 reveals an invalid one.
+    double[] derived = coefficients.clone();
+    optimizer.applyUpdate(derived, optimizerState.clone(), new double[coefficients.length], 0);
+    for (int index = 0; index < coefficients.length; index++) {
+      if (!(Math.abs(derived[index] - coefficients[index])
+          <= STATE_TOLERANCE * (1 + Math.abs(coefficients[index])))) {
+        throw new IllegalArgumentException(
+            "optimizer_state implies %s for coefficient %d, which is %s; remove the state from an edited model"
+                .formatted(derived[index], index, coefficients[index]));
+      }
+    }
+    return new Model(version, coefficients.clone(), optimizerState.clone());
   }
 
   /** Returns the next version, from which training restarts at {@code coefficients}. */

@@ -65,9 +65,13 @@ public final class Model {
     return target.rewind();
   }
 
-  /** Returns the number of updates and imports that produced this model. */
+  /** Returns the number of updates, imports, rollbacks and job updates that produced this model. */
   public long getVersion() {
     return version;
+  }
+
+  public Model withVersion(long newVersion) {
+    return new Model(newVersion, coefficients, optimizerState);
   }
 
   /** Returns the weights followed by the intercept. The array is shared: do not modify it. */
@@ -75,7 +79,8 @@ public final class Model {
     return coefficients;
   }
 
-  double[] getOptimizerState() {
+  /** The array is shared: do not modify it. */
+  public double[] getOptimizerState() {
     return optimizerState;
   }
 

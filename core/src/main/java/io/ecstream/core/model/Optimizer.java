@@ -10,8 +10,23 @@ interface Optimizer {
     };
   }
 
-  /** Returns the state from which training continues at {@code coefficients}. */
-  double[] createState(double[] coefficients);
+  /** Returns the state from which training restarts at {@code coefficients}. */
+  default double[] createState(double[] coefficients) {
+    double[] state = new double[getVariableCount() * coefficients.length];
+    for (int index = 0; index < coefficients.length; index++) {
+      setState(state, index, coefficients[index], 0);
+    }
+    return state;
+  }
+
+  /** The state has this many variables, each with one value per coefficient. */
+  int getVariableCount();
+
+  /** Returns a coefficient's sum of squared gradients, or 0 if the state has none. */
+  double getSquaredSum(double[] state, int index);
+
+  /** Sets the state from which one coefficient continues at {@code value}. */
+  void setState(double[] state, int index, double value, double squaredSum);
 
   /** Applies the gradient sum of {@code labelledCount} rows to the first two arrays, in place. */
   void applyUpdate(double[] coefficients, double[] state, double[] gradient, int labelledCount);

@@ -33,8 +33,11 @@ public record OptimizerSettings(
 
   /** Refuses a coefficient from which an update could overflow. */
   void validateCoefficient(String key, double value) {
-    double limit = type == Type.SGD ? MAX_SGD_COEFFICIENT : MAX_ADAPTIVE_COEFFICIENT;
-    Ranges.requireRange(key, value, -limit, limit);
+    Ranges.requireRange(key, value, -getMaxCoefficient(), getMaxCoefficient());
+  }
+
+  double getMaxCoefficient() {
+    return type == Type.SGD ? MAX_SGD_COEFFICIENT : MAX_ADAPTIVE_COEFFICIENT;
   }
 
   /** Refuses an SGD weight decay that amplifies the weights in a full micro-batch. */

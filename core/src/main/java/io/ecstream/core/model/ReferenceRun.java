@@ -5,8 +5,9 @@ import java.nio.ByteBuffer;
 
 /** The uncoded, sequential run of a job, whose bits every cluster reproduces. Thread-safe. */
 public final class ReferenceRun {
-  private final Learner learner;
+  private Learner learner;
   private Model model;
+  private boolean isFrozen;
 
   public ReferenceRun(Job job) {
     learner = new Learner(job);
@@ -27,14 +28,39 @@ public final class ReferenceRun {
       ByteBuffer standardizedRows, ByteBuffer labels, ByteBuffer sampleWeights) {
     double[] coefficients = model.getCoefficients();
     double[] margins = learner.computeMargins(coefficients, standardizedRows);
-    model =
-        learner.applyGradient(
-            model, learner.computeGradient(coefficients, standardizedRows, labels, sampleWeights));
+    if (!isFrozen) {
+      model =
+          learner.applyGradient(
+              model,
+              learner.computeGradient(coefficients, standardizedRows, labels, sampleWeights));
+    }
     return LittleEndian.decodeDoubles(learner.computePredictions(margins));
   }
 
   public synchronized void importCoefficients(double[] coefficients) {
     model = learner.importCoefficients(model, coefficients);
+  }
+
+  /** Replaces the job, and converts the model to it. */
+  public synchronized void updateJob(Job job) {
+    Job previous = learner.getJob();
+    previous.validateSuccessor(job);
+    learner = new Learner(job);
+    restoreModel(model, previous);
+  }
+
+  /** Makes {@code saved}, which belongs to {@code savedJob}, the next version. */
+  public synchronized void restoreModel(Model saved, Job savedJob) {
+    model = learner.convertModel(saved, savedJob, model.getVersion() + 1);
+  }
+
+  public synchronized void setFrozen(boolean isFrozen) {
+    this.isFrozen = isFrozen;
+  }
+
+  /** Returns the learner of the current job. */
+  public synchronized Learner getLearner() {
+    return learner;
   }
 
   /** Returns the model that scores the next micro-batch. */

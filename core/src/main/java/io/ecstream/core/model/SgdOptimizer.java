@@ -3,9 +3,17 @@ package io.ecstream.core.model;
 /** Stochastic gradient descent with a constant learning rate. It has no state. */
 record SgdOptimizer(double learningRate, double l2) implements Optimizer {
   @Override
-  public double[] createState(double[] coefficients) {
-    return new double[0];
+  public int getVariableCount() {
+    return 0;
   }
+
+  @Override
+  public double getSquaredSum(double[] state, int index) {
+    return 0;
+  }
+
+  @Override
+  public void setState(double[] state, int index, double value, double squaredSum) {}
 
   @Override
   public void applyUpdate(

@@ -1,6 +1,7 @@
 package io.ecstream.server.api;
 
 import io.ecstream.protocol.v1.AdminGrpc;
+import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteProducerRequest;
 import io.ecstream.protocol.v1.DeleteProducerResponse;
@@ -8,12 +9,21 @@ import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.DescribeProducerRequest;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.FreezeModelRequest;
+import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.JobFileResponse;
+import io.ecstream.protocol.v1.ListModelsRequest;
+import io.ecstream.protocol.v1.ListModelsResponse;
 import io.ecstream.protocol.v1.ListProducersRequest;
 import io.ecstream.protocol.v1.ListProducersResponse;
 import io.ecstream.protocol.v1.ProducerDescription;
+import io.ecstream.protocol.v1.RollBackModelRequest;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.protocol.v1.UpdateJobRequest;
+import io.ecstream.server.admin.ChangeRequests;
+import io.ecstream.server.admin.HistoryRequests;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.sink.SinkRequests;
 import io.ecstream.server.sink.SinkRole;
@@ -23,10 +33,14 @@ import io.grpc.stub.StreamObserver;
 public final class AdminService extends AdminGrpc.AdminImplBase {
   private final Environment environment;
   private final SinkRequests requests;
+  private final HistoryRequests history;
+  private final ChangeRequests changes;
 
   public AdminService(Environment environment, SinkRole sink) {
     this.environment = environment;
     requests = sink.getRequests();
+    history = sink.getHistoryRequests();
+    changes = sink.getChangeRequests();
   }
 
   @Override
@@ -69,13 +83,43 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
   @Override
   public void exportModel(
       ExportModelRequest request, StreamObserver<ExportModelResponse> observer) {
-    GrpcResponder.forwardCall(environment, observer, requests::exportModel);
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> history.exportModel(request, responder));
   }
 
   @Override
   public void importModel(
       ImportModelRequest request, StreamObserver<ImportModelResponse> observer) {
     GrpcResponder.forwardCall(
-        environment, observer, responder -> requests.importModel(request, responder));
+        environment, observer, responder -> changes.importModel(request, responder));
+  }
+
+  @Override
+  public void getJobFile(GetJobRequest request, StreamObserver<JobFileResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> history.getJobFile(request, responder));
+  }
+
+  @Override
+  public void listModels(ListModelsRequest request, StreamObserver<ListModelsResponse> observer) {
+    GrpcResponder.forwardCall(environment, observer, history::listModels);
+  }
+
+  @Override
+  public void updateJob(UpdateJobRequest request, StreamObserver<ChangeResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> changes.updateJob(request, responder));
+  }
+
+  @Override
+  public void rollBackModel(RollBackModelRequest request, StreamObserver<ChangeResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> changes.rollBackModel(request, responder));
+  }
+
+  @Override
+  public void freezeModel(FreezeModelRequest request, StreamObserver<ChangeResponse> observer) {
+    GrpcResponder.forwardCall(
+        environment, observer, responder -> changes.freezeModel(request, responder));
   }
 }

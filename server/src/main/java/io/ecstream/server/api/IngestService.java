@@ -1,6 +1,5 @@
 package io.ecstream.server.api;
 
-import io.ecstream.config.ClusterConfig;
 import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.JobDescription;
@@ -9,7 +8,6 @@ import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.Environment;
-import io.ecstream.server.source.RequestPreparer;
 import io.ecstream.server.source.SourceRole;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -19,24 +17,25 @@ import java.util.concurrent.Semaphore;
 public final class IngestService extends IngestGrpc.IngestImplBase {
   private final Environment environment;
   private final SourceRole source;
-  private final RequestPreparer preparer;
+
   private final Semaphore byteBudget;
 
-  public IngestService(Environment environment, ClusterConfig config, SourceRole source) {
-    this(environment, config, source, new Semaphore(ApiLimits.BUDGET_BYTES));
+  public IngestService(Environment environment, SourceRole source) {
+    this(environment, source, new Semaphore(ApiLimits.BUDGET_BYTES));
   }
 
-  IngestService(
-      Environment environment, ClusterConfig config, SourceRole source, Semaphore byteBudget) {
+  IngestService(Environment environment, SourceRole source, Semaphore byteBudget) {
     this.byteBudget = byteBudget;
     this.environment = environment;
     this.source = source;
-    preparer = new RequestPreparer(config.job());
   }
 
   @Override
   public void getJob(GetJobRequest request, StreamObserver<JobDescription> observer) {
-    new GrpcResponder<>(observer).respond(preparer.getJobDescription());
+    GrpcResponder.forwardCall(
+        environment,
+        observer,
+        responder -> source.getJobDescriber().describeJob(request, responder));
   }
 
   @Override
@@ -51,7 +50,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase {
     return new ProduceRequestObserver(
         environment,
         source,
-        preparer,
+        source.getPreparer(),
         byteBudget,
         (ServerCallStreamObserver<ProduceResponse>) observer);
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Learner;
+import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.payload.MicroBatch;
 import io.ecstream.server.payload.PayloadFormat;
 import io.ecstream.server.payload.Rows;
@@ -26,20 +27,21 @@ import java.util.function.Consumer;
 /** Turns the payloads of a dispatch into manifests and pieces, and sends them. Thread-safe. */
 final class DispatchEncoder {
   private final Network network;
-  private final Learner learner;
+  private final JobCatalog jobs;
 
   private final Consumer<TrainingRun> trainer;
 
   private record LoadedBatch(OrderedBatch entry, Rows rows) {}
 
   /** {@code trainer} gets the labelled rows of dispatches that this node is to train on. */
-  DispatchEncoder(Network network, Learner learner, Consumer<TrainingRun> trainer) {
+  DispatchEncoder(Network network, JobCatalog jobs, Consumer<TrainingRun> trainer) {
     this.network = network;
-    this.learner = learner;
+    this.jobs = jobs;
     this.trainer = trainer;
   }
 
-  void sendDispatch(String sinkId, Dispatch dispatch, Map<Long, ByteString> payloadsByBatch) {
+  void sendDispatch(
+      String sinkId, Dispatch dispatch, Learner learner, Map<Long, ByteString> payloadsByBatch) {
     List<LoadedBatch> batches = new ArrayList<>();
     Manifests.Builder manifests = Manifests.newBuilder().setDispatchId(dispatch.getDispatchId());
     for (OrderedBatch entry : dispatch.getBatchesList()) {
@@ -48,7 +50,9 @@ final class DispatchEncoder {
         manifests.addMissingBatches(entry.getBatch());
         continue;
       }
-      MicroBatch batch = PayloadFormat.readMicroBatch(entry, payload, learner.getFeatureCount());
+      MicroBatch batch =
+          PayloadFormat.readMicroBatch(
+              entry, payload, epoch -> jobs.getMapping(epoch, entry.getJobEpoch()));
       batches.add(new LoadedBatch(entry, batch.rows()));
       Manifest.Builder manifest =
           Manifest.newBuilder().setBatch(entry.getBatch()).setEvents(batch.resultColumns());
@@ -60,16 +64,16 @@ final class DispatchEncoder {
     // The manifests go first, so that the sink computes the updates while the pieces are encoded.
     network.send(sinkId, NodeMessage.newBuilder().setManifests(manifests).build());
     if (dispatch.getTrainer() == Trainer.TRAINER_HOLDER) {
-      createTrainingRuns(sinkId, dispatch, batches).forEach(trainer);
+      createTrainingRuns(sinkId, dispatch, learner, batches).forEach(trainer);
     }
     if (dispatch.getProcessorIdsCount() > 0 && !batches.isEmpty()) {
-      sendPieces(sinkId, dispatch, batches);
+      sendPieces(sinkId, dispatch, learner, batches);
     }
   }
 
   /** A hedge can skip micro-batches, so a dispatch may have several runs. */
   private List<TrainingRun> createTrainingRuns(
-      String sinkId, Dispatch dispatch, List<LoadedBatch> batches) {
+      String sinkId, Dispatch dispatch, Learner learner, List<LoadedBatch> batches) {
     List<TrainingRun> runs = new ArrayList<>();
     for (LoadedBatch batch : batches) {
       long number = batch.entry().getBatch();
@@ -77,12 +81,19 @@ final class DispatchEncoder {
         runs.add(
             new TrainingRun(sinkId, dispatch.getDispatchId(), learner, number, new ArrayList<>()));
       }
-      runs.getLast().rowsByBatch().add(batch.rows().selectLabelledRows().standardizeRows(learner));
+      // The labels of a frozen micro-batch are not in its labelled_count.
+      runs.getLast()
+          .rowsByBatch()
+          .add(
+              batch.entry().getLabelledCount() == 0
+                  ? Rows.createEmpty(learner.getFeatureCount())
+                  : batch.rows().selectLabelledRows().standardizeRows(learner));
     }
     return runs;
   }
 
-  private void sendPieces(String sinkId, Dispatch dispatch, List<LoadedBatch> batches) {
+  private void sendPieces(
+      String sinkId, Dispatch dispatch, Learner learner, List<LoadedBatch> batches) {
     int dataPieceCount = dispatch.getDataPieceCount();
     ErasureCode code =
         ErasureCode.of(dataPieceCount, dispatch.getProcessorIdsCount() - dataPieceCount);
@@ -94,10 +105,10 @@ final class DispatchEncoder {
     for (int pieceIndex = 0; pieceIndex < packedPieceCount; pieceIndex++) {
       int dataIndex = pieceIndex % dataPieceCount;
       List<Piece> dataPieces = piecesByBatch.stream().map(pieces -> pieces.get(dataIndex)).toList();
-      sendToProcessor(sinkId, dispatch, pieceIndex, dataPieces);
+      sendToProcessor(sinkId, dispatch, learner, pieceIndex, dataPieces);
     }
     if (packedPieceCount < code.getPieceCount()) {
-      sendParityPieces(sinkId, dispatch, code, batches);
+      sendParityPieces(sinkId, dispatch, learner, code, batches);
     }
   }
 
@@ -114,7 +125,11 @@ final class DispatchEncoder {
   }
 
   private void sendParityPieces(
-      String sinkId, Dispatch dispatch, ErasureCode code, List<LoadedBatch> batches) {
+      String sinkId,
+      Dispatch dispatch,
+      Learner learner,
+      ErasureCode code,
+      List<LoadedBatch> batches) {
     List<List<ByteBuffer>> parityByBatch = new ArrayList<>();
     for (LoadedBatch batch : batches) {
       parityByBatch.add(code.encodeParity(batch.rows().readStandardizedColumns(learner)));
@@ -129,18 +144,21 @@ final class DispatchEncoder {
                     UnsafeByteOperations.unsafeWrap(parityByBatch.get(index).get(parityIndex)))
                 .build());
       }
-      sendToProcessor(sinkId, dispatch, code.getDataPieceCount() + parityIndex, pieces);
+      sendToProcessor(sinkId, dispatch, learner, code.getDataPieceCount() + parityIndex, pieces);
     }
   }
 
   private void sendToProcessor(
-      String sinkId, Dispatch dispatch, int pieceIndex, List<Piece> pieces) {
+      String sinkId, Dispatch dispatch, Learner learner, int pieceIndex, List<Piece> pieces) {
     Pieces.Builder message =
         Pieces.newBuilder()
             .setSinkId(sinkId)
             .setDispatchId(dispatch.getDispatchId())
             .setPieceIndex(pieceIndex)
             .addAllPieces(pieces);
+    if (pieces.getFirst().hasRows()) {
+      message.setRowParameters(UnsafeByteOperations.unsafeWrap(learner.getRowParameters()));
+    }
     network.send(
         dispatch.getProcessorIds(pieceIndex), NodeMessage.newBuilder().setPieces(message).build());
   }

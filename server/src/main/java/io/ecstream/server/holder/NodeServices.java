@@ -36,7 +36,7 @@ public final class NodeServices {
             environment.getNetwork(),
             environment.getMaxQueueBytes(),
             this::findPreferredHolder);
-    holder = new PayloadHolder(environment, config, replica, storage.payloadLog(), trainer);
+    holder = new PayloadHolder(environment, replica, storage.payloadLog(), trainer);
     peers = new PeerMonitor(environment.getNetwork());
     liveness = new NodeLiveness(environment.getNetwork());
     liveness.replaceNodes(

@@ -2,8 +2,6 @@ package io.ecstream.server.holder;
 
 import static io.ecstream.server.runtime.Timeouts.PAYLOAD_RECLAIM_INTERVAL_NANOS;
 
-import io.ecstream.config.ClusterConfig;
-import io.ecstream.core.model.Learner;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Checksums;
@@ -51,16 +49,13 @@ public final class PayloadHolder {
   private long holderAdditionCount;
 
   public PayloadHolder(
-      Environment environment,
-      ClusterConfig config,
-      MetadataReplica replica,
-      RecordLog log,
-      HandoffTrainer trainer) {
+      Environment environment, MetadataReplica replica, RecordLog log, HandoffTrainer trainer) {
+
     this.environment = environment;
     this.replica = replica;
     repair = new PayloadRepair(environment);
     store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleStoreChange);
-    dispatcher = new Dispatcher(environment, new Learner(config.job()), store, trainer);
+    dispatcher = new Dispatcher(environment, replica, store, trainer);
     outcomeSender = new StoreOutcomeSender(environment);
     unorderedIds = new LinkedHashSet<>(store.getRecordIds());
   }

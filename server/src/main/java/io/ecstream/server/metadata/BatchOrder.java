@@ -1,5 +1,6 @@
 package io.ecstream.server.metadata;
 
+import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.server.wire.AddHolder;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.MetadataLimits;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The total order of micro-batches and model imports, from the cluster's checkpoint on. */
+/** The total order of micro-batches and changes, from the cluster's checkpoint on. */
 public final class BatchOrder {
   /**
    * Every controller, source and sink keeps the retained entries on its heap and in snapshots. The
@@ -88,7 +89,24 @@ public final class BatchOrder {
     return chargedBytes;
   }
 
+  static long countImportBytes(OrderedBatch entry) {
+    return (long) entry.getImportedModel().getSerializedSize() + entry.getRestoredModel().size();
+  }
+
+  /** Appends an entry, which gets its number, offset, job epoch and training state here. */
   OrderedBatch appendBatch(OrderedBatch.Builder builder) {
+    long jobEpoch = batches.isEmpty() ? checkpoint.getJobEpoch() : batches.getLast().getJobEpoch();
+    boolean isFrozen =
+        switch (builder.getChangeKind()) {
+          case CHANGE_KIND_FREEZE -> true;
+          case CHANGE_KIND_UNFREEZE -> false;
+          default -> batches.isEmpty() ? checkpoint.getIsFrozen() : batches.getLast().getIsFrozen();
+        };
+    builder
+        .setJobEpoch(
+            builder.getChangeKind() == ChangeKind.CHANGE_KIND_JOB_UPDATE ? jobEpoch + 1 : jobEpoch)
+        .setIsFrozen(isFrozen)
+        .setLabelledCount(isFrozen ? 0 : builder.getLabelledCount());
     OrderedBatch batch = builder.setBatch(getNextBatch()).setFirstOffset(getNextOffset()).build();
     retainBatch(batch);
     return batch;
@@ -120,17 +138,17 @@ public final class BatchOrder {
     List<OrderedBatch> released = batches.subList(0, Math.toIntExact(releasedCount));
     for (OrderedBatch batch : released) {
       retainedRecords.remove(batch.getRecord().getId());
-      importBytes -= batch.getImportedModel().getSerializedSize();
+      importBytes -= countImportBytes(batch);
       rowRangeCount -= batch.getAcceptedRowsCount();
       chargedBytes -= BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
     }
     released.clear();
-    checkpoint = candidate;
+    checkpoint = candidate.toBuilder().clearChangeModels().build();
   }
 
   private void retainBatch(OrderedBatch batch) {
     batches.add(batch);
-    importBytes += batch.getImportedModel().getSerializedSize();
+    importBytes += countImportBytes(batch);
     rowRangeCount += batch.getAcceptedRowsCount();
     chargedBytes += BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
     if (batch.hasRecord()) {

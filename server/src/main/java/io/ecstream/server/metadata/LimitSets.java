@@ -1,7 +1,9 @@
 package io.ecstream.server.metadata;
 
+import io.ecstream.server.wire.HistoryTier;
 import io.ecstream.server.wire.MetadataLimits;
 import io.grpc.Status;
+import java.time.Duration;
 
 /**
  * The values of {@link MetadataLimits}. Every controller, source and sink keeps the metadata on its
@@ -16,6 +18,8 @@ final class LimitSets {
   private static final int MAX_DELETED_PRODUCERS = 1_000_000;
   private static final int MAX_SUBSCRIPTIONS = 1024;
   private static final long MAX_IMPORT_BYTES = 8 << 20;
+  private static final long MAX_JOB_BYTES = 8 << 20;
+  private static final long MAX_HISTORY_BYTES = 2 << 20;
   private static final int MAX_ROW_RANGES = 250_000;
   private static final int MAX_RESULT_SPANS = 1 << 17;
   private static final long MIN_RESULT_SPAN_BYTES = 64 << 10;
@@ -46,6 +50,10 @@ final class LimitSets {
         .setMaxBatchesAtImport(BatchOrder.MAX_RETAINED_BATCHES)
         .setMaxBacklogBytesAtImport(maxBacklogBytes)
         .setMaxRowRanges(MAX_ROW_RANGES)
+        .setMaxJobBytes(MAX_JOB_BYTES)
+        .setMaxHistoryBytes(MAX_HISTORY_BYTES)
+        .addHistoryTiers(createTier(Duration.ofSeconds(10), Duration.ofHours(1)))
+        .addHistoryTiers(createTier(Duration.ofMinutes(10), Duration.ofDays(7)))
         .setResultSpanBytes(Math.max(MIN_RESULT_SPAN_BYTES, maxBacklogBytes / MAX_RESULT_SPANS))
         .build();
   }
@@ -53,5 +61,12 @@ final class LimitSets {
   /** Clients would retry RESOURCE_EXHAUSTED until their timeout, and report an unknown outcome. */
   static Outcome createRefusal(String description) {
     return new Outcome.Failed(Status.OUT_OF_RANGE.withDescription(description));
+  }
+
+  private static HistoryTier createTier(Duration interval, Duration retention) {
+    return HistoryTier.newBuilder()
+        .setIntervalMillis(interval.toMillis())
+        .setRetentionMillis(retention.toMillis())
+        .build();
   }
 }

@@ -15,7 +15,9 @@ import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.ReadBarrier;
 import io.ecstream.server.wire.WitnessReport;
+import io.grpc.Status;
 import io.micrometer.core.instrument.Gauge;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,6 +41,7 @@ public final class MetadataReplica {
   private final Environment environment;
   private final List<String> controllerIds;
   private final String jobFingerprint;
+  private final JobCatalog jobs;
   private final HistoryGuard historyGuard;
   private final CommitWitness witness;
   private final CommandChannel commandChannel;
@@ -50,7 +53,10 @@ public final class MetadataReplica {
       new PriorityQueue<>(Comparator.comparingLong(MetadataEntries::getAppliedCount));
 
   private final Map<String, Long> repeatCountsByController = new HashMap<>();
-  private MetadataState state = new MetadataState();
+
+  /** Volatile for the threads that use {@link #getJobs}. */
+  private volatile MetadataState state = new MetadataState();
+
   private boolean hasSnapshot;
   private long lastContactNanos;
 
@@ -58,6 +64,7 @@ public final class MetadataReplica {
     this.environment = environment;
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
     jobFingerprint = config.job().computeFingerprint();
+    jobs = new JobCatalog(config.job(), () -> state);
     historyGuard = new HistoryGuard(historyLog);
     witness = new CommitWitness(controllerIds);
     commandChannel = new CommandChannel(environment, config);
@@ -77,6 +84,28 @@ public final class MetadataReplica {
   /** Returns a prefix of the committed history, possibly empty. A snapshot replaces the object. */
   public MetadataState getState() {
     return state;
+  }
+
+  public JobCatalog getJobs() {
+    return jobs;
+  }
+
+  /** Returns whether the configured job is known to be the cluster's job of epoch 0. */
+  public boolean isDefinitionVerified() {
+    return state.isDefined();
+  }
+
+  /** Runs {@code reader} on a state that includes everything committed before this call. */
+  public void readCurrentState(Consumer<Status> failure, Consumer<MetadataState> reader) {
+    submitCommand(
+        Command.newBuilder().setReadBarrier(ReadBarrier.getDefaultInstance()),
+        outcome -> {
+          if (outcome instanceof Outcome.Failed failed) {
+            failure.accept(failed.status());
+          } else {
+            reader.accept(state);
+          }
+        });
   }
 
   /** Returns this process's incarnation, or 0 until its session is open. */

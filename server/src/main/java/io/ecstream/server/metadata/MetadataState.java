@@ -2,7 +2,6 @@ package io.ecstream.server.metadata;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
-import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Protobufs;
@@ -13,18 +12,14 @@ import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OpenSession;
-import io.ecstream.server.wire.OrderedBatch;
-import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.ReportSinkProgress;
-import io.ecstream.server.wire.RowRange;
 import io.ecstream.server.wire.SessionState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * The cluster's metadata, a deterministic function of the committed proposals. Controllers, sources
@@ -43,7 +38,9 @@ public final class MetadataState {
   private final ProducerTable producers;
   private final SubscriptionTable subscriptions;
   private final BatchOrder order;
-  private final ModelImports imports;
+  private final JobTable jobs;
+  private final ModelChanges changes;
+  private final ModelHistory modelHistory;
   private ClusterDefinition definition;
   private long appliedCount;
   private long historyHash;
@@ -58,7 +55,9 @@ public final class MetadataState {
     producers = new ProducerTable(snapshot);
     subscriptions = new SubscriptionTable(snapshot);
     order = new BatchOrder(snapshot);
-    imports = new ModelImports(snapshot, order);
+    jobs = new JobTable(snapshot);
+    changes = new ModelChanges(snapshot, order, jobs);
+    modelHistory = new ModelHistory(snapshot, jobs);
     definition = snapshot.getDefinition();
     appliedCount = snapshot.getAppliedCount();
     historyHash = snapshot.getHistoryHash();
@@ -78,7 +77,9 @@ public final class MetadataState {
     producers.writeSnapshot(snapshot);
     subscriptions.writeSnapshot(snapshot);
     order.writeSnapshot(snapshot);
-    imports.writeSnapshot(snapshot);
+    jobs.writeSnapshot(snapshot);
+    changes.writeSnapshot(snapshot);
+    modelHistory.writeSnapshot(snapshot);
     return snapshot.build();
   }
 
@@ -104,7 +105,7 @@ public final class MetadataState {
     }
     if (isDefined() && !definition.getJobFingerprint().equals(jobFingerprint)) {
       throw new FatalNodeException(
-          "the configured job (fingerprint %s) is not the job that this cluster recorded at its first start (%s); restore that job or start a new cluster"
+          "the configured job (fingerprint %s) is not the job that this cluster recorded at its first start (%s); restore the job in cluster.yaml, then change it with 'ecstream job update'"
               .formatted(jobFingerprint, definition.getJobFingerprint()));
     }
   }
@@ -119,6 +120,18 @@ public final class MetadataState {
 
   public BatchOrder getOrder() {
     return order;
+  }
+
+  public ModelChanges getChanges() {
+    return changes;
+  }
+
+  public ModelHistory getModelHistory() {
+    return modelHistory;
+  }
+
+  JobTable getJobs() {
+    return jobs;
   }
 
   public SessionState getSession(String nodeId) {
@@ -165,7 +178,7 @@ public final class MetadataState {
     return new AppliedProposal(nodeId, list.getIncarnation(), outcomes);
   }
 
-  private boolean isDefined() {
+  boolean isDefined() {
     return definition.getFormatVersion() != 0;
   }
 
@@ -220,8 +233,13 @@ public final class MetadataState {
               command.getCreateSubscription(), limits.getMaxSubscriptions());
       case DELETE_SUBSCRIPTION ->
           subscriptions.deleteSubscription(command.getDeleteSubscription().getName());
-      case IMPORT_MODEL -> imports.importModel(command.getImportModel(), getBacklogBytes(), limits);
-      case REPORT_SINK_PROGRESS -> recordSinkProgress(nodeId, command.getReportSinkProgress());
+      case IMPORT_MODEL ->
+          changes.changeModel(
+              ModelChanges.convertImport(command.getImportModel()), getBacklogBytes(), limits);
+      case CHANGE_MODEL -> changes.changeModel(command.getChangeModel(), getBacklogBytes(), limits);
+      case SAVE_EXPORT -> modelHistory.saveExport(command.getSaveExport(), limits);
+      case REPORT_SINK_PROGRESS ->
+          recordSinkProgress(nodeId, command.getReportSinkProgress(), limits);
       case ADD_HOLDER -> order.addHolder(nodeId, command.getAddHolder());
       case READ_BARRIER -> Outcome.APPLIED;
       case KIND_NOT_SET ->
@@ -230,53 +248,20 @@ public final class MetadataState {
     };
   }
 
-  /** Accepts or rejects each range by itself, and orders the accepted rows as one micro-batch. */
   private Outcome commitRecord(String sourceId, CommitRecord command, MetadataLimits limits) {
     long nextRecordIndex = command.getRecord().getId().getIndex() + 1;
     sessions.put(
         sourceId, getSession(sourceId).toBuilder().setNextRecordIndex(nextRecordIndex).build());
 
-    OrderedBatch.Builder batch = OrderedBatch.newBuilder().setRecord(command.getRecord());
-    List<ProduceResponse> responses = new ArrayList<>(command.getRangesCount());
-    long resultBytes = 0;
-    int firstRow = 0;
-    for (ProducerRange range : command.getRangesList()) {
-      Optional<ProduceResponse> rejection = producers.findRejection(range, limits);
-      long charge =
-          BacklogCharge.computeBatchCharge(
-              command.getRecord().getPayloadBytes(), resultBytes + range.getResultBytes());
-      if (rejection.isPresent()) {
-        responses.add(rejection.get());
-      } else if (getBacklogBytes() + charge > command.getMaxBacklogBytes()) {
-        responses.add(ProducerTable.createRefusal(range, "backlog.max_bytes is reached"));
-      } else if (order.isFull(limits)) {
-        responses.add(
-            ProducerTable.createRefusal(
-                range,
-                order.getRetainedCount()
-                    + " micro-batches are retained; check that the processors and both sinks are running"));
-      } else {
-        responses.add(producers.acceptRange(range));
-        resultBytes += range.getResultBytes();
-        batch
-            .setEventCount(batch.getEventCount() + range.getEventCount())
-            .setLabelledCount(batch.getLabelledCount() + range.getLabelledCount())
-            .addAcceptedRows(
-                RowRange.newBuilder().setFirstRow(firstRow).setRowCount(range.getEventCount()));
-      }
-      firstRow += range.getEventCount();
-    }
-    if (batch.getEventCount() > 0) {
-      order.appendBatch(batch.getEventCount() == firstRow ? batch.clearAcceptedRows() : batch);
-      subscriptions.addResults(batch.getEventCount(), resultBytes, limits.getResultSpanBytes());
-    }
-    return new Outcome.RangeResponses(responses);
+    return RecordCommit.orderRanges(this, command, limits);
   }
 
-  private Outcome recordSinkProgress(String sinkId, ReportSinkProgress report) {
+  private Outcome recordSinkProgress(
+      String sinkId, ReportSinkProgress report, MetadataLimits limits) {
     sessions.put(
         sinkId, getSession(sinkId).toBuilder().setSyncedOffset(report.getSyncedOffset()).build());
     if (areResultsSafe(report.getCheckpoint().getNextOffset())) {
+      modelHistory.recordCheckpoint(order.getCheckpoint(), report.getCheckpoint(), limits);
       order.advanceCheckpoint(report.getCheckpoint());
     }
     return Outcome.APPLIED;

@@ -53,6 +53,7 @@ final class NodeAssembly {
   }
 
   private void startController() {
+    JobUpdateWarmUp.warmUpJobUpdates();
     process.startRole(
         new ControllerRole(environment, config, RatisConsensus.create(environment, config)));
   }
@@ -60,7 +61,7 @@ final class NodeAssembly {
   private void startSource(Path configFile) {
     NodeStorage storage = openStorageDuring(this::warmUpEncoder);
     SourceRole source = new SourceRole(environment, config, storage);
-    startApi(List.of(new IngestService(environment, config, source)));
+    startApi(List.of(new IngestService(environment, source)));
     process.startRole(source);
     // A source only needs the connections: each dispatch names its processors.
     process.watchProcessors(configFile, _ -> {});
@@ -69,7 +70,7 @@ final class NodeAssembly {
   private void startProcessor() {
     KernelWarmUp.warmUpProcessor(config.job(), getCode());
     ProcessorWarmUp.warmUpMessagePath(config, process.getExecutors());
-    process.startRole(new ProcessorRole(environment, config));
+    process.startRole(new ProcessorRole(environment));
   }
 
   private void startSink(Path configFile) {
@@ -91,6 +92,7 @@ final class NodeAssembly {
     FileDisk disk = new FileDisk(node.dataDirectory());
     NodeStorage storage = NodeStorage.open(environment, disk);
     DiskWatcher.startWatching(disk);
+    JobUpdateWarmUp.warmUpJobUpdates();
     warmUpCompletion.join();
     return storage;
   }

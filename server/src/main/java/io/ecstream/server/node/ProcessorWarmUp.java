@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.processor.ProcessorRole;
@@ -35,19 +36,20 @@ final class ProcessorWarmUp implements Network {
   private final InMemoryConnection connection;
   private final Role role;
 
-  private ProcessorWarmUp(ClusterConfig config, NodeExecutors executors) {
+  private ProcessorWarmUp(NodeExecutors executors) {
     role =
         new ProcessorRole(
-            new ProcessEnvironment(NODE_ID, executors, this, new SimpleMeterRegistry()), config);
+            new ProcessEnvironment(NODE_ID, executors, this, new SimpleMeterRegistry()));
     connection = new InMemoryConnection(message -> role.handleMessage(NODE_ID, message));
   }
 
   static void warmUpMessagePath(ClusterConfig config, NodeExecutors executors) {
-    ProcessorWarmUp warmUp = new ProcessorWarmUp(config, executors);
+    ProcessorWarmUp warmUp = new ProcessorWarmUp(executors);
     int featureCount = config.job().getFeatureCount();
     PackedRows rows = createRows(config.job());
+    ByteString rowParameters = ByteString.copyFrom(new Learner(config.job()).getRowParameters());
     for (int round = 0; round < ROUND_COUNT; round++) {
-      warmUp.send(NODE_ID, createPieces(round, rows));
+      warmUp.send(NODE_ID, createPieces(round, rows, rowParameters));
       warmUp.send(NODE_ID, createModelVersions(round, featureCount));
       warmUp.connection.deliverMessages();
       warmUp.role.poll();
@@ -82,11 +84,12 @@ final class ProcessorWarmUp implements Network {
         .packRows();
   }
 
-  private static NodeMessage createPieces(int batch, PackedRows rows) {
+  private static NodeMessage createPieces(int batch, PackedRows rows, ByteString rowParameters) {
     return NodeMessage.newBuilder()
         .setPieces(
             Pieces.newBuilder()
                 .setSinkId(NODE_ID)
+                .setRowParameters(rowParameters)
                 .setDispatchId(batch)
                 .addPieces(Piece.newBuilder().setBatch(batch).setRows(rows)))
         .build();

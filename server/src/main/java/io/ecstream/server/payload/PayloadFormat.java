@@ -1,6 +1,8 @@
 package io.ecstream.server.payload;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.EventColumns;
@@ -9,6 +11,10 @@ import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Payload;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * The value of a payload record. Version 2 is a serialized {@link Payload}, with raw features.
@@ -23,17 +29,22 @@ public final class PayloadFormat {
   /**
    * Returns the payload of one request. Payloads concatenate to the payload of all their events.
    */
-  public static ByteString writePayload(PackedEvents events) {
+  public static ByteString writePayload(PackedEvents events, long jobEpoch) {
     return Payload.newBuilder()
         .setFormatVersion(VERSION)
+        .addJobEpochs(jobEpoch)
         .addSegments(events)
         .build()
         .toByteString();
   }
 
-  /** Returns the rows of {@code payloadBytes} that {@code entry} has accepted. */
+  /**
+   * Returns the rows of {@code payloadBytes} that {@code entry} has accepted.
+   *
+   * @param mappings gives the mapping from a job epoch to that of {@code entry}
+   */
   public static MicroBatch readMicroBatch(
-      OrderedBatch entry, ByteString payloadBytes, int featureCount) {
+      OrderedBatch entry, ByteString payloadBytes, LongFunction<FeatureMapping> mappings) {
     Payload payload = Protobufs.parseMessage(Payload.parser(), payloadBytes);
     if (payload.getFormatVersion() == 0) {
       EventColumns events = Protobufs.parseMessage(EventColumns.parser(), payloadBytes);
@@ -44,14 +55,17 @@ public final class PayloadFormat {
           "the payload of micro-batch %d has format version %d, but this release reads up to %d; run a newer release"
               .formatted(entry.getBatch(), payload.getFormatVersion(), VERSION));
     }
-    if (payload.getSegmentsCount() == 1 && entry.getAcceptedRowsCount() == 0) {
-      return MicroBatch.fromPacked(payload.getSegments(0), featureCount);
+    List<EventColumns> segments = new ArrayList<>();
+    for (int index = 0; index < payload.getSegmentsCount(); index++) {
+      FeatureMapping mapping = mappings.apply(payload.getJobEpochs(index));
+      if (payload.getSegmentsCount() == 1
+          && entry.getAcceptedRowsCount() == 0
+          && mapping.isIdentity()) {
+        return MicroBatch.fromPacked(payload.getSegments(0), mapping.getSourceCount());
+      }
+      segments.add(unpackSegment(payload.getSegments(index), mapping));
     }
-    EventColumns events =
-        Columns.concatenateEvents(
-            payload.getSegmentsList().stream()
-                .map(segment -> EventPacker.unpackEvents(segment, featureCount, Integer.MAX_VALUE))
-                .toList());
+    EventColumns events = Columns.concatenateEvents(segments);
     return MicroBatch.fromColumns(selectAcceptedEvents(entry, events), false);
   }
 
@@ -63,5 +77,15 @@ public final class PayloadFormat {
         entry.getAcceptedRowsList().stream()
             .map(rows -> Columns.sliceEvents(events, rows.getFirstRow(), rows.getRowCount()))
             .toList());
+  }
+
+  private static EventColumns unpackSegment(PackedEvents segment, FeatureMapping mapping) {
+    EventColumns events =
+        EventPacker.unpackEvents(segment, mapping.getSourceCount(), Integer.MAX_VALUE);
+    if (mapping.isIdentity()) {
+      return events;
+    }
+    ByteBuffer features = mapping.mapRows(events.getFeatures().asReadOnlyByteBuffer());
+    return events.toBuilder().setFeatures(UnsafeByteOperations.unsafeWrap(features)).build();
   }
 }

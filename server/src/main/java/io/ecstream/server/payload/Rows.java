@@ -34,6 +34,10 @@ public record Rows(
     ByteString labels,
     ByteString sampleWeights) {
 
+  public static Rows createEmpty(int featureCount) {
+    return new Rows(0, featureCount, ByteString.EMPTY, true, ByteString.EMPTY, ByteString.EMPTY);
+  }
+
   public static Rows unpackRows(PackedRows packed, int featureCount) {
     int rowCount = packed.getRowCount();
     return new Rows(

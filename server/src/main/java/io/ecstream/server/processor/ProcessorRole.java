@@ -3,8 +3,8 @@ package io.ecstream.server.processor;
 import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROCESSOR_POLL_INTERVAL_NANOS;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.numeric.LittleEndian;
@@ -53,14 +53,14 @@ public final class ProcessorRole implements Role {
   }
 
   private final Environment environment;
-  private final Learner learner;
+  private final LearnerCache learners = new LearnerCache();
   private final LinkedHashMap<DispatchKey, WaitingDispatch> dispatches = new LinkedHashMap<>();
   private final Counter pieceCounter;
   private long waitingBytes;
 
-  public ProcessorRole(Environment environment, ClusterConfig config) {
+  public ProcessorRole(Environment environment) {
     this.environment = environment;
-    learner = new Learner(config.job());
+
     pieceCounter = environment.getMeterRegistry().counter("ecstream.processor.pieces");
   }
 
@@ -123,7 +123,7 @@ public final class ProcessorRole implements Role {
       for (Piece piece : pieces.getPiecesList()) {
         double[] coefficients = dispatch.coefficientsByBatch.remove(piece.getBatch());
         if (coefficients != null) {
-          replies.addReplies(computeReply(piece, coefficients));
+          replies.addReplies(computeReply(piece, pieces.getRowParameters(), coefficients));
         }
       }
       environment
@@ -139,7 +139,7 @@ public final class ProcessorRole implements Role {
     evictDispatches();
   }
 
-  private PieceReply computeReply(Piece piece, double[] coefficients) {
+  private PieceReply computeReply(Piece piece, ByteString rowParameters, double[] coefficients) {
     PieceReply.Builder reply = PieceReply.newBuilder().setBatch(piece.getBatch());
     ByteBuffer products;
     if (piece.hasParity()) {
@@ -147,6 +147,7 @@ public final class ProcessorRole implements Role {
           PieceProducts.computeParityProducts(
               piece.getParity().asReadOnlyByteBuffer(), coefficients);
     } else {
+      Learner learner = learners.getLearner(rowParameters);
       Rows rows = Rows.unpackRows(piece.getRows(), learner.getFeatureCount());
       products =
           PieceProducts.computeDataProducts(rows.readStandardizedColumns(learner), coefficients);

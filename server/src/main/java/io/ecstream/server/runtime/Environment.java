@@ -15,6 +15,9 @@ public interface Environment {
   /** Returns monotonic time. Thread-safe. */
   long getNanoTime();
 
+  /** Returns wall-clock time, which can step. Use it only for times that users read. */
+  long getUnixTimeMillis();
+
   /** Returns a generator for use on the role thread. */
   RandomGenerator getRandom();
 

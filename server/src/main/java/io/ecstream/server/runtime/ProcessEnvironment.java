@@ -29,6 +29,11 @@ public final class ProcessEnvironment implements Environment {
   }
 
   @Override
+  public long getUnixTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public long getNanoTime() {
     return System.nanoTime();
   }

@@ -1,6 +1,7 @@
 package io.ecstream.server.runtime;
 
 import io.grpc.Status;
+import java.util.function.Function;
 
 /** Ends a client's unary call. Exactly one method is called, on the role thread. */
 public interface Responder<T> {
@@ -17,5 +18,21 @@ public interface Responder<T> {
       fail(Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
       return false;
     }
+  }
+
+  /** Returns a responder that ends this call with the converted response. */
+  default <S> Responder<S> convertResponse(Function<S, T> conversion) {
+    Responder<T> target = this;
+    return new Responder<>() {
+      @Override
+      public void respond(S response) {
+        target.respond(conversion.apply(response));
+      }
+
+      @Override
+      public void fail(Status status) {
+        target.fail(status);
+      }
+    };
   }
 }

@@ -65,7 +65,7 @@ final class AttemptSender {
   }
 
   /**
-   * Dispatches the tasks in runs that share a holder.
+   * Dispatches the tasks in runs that share a holder and a job.
    *
    * @return how many were dispatched before too few processors were available
    */
@@ -79,6 +79,7 @@ final class AttemptSender {
         long nextBytes = tasks.get(end).memoryBytes;
         if (runBytes + nextBytes
                 > Math.min(MAX_RUN_BYTES, MAX_RUN_BYTES_PER_PROCESSOR * dataPieceCount)
+            || tasks.get(end).entry.getJobEpoch() != tasks.get(start).entry.getJobEpoch()
             || !selectHolder(tasks.get(end), nowNanos).equals(holderId)) {
           break;
         }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * One entry of the order on its way to results. Pieces are a deterministic function of the
  * micro-batch, so the replies of different attempts combine.
  *
- * <p>The predictions pass through each {@link Stage} once, in order; a model import starts at the
- * last. Independently, the {@link UpdateChain} sets the scoring model and then the next model.
+ * <p>The predictions pass through each {@link Stage} once, in order; a change starts at the last.
+ * Independently, the {@link UpdateChain} sets the scoring model and then the next model.
  */
 final class BatchTask {
   enum Stage {
@@ -139,7 +139,10 @@ final class BatchTask {
   }
 
   boolean isUpdate() {
-    return entry.getLabelledCount() > 0 || !entry.hasRecord();
+    return switch (entry.getChangeKind()) {
+      case CHANGE_KIND_FREEZE, CHANGE_KIND_UNFREEZE -> false;
+      default -> entry.getLabelledCount() > 0 || !entry.hasRecord();
+    };
   }
 
   /**

@@ -1,12 +1,10 @@
 package io.ecstream.server.scoring;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.server.wire.Checkpoint;
-import io.ecstream.server.wire.OrderedBatch;
 
-/** Converts models from and to checkpoints. */
+/** Reads the model of a checkpoint. */
 public final class ModelCodec {
   private ModelCodec() {}
 
@@ -14,13 +12,5 @@ public final class ModelCodec {
     return checkpoint.getModel().isEmpty()
         ? learner.createInitialModel()
         : Model.fromBytes(checkpoint.getModel().asReadOnlyByteBuffer());
-  }
-
-  static Checkpoint createCheckpointAfter(OrderedBatch entry, Model nextModel) {
-    return Checkpoint.newBuilder()
-        .setNextBatch(entry.getBatch() + 1)
-        .setNextOffset(entry.getFirstOffset() + entry.getEventCount())
-        .setModel(UnsafeByteOperations.unsafeWrap(nextModel.toBytes()))
-        .build();
   }
 }

@@ -7,6 +7,7 @@ import io.ecstream.core.plan.Plan;
 import io.ecstream.core.plan.PlanSelector;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.wire.Checkpoint;
@@ -42,7 +43,8 @@ public final class ScoringPipeline {
 
   private final Environment environment;
   private final ErasureCode code;
-  private final Learner learner;
+  private final JobCatalog jobs;
+  private final CheckpointTracker checkpoints;
   private final ScoringMetrics metrics;
   private final PlanSelector planSelector;
   private final AttemptSender sender;
@@ -62,10 +64,13 @@ public final class ScoringPipeline {
       Environment environment,
       ClusterConfig config,
       PeerMonitor peers,
-      Learner learner,
+      JobCatalog jobs,
       Checkpoint start) {
     this.environment = environment;
-    this.learner = learner;
+    this.jobs = jobs;
+    checkpoints = new CheckpointTracker(environment, start);
+    // The initial model and the loss are those of the first job.
+    Learner learner = jobs.getLearner(0);
     int dataPieceCount = config.dataPieceCount();
     code = ErasureCode.of(dataPieceCount, config.parityPieceCount());
     metrics = ScoringMetrics.register(environment.getMeterRegistry());
@@ -76,7 +81,7 @@ public final class ScoringPipeline {
     hedgeControl = new HedgeControl(config, peers, sender, metrics, environment.getNanoTime());
     chain =
         new UpdateChain(
-            learner,
+            jobs::getLearner,
             ModelCodec.readModel(start, learner),
             dataPieceCount,
             metrics,
@@ -116,7 +121,7 @@ public final class ScoringPipeline {
     }
     dispatchNewTasks(nowNanos);
     chain.advanceChain();
-    Optional<ResultShipment> finished = takeFinishedResults(nowNanos);
+    Optional<ResultShipment> finished = takeFinishedResults(order, nowNanos);
     hedgeControl.checkTasks(window.sequencedValues(), nowNanos);
     BatchTask blockedTask = chain.findBlockedTask();
     if (blockedTask != null) {
@@ -183,12 +188,13 @@ public final class ScoringPipeline {
     while (nextBatch < order.getNextBatch()
         && window.size() < Math.min(maxWindowBatches, hedgeControl.getBatchLimit())
         && windowBytes < maxWindowBytes) {
-      BatchTask task =
-          new BatchTask(order.getBatch(nextBatch), learner.getFeatureCount(), code.getPieceCount());
+      OrderedBatch entry = order.getBatch(nextBatch);
+      int featureCount = jobs.getLearner(entry.getJobEpoch()).getFeatureCount();
+      BatchTask task = new BatchTask(entry, featureCount, code.getPieceCount());
       window.put(nextBatch++, task);
       windowBytes += task.memoryBytes;
       chain.submitTask(task);
-      OrderedBatch entry = task.entry;
+
       if (entry.getLabelledCount() > 0) {
         long payloadBytes = entry.getRecord().getPayloadBytes();
         planSelector.recordUpdate(
@@ -222,12 +228,13 @@ public final class ScoringPipeline {
     }
   }
 
-  private Optional<ResultShipment> takeFinishedResults(long nowNanos) {
+  private Optional<ResultShipment> takeFinishedResults(BatchOrder order, long nowNanos) {
     ResultShipment.Builder shipment = ResultShipment.newBuilder();
     BatchTask lastTask = null;
     while (!window.isEmpty() && window.firstEntry().getValue().isFinished()) {
       lastTask = window.pollFirstEntry().getValue();
       windowBytes -= lastTask.memoryBytes;
+      checkpoints.recordFinishedTask(lastTask);
       hedgeControl.recordFinishedBatch(nowNanos);
       ResultBatch results = lastTask.findResults();
       if (results != null) {
@@ -237,8 +244,7 @@ public final class ScoringPipeline {
     if (lastTask == null) {
       return Optional.empty();
     }
-    Checkpoint checkpoint =
-        ModelCodec.createCheckpointAfter(lastTask.entry, lastTask.getNextModel());
+    Checkpoint checkpoint = checkpoints.createCheckpoint(order.getCheckpoint());
     return Optional.of(shipment.setCheckpoint(checkpoint).build());
   }
 }

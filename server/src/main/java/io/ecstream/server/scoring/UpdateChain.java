@@ -5,6 +5,7 @@ import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.protocol.CoefficientArrays;
+import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * is immutable, so a task's predictions delay nothing once it has one.
  */
 final class UpdateChain {
-  private final Learner learner;
+  private final LongFunction<Learner> learnersByEpoch;
   private final int dataPieceCount;
   private final ScoringMetrics metrics;
   private final Consumer<BatchTask> scoringModelListener;
@@ -32,12 +34,12 @@ final class UpdateChain {
   private int pendingUpdateCount;
 
   UpdateChain(
-      Learner learner,
+      LongFunction<Learner> learnersByEpoch,
       Model model,
       int dataPieceCount,
       ScoringMetrics metrics,
       Consumer<BatchTask> scoringModelListener) {
-    this.learner = learner;
+    this.learnersByEpoch = learnersByEpoch;
     this.model = model;
     this.dataPieceCount = dataPieceCount;
     this.metrics = metrics;
@@ -79,6 +81,16 @@ final class UpdateChain {
   }
 
   private @Nullable Model tryComputeUpdate(BatchTask task) {
+    long jobEpoch = task.entry.getJobEpoch();
+    Learner learner = learnersByEpoch.apply(jobEpoch);
+    if (task.entry.getChangeKind() == ChangeKind.CHANGE_KIND_JOB_UPDATE) {
+      return learner.convertModel(
+          model, learnersByEpoch.apply(jobEpoch - 1).getJob(), model.getVersion() + 1);
+    }
+    if (!task.entry.getRestoredModel().isEmpty()) {
+      return Model.fromBytes(task.entry.getRestoredModel().asReadOnlyByteBuffer())
+          .withVersion(model.getVersion() + 1);
+    }
     if (task.entry.hasImportedModel()) {
       return learner.importCoefficients(
           model, CoefficientArrays.toArray(task.entry.getImportedModel()));

@@ -5,8 +5,8 @@ import static io.ecstream.server.runtime.Timeouts.SINK_STALL_TIMEOUT_NANOS;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.core.model.Learner;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.results.ResultChecksums;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
@@ -34,7 +34,7 @@ final class ScoringDriver {
   private final Environment environment;
   private ClusterConfig config;
   private final PeerMonitor peers;
-  private final Learner learner;
+  private final JobCatalog jobs;
   private final ResultStore store;
   private final String peerId;
   private final DriverSelection selection;
@@ -53,13 +53,13 @@ final class ScoringDriver {
       Environment environment,
       ClusterConfig config,
       PeerMonitor peers,
-      Learner learner,
+      JobCatalog jobs,
       ResultStore store,
       String peerId) {
     this.environment = environment;
     this.config = config;
     this.peers = peers;
-    this.learner = learner;
+    this.jobs = jobs;
     this.store = store;
     this.peerId = peerId;
     selection =
@@ -160,7 +160,7 @@ final class ScoringDriver {
   }
 
   private ScoringPipeline createPipeline() {
-    return new ScoringPipeline(environment, config, peers, learner, checkpoint);
+    return new ScoringPipeline(environment, config, peers, jobs, checkpoint);
   }
 
   private void emitResults(ResultShipment shipment, long nowNanos) {

@@ -1,17 +1,11 @@
 package io.ecstream.server.sink;
 
 import io.ecstream.config.Names;
-import io.ecstream.core.model.Learner;
-import io.ecstream.core.model.Model;
-import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteProducerRequest;
 import io.ecstream.protocol.v1.DeleteProducerResponse;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
-import io.ecstream.protocol.v1.ExportModelResponse;
-import io.ecstream.protocol.v1.ImportModelRequest;
-import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.protocol.v1.ListProducersRequest;
 import io.ecstream.protocol.v1.ListProducersResponse;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
@@ -26,30 +20,20 @@ import io.ecstream.server.metadata.SubscriptionTable;
 import io.ecstream.server.results.ResultServer;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.ResponseStream;
-import io.ecstream.server.scoring.ModelCodec;
-import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Command;
-import io.ecstream.server.wire.ReadBarrier;
 import io.grpc.Status;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 
-/** The calls of the Results and Admin services. Every method runs on the role thread. */
+/** The calls about subscriptions and producer ids. Every method runs on the role thread. */
 public final class SinkRequests {
-  private static final int MAX_WAITING_EXPORTS = 256;
-
-  private record WaitingExport(long nextBatch, Responder<ExportModelResponse> responder) {}
 
   private final MetadataReplica replica;
-  private final Learner learner;
-  private final ResultServer resultServer;
-  private final Deque<WaitingExport> waitingExports = new ArrayDeque<>();
 
-  SinkRequests(MetadataReplica replica, Learner learner, ResultServer resultServer) {
+  private final ResultServer resultServer;
+
+  SinkRequests(MetadataReplica replica, ResultServer resultServer) {
     this.replica = replica;
-    this.learner = learner;
+
     this.resultServer = resultServer;
   }
 
@@ -65,7 +49,7 @@ public final class SinkRequests {
       resultServer.addFeed(request, request.getFirstOffset(), stream);
       return;
     }
-    readCurrentState(
+    replica.readCurrentState(
         stream::close,
         state -> {
           Status status = validateSubscribe(request);
@@ -88,7 +72,7 @@ public final class SinkRequests {
   }
 
   public void listSubscriptions(Responder<ListSubscriptionsResponse> responder) {
-    readCurrentState(
+    replica.readCurrentState(
         responder::fail,
         state ->
             responder.respond(
@@ -123,7 +107,7 @@ public final class SinkRequests {
           validateOptionalName("prefix", request.getPrefix());
           validateOptionalName("after_id", request.getAfterId());
         })) {
-      readCurrentState(
+      replica.readCurrentState(
           responder::fail,
           state -> responder.respond(state.getProducers().getRegistry().listProducers(request)));
     }
@@ -131,7 +115,7 @@ public final class SinkRequests {
 
   public void describeProducer(String producerId, Responder<ProducerDescription> responder) {
     if (responder.validateRequest(() -> Names.validateName("producer_id", producerId))) {
-      readCurrentState(
+      replica.readCurrentState(
           responder::fail,
           state ->
               responder.respond(state.getProducers().getRegistry().describeProducer(producerId)));
@@ -147,54 +131,10 @@ public final class SinkRequests {
     }
   }
 
-  public void importModel(ImportModelRequest request, Responder<ImportModelResponse> responder) {
-    if (responder.validateRequest(() -> validateImport(request))) {
-      submitCommand(
-          Command.newBuilder().setImportModel(request), ImportModelResponse.class, responder);
-    }
-  }
-
-  public void exportModel(Responder<ExportModelResponse> responder) {
-    readCurrentState(
-        responder::fail,
-        state -> {
-          waitingExports.addLast(new WaitingExport(state.getOrder().getNextBatch(), responder));
-          if (waitingExports.size() > MAX_WAITING_EXPORTS) {
-            waitingExports
-                .removeFirst()
-                .responder()
-                .fail(Status.UNAVAILABLE.withDescription("scoring is behind the committed order"));
-          }
-        });
-  }
-
-  void answerExports(Checkpoint checkpoint) {
-    while (!waitingExports.isEmpty()
-        && waitingExports.getFirst().nextBatch() <= checkpoint.getNextBatch()) {
-      Model model = ModelCodec.readModel(checkpoint, learner);
-      waitingExports
-          .removeFirst()
-          .responder()
-          .respond(
-              ExportModelResponse.newBuilder()
-                  .setCoefficients(CoefficientArrays.toMessage(model.getCoefficients()))
-                  .setModelVersion(model.getVersion())
-                  .setNextBatch(checkpoint.getNextBatch())
-                  .build());
-    }
-  }
-
   private static void validateOptionalName(String field, String name) {
     if (!name.isEmpty()) {
       Names.validateName(field, name);
     }
-  }
-
-  private void validateImport(ImportModelRequest request) {
-    if (request.getImportToken() == 0) {
-      throw new IllegalArgumentException("import_token is 0; it must be random and nonzero");
-    }
-    learner.validateCoefficients(CoefficientArrays.toArray(request.getCoefficients()));
   }
 
   private Status validateSubscribe(SubscribeRequest request) {
@@ -215,18 +155,5 @@ public final class SinkRequests {
       Command.Builder command, Class<T> responseType, Responder<T> responder) {
     replica.submitCommand(
         command, outcome -> Outcome.completeCall(outcome, responseType, responder));
-  }
-
-  /** Runs {@code reader} on a state that includes everything committed before this call. */
-  private void readCurrentState(Consumer<Status> failure, Consumer<MetadataState> reader) {
-    replica.submitCommand(
-        Command.newBuilder().setReadBarrier(ReadBarrier.getDefaultInstance()),
-        outcome -> {
-          if (outcome instanceof Outcome.Failed failed) {
-            failure.accept(failed.status());
-          } else {
-            reader.accept(replica.getState());
-          }
-        });
   }
 }

@@ -6,9 +6,11 @@ import static io.ecstream.server.runtime.Timeouts.RESULT_WRITE_DELAY_NANOS;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.admin.ChangeRequests;
+import io.ecstream.server.admin.HistoryRequests;
 import io.ecstream.server.holder.NodeServices;
+import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.results.ResultChecksums;
 import io.ecstream.server.results.ResultServer;
@@ -29,13 +31,15 @@ public final class SinkRole implements Role {
 
   private final Environment environment;
   private final String peerId;
-  private final Learner learner;
+  private final JobCatalog jobs;
   private final NodeServices services;
   private final ResultStore store;
   private final ResultServer resultServer;
   private final ScoringDriver driver;
   private final CheckpointReporter reporter;
   private final SinkRequests requests;
+  private final HistoryRequests historyRequests;
+  private final ChangeRequests changeRequests;
 
   public SinkRole(Environment environment, ClusterConfig config, NodeStorage storage) {
     this.environment = environment;
@@ -44,21 +48,32 @@ public final class SinkRole implements Role {
             .filter(sinkId -> !sinkId.equals(environment.getNodeId()))
             .findFirst()
             .orElseThrow();
-    learner = new Learner(config.job());
+
     services = new NodeServices(environment, config, storage);
+    jobs = services.getReplica().getJobs();
     store =
         new ResultStore(
             storage.resultLog(), environment.getMaxQueueBytes(), RESULT_WRITE_DELAY_NANOS);
     resultServer =
         new ResultServer(
             environment, services.getReplica(), store, peerId, config.getNodeIds(NodeRole.SOURCE));
-    driver = new ScoringDriver(environment, config, services.getPeers(), learner, store, peerId);
+    driver = new ScoringDriver(environment, config, services.getPeers(), jobs, store, peerId);
     reporter = new CheckpointReporter(environment.getNodeId(), services.getReplica());
-    requests = new SinkRequests(services.getReplica(), learner, resultServer);
+    requests = new SinkRequests(services.getReplica(), resultServer);
+    historyRequests = new HistoryRequests(services.getReplica());
+    changeRequests = new ChangeRequests(environment, services.getReplica(), historyRequests);
   }
 
   public SinkRequests getRequests() {
     return requests;
+  }
+
+  public HistoryRequests getHistoryRequests() {
+    return historyRequests;
+  }
+
+  public ChangeRequests getChangeRequests() {
+    return changeRequests;
   }
 
   public MetadataState getMetadata() {
@@ -71,7 +86,7 @@ public final class SinkRole implements Role {
   }
 
   public long getModelVersion() {
-    return ModelCodec.readModel(driver.getCheckpoint(), learner).getVersion();
+    return ModelCodec.readModel(driver.getCheckpoint(), jobs.getLearner(0)).getVersion();
   }
 
   public boolean isSessionOpen() {
@@ -125,7 +140,7 @@ public final class SinkRole implements Role {
       driver.poll(state.getOrder(), nowNanos);
       Checkpoint checkpoint = driver.getCheckpoint();
       resultServer.pollFeeds(canProduceResults(), checkpoint.getNextOffset(), nowNanos);
-      requests.answerExports(checkpoint);
+      historyRequests.poll(checkpoint);
       resultServer.repairGaps(driver.getComputedOffset(), nowNanos);
       reporter.poll(checkpoint, store, nowNanos);
     }

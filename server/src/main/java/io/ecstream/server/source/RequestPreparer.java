@@ -1,19 +1,22 @@
 package io.ecstream.server.source;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
-import io.ecstream.config.JobDescriptions;
 import io.ecstream.config.Names;
-import io.ecstream.core.model.Job;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.Cursors;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.EventValidator;
+import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ProduceRequest;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.payload.PayloadFormat;
 import io.ecstream.server.wire.ProducerRange;
 
@@ -23,12 +26,16 @@ public final class RequestPreparer {
   /** Stream length, event id, label and prediction. */
   private static final int RESULT_BYTES_PER_EVENT = 2 + 8 + 8 + 8;
 
-  private final JobDescription description;
-  private final EventValidator validator;
+  private static final int MAX_CACHED_VALIDATORS = 64;
 
-  public RequestPreparer(Job job) {
-    description = JobDescriptions.describeJob(job);
-    validator = new EventValidator(description);
+  private record ValidatorKey(long featuresEpoch, long latestEpoch) {}
+
+  private final JobCatalog jobs;
+  private final Cache<ValidatorKey, RequestValidators> validatorCache =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_VALIDATORS).build();
+
+  RequestPreparer(JobCatalog jobs) {
+    this.jobs = jobs;
   }
 
   static void validateOpenRequest(OpenProducerRequest request) {
@@ -39,14 +46,10 @@ public final class RequestPreparer {
     Cursors.validateCursor(request.getCursorUpdate().getCursor());
   }
 
-  public JobDescription getJobDescription() {
-    return description;
-  }
-
   /**
    * Validates the request, and packs its events if the producer has not.
    *
-   * @throws IllegalArgumentException naming the invalid event or field
+   * @throws IllegalArgumentException if a field other than the events is invalid
    */
   public PreparedRequest prepareRequest(ProduceRequest request) {
     Names.validateName("producer_id", request.getProducerId());
@@ -58,6 +61,65 @@ public final class RequestPreparer {
       throw new IllegalArgumentException("first_sequence must be below 2^62");
     }
     Cursors.validateCursor(request.getCursor());
+    if (!jobs.isCommitted(request.getJobEpoch())) {
+      return createRejection(
+          request,
+          ProduceResponse.Status.STATUS_REFUSED,
+          "job_epoch is %s, but the latest job that this source knows has epoch %d"
+              .formatted(Long.toUnsignedString(request.getJobEpoch()), jobs.getLatestEpoch()));
+    }
+    ValidatorKey key =
+        new ValidatorKey(jobs.getFeaturesEpoch(request.getJobEpoch()), jobs.getLatestEpoch());
+    RequestValidators validators = validatorCache.getIfPresent(key);
+    if (validators == null) {
+      validators = RequestValidators.create(jobs, key.featuresEpoch(), key.latestEpoch());
+      validatorCache.put(key, validators);
+    }
+    EventValidator boundedValidator = validators.bounded();
+    if (boundedValidator != null) {
+      try {
+        return prepareEvents(request, boundedValidator, createRange(request));
+      } catch (InvalidEventException _) {
+        // The exact validator decides whether the request is invalid or only has large values.
+      }
+    }
+    try {
+      return prepareEvents(
+          request,
+          validators.exact(),
+          createRange(request).setValidatedJobEpoch(key.latestEpoch()));
+    } catch (InvalidEventException exception) {
+      return createRejection(
+          request, ProduceResponse.Status.STATUS_INVALID, String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private static ProducerRange.Builder createRange(ProduceRequest request) {
+    return ProducerRange.newBuilder()
+        .setProducerId(request.getProducerId())
+        .setEpoch(request.getEpoch())
+        .setFirstSequence(request.getFirstSequence())
+        .setCursor(UnsafeByteOperations.unsafeWrap(request.getCursor().toByteArray()));
+  }
+
+  private static PreparedRequest createRejection(
+      ProduceRequest request, ProduceResponse.Status status, String message) {
+    int eventCount =
+        request.hasPackedEvents()
+            ? request.getPackedEvents().getEventCount()
+            : Columns.countEvents(request.getEvents());
+    return new PreparedRequest(
+        createRange(request).setEventCount(Math.max(1, eventCount)).build(),
+        ByteString.EMPTY,
+        ProduceResponse.newBuilder()
+            .setStatus(status)
+            .setFirstSequence(request.getFirstSequence())
+            .setMessage(message)
+            .build());
+  }
+
+  private static PreparedRequest prepareEvents(
+      ProduceRequest request, EventValidator validator, ProducerRange.Builder range) {
     EventColumns events = request.getEvents();
     PackedEvents packed;
     if (request.hasPackedEvents()) {
@@ -75,18 +137,12 @@ public final class RequestPreparer {
       packed = EventPacker.packEvents(events);
     }
 
-    int eventCount = Columns.countEvents(events);
-    ProducerRange range =
-        ProducerRange.newBuilder()
-            .setProducerId(request.getProducerId())
-            .setEpoch(request.getEpoch())
-            .setFirstSequence(request.getFirstSequence())
-            .setCursor(UnsafeByteOperations.unsafeWrap(request.getCursor().toByteArray()))
-            .setEventCount(eventCount)
-            .setLabelledCount(Columns.countLabelled(events))
-            .setResultBytes(countResultBytes(events))
-            .build();
-    return new PreparedRequest(range, PayloadFormat.writePayload(packed));
+    range
+        .setEventCount(Columns.countEvents(events))
+        .setLabelledCount(Columns.countLabelled(events))
+        .setResultBytes(countResultBytes(events));
+    return new PreparedRequest(
+        range.build(), PayloadFormat.writePayload(packed, request.getJobEpoch()), null);
   }
 
   private static int countResultBytes(EventColumns events) {

@@ -46,6 +46,8 @@ public final class SourceRole implements Role {
   private final RecordLog payloadLog;
   private final long maxBacklogBytes;
   private final BacklogLimiter limiter;
+  private final RequestPreparer preparer;
+  private final JobDescriber jobDescriber;
   private final MicroBatcher batcher;
   private final RecordReplicator replicator;
   private final ResultBackup resultBackup;
@@ -65,6 +67,8 @@ public final class SourceRole implements Role {
     limiter = new BacklogLimiter(maxBacklogBytes, environment.getMaxQueueBytes());
     replicator = new RecordReplicator(environment, config, services);
     resultBackup = new ResultBackup(environment, config, services, storage);
+    preparer = new RequestPreparer(replica.getJobs());
+    jobDescriber = new JobDescriber(replica);
     batcher = new MicroBatcher(config.job().getBatchEventLimit(), this::storeBatch);
     committedCounter = environment.getMeterRegistry().counter("ecstream.source.committed.events");
     refusedCounter = environment.getMeterRegistry().counter("ecstream.source.refused.events");
@@ -73,6 +77,14 @@ public final class SourceRole implements Role {
             environment.getMeterRegistry(),
             "ecstream.source.commit.latency",
             "From limiter to acknowledgement");
+  }
+
+  public RequestPreparer getPreparer() {
+    return preparer;
+  }
+
+  public JobDescriber getJobDescriber() {
+    return jobDescriber;
   }
 
   public void openProducer(OpenProducerRequest request, Responder<OpenProducerResponse> responder) {
@@ -96,6 +108,11 @@ public final class SourceRole implements Role {
     Optional<ProduceResponse> finalResponse = producers.findFinalResponse(range);
     if (finalResponse.isPresent()) {
       call.answerRequest(finalResponse.get());
+      return;
+    }
+    ProduceResponse rejection = request.rejection();
+    if (rejection != null) {
+      call.answerRequest(rejection);
       return;
     }
     long chargedBytes =

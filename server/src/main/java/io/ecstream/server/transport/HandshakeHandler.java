@@ -81,8 +81,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     checkField(peer, "protocol version", peer.getProtocolVersion(), PROTOCOL_VERSION);
     verifyChecksum(peer);
     checkField(peer, "cluster_id", peer.getClusterId(), localHandshake.getClusterId());
-    checkField(
-        peer, "job fingerprint", peer.getJobFingerprint(), localHandshake.getJobFingerprint());
+
     checkCertificates(context.channel(), peer.getSenderId());
     checkReceiver(peer);
     completion.acceptPeer(peer);

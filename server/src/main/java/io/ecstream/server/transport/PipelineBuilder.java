@@ -65,7 +65,6 @@ final class PipelineBuilder {
         Handshake.newBuilder()
             .setProtocolVersion(HandshakeHandler.PROTOCOL_VERSION)
             .setClusterId(config.clusterId())
-            .setJobFingerprint(config.job().computeFingerprint())
             .setSenderId(nodeId)
             .build();
     TlsFiles tlsFiles = TlsFiles.findFiles(config, nodeId);

@@ -202,8 +202,7 @@ class ApiMemoryTest {
     Environment environment = createEnvironment();
     NodeStorage storage =
         NodeStorage.open(environment, new SimulatedDisk(new SplittableRandom(1), 1 << 30));
-    return new IngestService(
-        environment, config, new SourceRole(environment, config, storage), budget);
+    return new IngestService(environment, new SourceRole(environment, config, storage), budget);
   }
 
   private Environment createEnvironment() {

@@ -9,12 +9,12 @@ import static io.grpc.Status.Code.OUT_OF_RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.CursorUpdate;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.ImportModelRequest;
-import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.wire.Checkpoint;
@@ -42,7 +42,7 @@ class MetadataLimitsTest {
 
     assertThat(driver.state.toSnapshot().getSerializedSize()).isBetween(7 << 20, 8 << 20);
     assertFailure(importModel(WIDE_MODEL, 101), OUT_OF_RANGE, "8388608 bytes", "both sinks");
-    assertThat(getResponse(importModel(WIDE_MODEL, 63), ImportModelResponse.class).getBatch())
+    assertThat(getResponse(importModel(WIDE_MODEL, 63), ChangeResponse.class).getBatch())
         .isEqualTo(62);
 
     releaseAllBatches();

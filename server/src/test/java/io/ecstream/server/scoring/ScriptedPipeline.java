@@ -16,6 +16,7 @@ import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.PeerMonitor;
@@ -76,7 +77,12 @@ final class ScriptedPipeline {
         new SimulatedProcess("sink-0", scheduler, random, network, new SimulatedDisk(random, 0));
     process.startPolling(() -> BUSY_POLL_INTERVAL_NANOS);
     pipeline =
-        new ScoringPipeline(process, config, peers, learner, Checkpoint.getDefaultInstance());
+        new ScoringPipeline(
+            process,
+            config,
+            peers,
+            new JobCatalog(config.job(), MetadataState::new),
+            Checkpoint.getDefaultInstance());
   }
 
   static List<Long> listBatches(Dispatch dispatch) {

@@ -27,7 +27,7 @@ class UpdateChainTest {
       int labelledCount, int expectedPendingCount) {
     UpdateChain chain =
         new UpdateChain(
-            learner,
+            _ -> learner,
             learner.createInitialModel(),
             DATA_PIECE_COUNT,
             ScoringMetrics.register(new SimpleMeterRegistry()),

@@ -3,6 +3,7 @@ package io.ecstream.server.simulation;
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Job;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.simulation.SubmittedRequest.Attempts;
@@ -27,6 +28,7 @@ import java.util.function.Consumer;
 final class CommittedHistory {
   private final MetadataState state = new MetadataState();
   private final ExpectedResults expectedResults;
+  private final JobCatalog jobs;
   private final List<Attempts> attemptsById = new ArrayList<>();
   private final Map<String, Long> nextSequences = new HashMap<>();
   private final Map<RecordId, OrderedBatch> batchesByRecord = new HashMap<>();
@@ -35,6 +37,7 @@ final class CommittedHistory {
 
   CommittedHistory(Job job) {
     expectedResults = new ExpectedResults(job);
+    jobs = new JobCatalog(job, () -> state);
   }
 
   MetadataState getState() {
@@ -78,8 +81,8 @@ final class CommittedHistory {
         Protobufs.parseMessage(Proposal.parser(), entry).getCommandList().getCommandsList();
     for (long number = firstBatch; number < state.getOrder().getNextBatch(); number++) {
       OrderedBatch batch = state.getOrder().getBatch(number);
-      if (batch.hasImportedModel()) {
-        expectedResults.appendImport(batch.getImportedModel());
+      if (!batch.hasRecord()) {
+        expectedResults.appendChange(batch, jobs.getLearner(batch.getJobEpoch()).getJob());
       } else {
         CommitRecord commit =
             commands.stream()
@@ -100,7 +103,7 @@ final class CommittedHistory {
         Attempts attempts = attemptsById.get(Integer.parseInt(range.getCursor().toStringUtf8()));
         attempts.closeAttempt();
         orderRequest(attempts.getRequest(), batch.getBatch());
-        parts.add(attempts.getRequest().message.getEvents());
+        parts.add(expectedResults.convertEvents(attempts.getRequest().message));
       }
       row += range.getEventCount();
     }

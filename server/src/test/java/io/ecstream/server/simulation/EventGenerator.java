@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -47,6 +48,13 @@ class EventGenerator {
         .setSampleWeights(createColumn(weightCount, () -> random.nextDouble(3)))
         .setFeatures(createColumn(eventCount * job.getFeatureCount(), this::drawFeature))
         .build();
+  }
+
+  /** Returns the events of one request with the feature columns of a later job. */
+  EventColumns createEventsForJob(Job laterJob) {
+    EventColumns events = createEvents();
+    int valueCount = Columns.countEvents(events) * laterJob.getFeatureCount();
+    return events.toBuilder().setFeatures(createColumn(valueCount, this::drawFeature)).build();
   }
 
   private double drawLabel() {

@@ -2,7 +2,6 @@ package io.ecstream.server.simulation;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Job;
-import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.model.ReferenceRun;
 import io.ecstream.core.numeric.LittleEndian;
@@ -10,7 +9,9 @@ import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.verify.check.Invariant;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,17 +24,21 @@ import java.util.stream.DoubleStream;
 
 /** The results and models of the {@link ReferenceRun} over the committed order. */
 final class ExpectedResults {
-  private final Learner learner;
+
   private final ReferenceRun run;
   private final NavigableMap<Long, ResultBatch> resultsByOffset = new TreeMap<>();
 
   /** The model that scores each entry, and then the latest model. */
   private final List<Model> models = new ArrayList<>();
 
+  private final List<Job> jobs = new ArrayList<>();
+  private final NavigableMap<Long, Job> jobsByFirstVersion = new TreeMap<>();
   private long endOffset;
+  private int changeCount;
 
   ExpectedResults(Job job) {
-    learner = new Learner(job);
+    jobs.add(job);
+    jobsByFirstVersion.put(0L, job);
     run = new ReferenceRun(job);
     models.add(run.getModel());
   }
@@ -55,15 +60,70 @@ final class ExpectedResults {
     return resultsByOffset.floorEntry(offset).getValue();
   }
 
-  void appendImport(Coefficients coefficients) {
-    run.importCoefficients(toArray(coefficients));
+  /** Returns the job of each epoch. */
+  List<Job> getJobs() {
+    return jobs;
+  }
+
+  Job getJobOfVersion(long version) {
+    return jobsByFirstVersion.floorEntry(version).getValue();
+  }
+
+  Model getModel(long nextBatch) {
+    return models.get((int) nextBatch);
+  }
+
+  int getChangeCount() {
+    return changeCount;
+  }
+
+  void appendChange(OrderedBatch entry, Job job) {
+    switch (entry.getChangeKind()) {
+      case CHANGE_KIND_JOB_UPDATE -> {
+        jobs.add(job);
+        run.updateJob(job);
+        jobsByFirstVersion.put(run.getModel().getVersion(), job);
+      }
+      case CHANGE_KIND_ROLLBACK -> {
+        long version =
+            Model.fromBytes(entry.getRestoredModel().asReadOnlyByteBuffer()).getVersion();
+        run.restoreModel(
+            models.stream()
+                .filter(model -> model.getVersion() == version)
+                .findFirst()
+                .orElseThrow(),
+            getJobOfVersion(version));
+      }
+      case CHANGE_KIND_FREEZE -> run.setFrozen(true);
+      case CHANGE_KIND_UNFREEZE -> run.setFrozen(false);
+      default -> run.importCoefficients(toArray(entry.getImportedModel()));
+    }
+    changeCount++;
     models.add(run.getModel());
+  }
+
+  /** Returns the events of {@code request} with the feature columns of the latest job. */
+  EventColumns convertEvents(ProduceRequest request) {
+    List<String> sentNames = jobs.get((int) request.getJobEpoch()).getFeatureNames();
+    int[] columns =
+        jobs.getLast().getFeatureNames().stream().mapToInt(sentNames::indexOf).toArray();
+    double[] sent =
+        LittleEndian.decodeDoubles(Columns.viewColumn(request.getEvents().getFeatures()));
+    double[] values = new double[sent.length / sentNames.size() * columns.length];
+    for (int index = 0; index < values.length; index++) {
+      int column = columns[index % columns.length];
+      values[index] =
+          column < 0 ? Double.NaN : sent[index / columns.length * sentNames.size() + column];
+    }
+    return request.getEvents().toBuilder()
+        .setFeatures(ByteString.copyFrom(LittleEndian.encodeDoubles(values)))
+        .build();
   }
 
   void appendMicroBatch(List<EventColumns> parts) {
     EventColumns events = Columns.concatenateEvents(parts);
     ByteBuffer rows = ByteBuffer.wrap(events.getFeatures().toByteArray());
-    learner.standardizeRows(rows);
+    run.getLearner().standardizeRows(rows);
     double[] predictions =
         run.processBatch(
             rows,

@@ -2,6 +2,7 @@ package io.ecstream.server.simulation;
 
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.Coefficients;
+import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
@@ -10,7 +11,7 @@ import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
 /** Imports and exports models on either sink, and checks the answers. */
-final class ModelAdministrator {
+final class ModelAdministrator implements Administrator {
   private static final long MAX_CALL_GAP_NANOS = 400_000_000;
 
   /** Within the number of imports whose repetition the cluster recognizes. */
@@ -26,12 +27,13 @@ final class ModelAdministrator {
     makeCalls();
   }
 
-  /** Starts no further import. */
-  void stop() {
+  @Override
+  public void stop() {
     isStopped = true;
   }
 
-  boolean isFinished() {
+  @Override
+  public boolean isFinished() {
     return unansweredImport == null;
   }
 
@@ -80,7 +82,7 @@ final class ModelAdministrator {
                 unansweredImport = null;
               }
             });
-    call.sendToServer(SinkRole.class, role -> role.getRequests().importModel(request, call));
+    call.sendToServer(SinkRole.class, role -> role.getChangeRequests().importModel(request, call));
   }
 
   private void exportModel() {
@@ -92,6 +94,9 @@ final class ModelAdministrator {
             response ->
                 cluster.history.getExpectedResults().verifyExport(response, committedBatchCount),
             status -> {});
-    call.sendToServer(SinkRole.class, role -> role.getRequests().exportModel(call));
+    call.sendToServer(
+        SinkRole.class,
+        role ->
+            role.getHistoryRequests().exportModel(ExportModelRequest.getDefaultInstance(), call));
   }
 }

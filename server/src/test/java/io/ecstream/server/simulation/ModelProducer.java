@@ -6,9 +6,7 @@ import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.simulation.SubmittedRequest.Attempts;
-import io.ecstream.server.source.PreparedRequest;
 import io.ecstream.server.source.ProduceCall;
-import io.ecstream.server.source.RequestPreparer;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.verify.check.Invariant;
 import java.util.HashMap;
@@ -41,12 +39,13 @@ final class ModelProducer {
   private final EventGenerator generator;
   private final Listener listener;
   private final long meanRequestGapNanos;
-  private final RequestPreparer preparer;
+
   private final OpenProducerRequest.Builder openRequest;
   private final NavigableMap<Long, SubmittedRequest> pendingRequests = new TreeMap<>();
   private SimulatedNode source;
   private @Nullable Connection connection;
   private long epoch;
+  private int jobEpoch;
   private long nextSequence;
   private boolean isGenerating = true;
   private boolean isStopped;
@@ -62,7 +61,7 @@ final class ModelProducer {
     this.generator = generator;
     this.listener = listener;
     this.meanRequestGapNanos = meanRequestGapNanos;
-    preparer = new RequestPreparer(cluster.config.job());
+
     source = cluster.pickNode(NodeRole.SOURCE);
     openRequest =
         OpenProducerRequest.newBuilder()
@@ -74,6 +73,11 @@ final class ModelProducer {
   /** Returns a new instance with the same producer id, which will fence this one. */
   ModelProducer startSuccessor() {
     return new ModelProducer(cluster, producerId, generator, listener, meanRequestGapNanos);
+  }
+
+  /** Later requests have the feature columns of this job. */
+  void setJobEpoch(int jobEpoch) {
+    this.jobEpoch = jobEpoch;
   }
 
   void stopGenerating() {
@@ -126,7 +130,12 @@ final class ModelProducer {
               .setProducerId(producerId)
               .setEpoch(epoch)
               .setFirstSequence(nextSequence)
-              .setEvents(generator.createEvents())
+              .setJobEpoch(jobEpoch)
+              .setEvents(
+                  jobEpoch == 0
+                      ? generator.createEvents()
+                      : generator.createEventsForJob(
+                          cluster.history.getExpectedResults().getJobs().get(jobEpoch)))
               .build();
       SubmittedRequest request =
           new SubmittedRequest(message, cluster.history.getLastAcknowledgedBatch());
@@ -174,7 +183,7 @@ final class ModelProducer {
 
   /** One Produce call. */
   private final class Connection {
-    private record SentRequest(Attempts attempts, PreparedRequest prepared, long sentNanos) {}
+    private record SentRequest(Attempts attempts, ProduceRequest message, long sentNanos) {}
 
     final ClientCall<ProduceResponse> call =
         new ClientCall<>(cluster, source, this::handleResponse, status -> isUnhealthy = true);
@@ -201,9 +210,12 @@ final class ModelProducer {
               (sequence, earlier) ->
                   earlier == null
                       ? prepareRequest(request)
-                      : new SentRequest(earlier.attempts(), earlier.prepared(), nowNanos));
+                      : new SentRequest(earlier.attempts(), earlier.message(), nowNanos));
       sent.attempts().addAttempt();
-      call.sendToServer(SourceRole.class, role -> role.handleRequest(serverCall, sent.prepared()));
+      call.sendToServer(
+          SourceRole.class,
+          role ->
+              role.handleRequest(serverCall, role.getPreparer().prepareRequest(sent.message())));
     }
 
     boolean hasFailed() {
@@ -227,8 +239,7 @@ final class ModelProducer {
       Attempts attempts = request.new Attempts();
       ProduceRequest message =
           request.message.toBuilder().setCursor(cluster.history.registerAttempts(attempts)).build();
-      return new SentRequest(
-          attempts, preparer.prepareRequest(message), cluster.scheduler.getNowNanos());
+      return new SentRequest(attempts, message, cluster.scheduler.getNowNanos());
     }
 
     private void handleResponse(ProduceResponse response) {

@@ -112,7 +112,7 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
             maxQueueBytes);
   }
 
-  private static Job drawJob(RandomGenerator random) {
+  static Job drawJob(RandomGenerator random) {
     int featureCount = random.nextInt(1, 7);
     OptimizerSettings.Type type = pickElement(random, List.of(OptimizerSettings.Type.values()));
     double l1 = type == OptimizerSettings.Type.FTRL ? 1e-3 : 0;

@@ -139,7 +139,7 @@ final class SimulatedNode {
           new ControllerRole(process, cluster.config, cluster.consensus.createMember(process));
       case SOURCE -> new SourceRole(process, cluster.config, openStorage(process));
       case SINK -> new SinkRole(process, cluster.config, openStorage(process));
-      case PROCESSOR -> new ProcessorRole(process, cluster.config);
+      case PROCESSOR -> new ProcessorRole(process);
     };
   }
 

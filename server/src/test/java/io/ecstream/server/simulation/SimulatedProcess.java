@@ -117,6 +117,12 @@ public final class SimulatedProcess implements Environment {
   }
 
   @Override
+  public long getUnixTimeMillis() {
+    // 100 times too fast, so that a run spans several intervals of the model history.
+    return 1 + scheduler.getNowNanos() / 10_000;
+  }
+
+  @Override
   public long getNanoTime() {
     return clockOriginNanos + scheduler.getNowNanos();
   }

@@ -35,20 +35,26 @@ final class Simulation {
   private final List<String> trace = new ArrayList<>();
 
   Simulation(long seed) {
-    this(seed, Scenario::drawScenario);
+    this(seed, Scenario::drawScenario, false);
   }
 
   Simulation(long seed, Kind kind) {
-    this(seed, random -> Scenario.drawScenario(random, kind));
+    this(seed, random -> Scenario.drawScenario(random, kind), false);
   }
 
-  private Simulation(long seed, Function<RandomGenerator, Scenario> drawScenario) {
+  /** Returns the run of {@code seed} with a {@link JobAdministrator}. */
+  static Simulation createWithJobUpdates(long seed) {
+    return new Simulation(seed, Scenario::drawScenario, true);
+  }
+
+  private Simulation(
+      long seed, Function<RandomGenerator, Scenario> drawScenario, boolean updatesJob) {
     this.seed = seed;
     SplittableRandom random = new SplittableRandom(seed);
     scenario = drawScenario.apply(random);
     cluster = new SimulatedCluster(random, scenario);
     timing = new TimingChecker(cluster.scheduler, scenario.kind());
-    workload = new Workload(cluster, scenario.kind(), timing);
+    workload = new Workload(cluster, scenario.kind(), timing, updatesJob);
     retention = new RetentionChecker(cluster, workload::getConsumedOffset);
     faults = new FaultSchedule(cluster, workload, retention, trace);
   }

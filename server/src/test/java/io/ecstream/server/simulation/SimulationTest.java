@@ -33,6 +33,11 @@ final class SimulationTest {
     runSeeds("0..19", seed -> new Simulation(seed, Scenario.Kind.STORAGE_FAULTS));
   }
 
+  @Test
+  void keepsEveryPromiseAcrossJobUpdatesAndRollbacks() throws InterruptedException {
+    runSeeds("0..39", Simulation::createWithJobUpdates);
+  }
+
   private static void runSeeds(String defaultSeeds, LongFunction<Simulation> createSimulation)
       throws InterruptedException {
     String[] bounds = System.getProperty("simulation.seeds", defaultSeeds).split("\\.\\.", -1);

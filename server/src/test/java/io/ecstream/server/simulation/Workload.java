@@ -11,9 +11,13 @@ final class Workload {
 
   final List<ModelProducer> producers = new ArrayList<>();
   final List<ModelSubscriber> subscribers = new ArrayList<>();
-  private final ModelAdministrator administrator;
+  private final Administrator administrator;
 
   Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing) {
+    this(cluster, kind, timing, false);
+  }
+
+  Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing, boolean updatesJob) {
     EventGenerator generator = new EventGenerator(cluster.random, cluster.config.job());
     if (kind == Kind.BACKPRESSURE) {
       producers.add(new ModelProducer(cluster, FLOODING_PRODUCER_ID, generator, timing, 2_000_000));
@@ -30,7 +34,8 @@ final class Workload {
     for (String name : cluster.config.subscriptions()) {
       subscribers.add(new ModelSubscriber(cluster, name, () -> timing.recordOutput(name)));
     }
-    administrator = new ModelAdministrator(cluster);
+    administrator =
+        updatesJob ? new JobAdministrator(cluster, producers) : new ModelAdministrator(cluster);
   }
 
   /** Returns the offset below which every subscriber has saved the results. */

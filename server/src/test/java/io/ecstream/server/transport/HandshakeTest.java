@@ -33,7 +33,6 @@ class HandshakeTest {
       Handshake.newBuilder()
           .setProtocolVersion(HandshakeHandler.PROTOCOL_VERSION)
           .setClusterId("test")
-          .setJobFingerprint(JOB.computeFingerprint())
           .setSenderId("sink-0")
           .build();
 
@@ -49,9 +48,14 @@ class HandshakeTest {
   }
 
   @Test
-  void refusesAnotherJob() {
+  void acceptsAnotherJob() {
     Job otherJob = Job.withDefaults(List.of(new Feature("distance_km", 0, 2)));
-    assertRefused(createConfig("test", otherJob, null, sourceNode, processorNode), plaintextConfig);
+    ClusterConfig otherConfig = createConfig("test", otherJob, null, sourceNode, processorNode);
+    try (NetworkNode processor = new NetworkNode(otherConfig, "processor-0");
+        NetworkNode _ = new NetworkNode(plaintextConfig, "source-0")) {
+      processor.waitForConnection("source-0");
+      assertThat(processor.network.findRejection()).isEmpty();
+    }
   }
 
   @Test
@@ -67,15 +71,14 @@ class HandshakeTest {
   }
 
   @Test
-  void aProcessorReportsARejectionOnlyIfHalfOfItsPeersHaveAnotherJob() {
+  void aProcessorReportsARejectionOnlyIfHalfOfItsPeersAreOfAnotherCluster() {
     NodeConfig[] nodes = {sourceNode, createNode("sink-0"), createNode("sink-1"), processorNode};
     ClusterConfig config = createConfig(null, nodes);
-    Job otherJob = Job.withDefaults(List.of(new Feature("distance_km", 0, 2)));
     try (NetworkNode processor = new NetworkNode(config, "processor-0");
         NetworkNode _ = new NetworkNode(config, "source-0");
-        NetworkNode _ = new NetworkNode(createConfig("test", otherJob, null, nodes), "sink-0")) {
+        NetworkNode _ = new NetworkNode(createConfig("other", JOB, null, nodes), "sink-0")) {
       processor.waitForConnection("source-0");
-      assertThat(waitForRejection(processor)).contains("1 of 2 peers", "'sink-0' has job");
+      assertThat(waitForRejection(processor)).contains("1 of 2 peers", "'sink-0' has cluster_id");
       try (NetworkNode _ = new NetworkNode(config, "sink-1")) {
         processor.waitForConnection("sink-1");
         assertThat(processor.network.findRejection()).isEmpty();

@@ -1,0 +1,54 @@
+package io.ecstream.cli.csv;
+
+import io.ecstream.protocol.v1.JobDescription;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Selects the feature columns of an input for a cluster that has had several jobs. */
+public final class InputFeatures {
+  private InputFeatures() {}
+
+  /**
+   * Returns those of {@code jobs} whose features are all in {@code header}. If there is none, it
+   * returns the last job, so that the parser reports which of its columns are missing.
+   */
+  public static List<JobDescription> findMatchingJobs(CsvHeader header, List<JobDescription> jobs) {
+    List<JobDescription> matches =
+        jobs.size() == 1
+            ? jobs
+            : jobs.stream()
+                .filter(
+                    job -> listNames(job).stream().allMatch(name -> header.findColumn(name) >= 0))
+                .toList();
+    return matches.isEmpty() ? List.of(jobs.getLast()) : matches;
+  }
+
+  /** Returns the last of {@code jobs}, with the features that only the others have appended. */
+  public static JobDescription mergeFeatures(List<JobDescription> jobs) {
+    Map<String, JobDescription.Feature> featuresByName = new LinkedHashMap<>();
+    for (JobDescription job : jobs.reversed()) {
+      job.getFeaturesList()
+          .forEach(feature -> featuresByName.putIfAbsent(feature.getName(), feature));
+    }
+    return jobs.getLast().toBuilder()
+        .clearFeatures()
+        .addAllFeatures(featuresByName.values())
+        .build();
+  }
+
+  /** Returns {@code job} without the features that {@code header} lacks, unless it lacks all. */
+  public static JobDescription retainColumns(CsvHeader header, JobDescription job) {
+    List<JobDescription.Feature> features =
+        job.getFeaturesList().stream()
+            .filter(feature -> header.findColumn(feature.getName()) >= 0)
+            .toList();
+    return features.isEmpty()
+        ? job
+        : job.toBuilder().clearFeatures().addAllFeatures(features).build();
+  }
+
+  public static List<String> listNames(JobDescription job) {
+    return job.getFeaturesList().stream().map(JobDescription.Feature::getName).toList();
+  }
+}

@@ -1,0 +1,60 @@
+package io.ecstream.cli.produce;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.cli.csv.CsvHeader;
+import io.ecstream.cli.csv.InputFeatures;
+import io.ecstream.core.model.FeatureMapping;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.JobDescription;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The feature columns with which one input is parsed, sent and hashed.
+ *
+ * <p>Of the cluster's jobs whose features the input has, the newest is sent. The oldest is hashed
+ * for the cursor and the default producer id: no job update changes which one that is, so an input
+ * resumes across job updates, even if it has gained the appended columns.
+ */
+final class InputLayout {
+  final JobDescription parsedJob;
+  final JobDescription sentJob;
+
+  /** The features of the latest job that are not sent. */
+  final List<String> missingNames;
+
+  private final FeatureMapping sentMapping;
+  private final FeatureMapping hashedMapping;
+
+  /** {@code jobs} has one job for each list of feature names that the cluster has had, in order. */
+  InputLayout(CsvHeader header, List<JobDescription> jobs) {
+    List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
+    sentJob = matches.getLast();
+    parsedJob = InputFeatures.mergeFeatures(List.of(matches.getFirst(), sentJob));
+    List<String> parsedNames = InputFeatures.listNames(parsedJob);
+    sentMapping = new FeatureMapping(parsedNames, InputFeatures.listNames(sentJob));
+    hashedMapping = new FeatureMapping(parsedNames, InputFeatures.listNames(matches.getFirst()));
+    Set<String> sentNames = Set.copyOf(InputFeatures.listNames(sentJob));
+    missingNames =
+        InputFeatures.listNames(jobs.getLast()).stream()
+            .filter(name -> !sentNames.contains(name))
+            .toList();
+  }
+
+  EventColumns selectSentColumns(EventColumns events) {
+    return mapFeatures(events, sentMapping);
+  }
+
+  EventColumns selectHashedColumns(EventColumns events) {
+    return mapFeatures(events, hashedMapping);
+  }
+
+  private static EventColumns mapFeatures(EventColumns events, FeatureMapping mapping) {
+    if (mapping.isIdentity()) {
+      return events;
+    }
+    ByteBuffer features = mapping.mapRows(events.getFeatures().asReadOnlyByteBuffer());
+    return events.toBuilder().setFeatures(UnsafeByteOperations.unsafeWrap(features)).build();
+  }
+}

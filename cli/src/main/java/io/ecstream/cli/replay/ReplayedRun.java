@@ -1,0 +1,120 @@
+package io.ecstream.cli.replay;
+
+import io.ecstream.cli.model.ModelFile;
+import io.ecstream.cli.model.TrainingState;
+import io.ecstream.config.JobFile;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Model;
+import io.ecstream.core.model.ReferenceRun;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** A reference run that applies the changes of a {@link RunHistory} at their batch numbers. */
+final class ReplayedRun {
+  private record RollbackTarget(Model model, Job job) {}
+
+  private final ReferenceRun reference;
+  private final NavigableMap<Long, Runnable> changesByBatch = new TreeMap<>();
+  private final NavigableMap<Long, Job> jobsByEpoch = new TreeMap<>();
+  private final Set<Long> rollbackVersions;
+  private final Map<Long, RollbackTarget> targetsByVersion = new HashMap<>();
+  private long firstBatch;
+  private long firstOffset;
+
+  ReplayedRun(RunHistory history) throws IOException {
+    Job firstJob = JobFile.read(history.jobFile);
+    if (history.modelFile == null) {
+      reference = new ReferenceRun(firstJob);
+      jobsByEpoch.put(0L, firstJob);
+    } else {
+      reference = startAtModel(history.modelFile, firstJob);
+    }
+    NavigableMap<Long, Job> jobsByBatch = new TreeMap<>(Map.of(firstBatch - 1, firstJob));
+    for (Map.Entry<Long, Path> update :
+        new TreeMap<>(history.jobUpdateFiles).tailMap(firstBatch).entrySet()) {
+      Job job = JobFile.read(update.getValue());
+      jobsByBatch.put(update.getKey(), job);
+      jobsByEpoch.put(jobsByEpoch.lastKey() + 1, job);
+      addChange(update.getKey(), () -> reference.updateJob(job));
+    }
+    for (Map.Entry<Long, Path> entry :
+        new TreeMap<>(history.importFiles).tailMap(firstBatch).entrySet()) {
+      Job job = jobsByBatch.floorEntry(entry.getKey()).getValue();
+      Model model = ModelFile.readModel(entry.getValue(), job).model();
+      addChange(entry.getKey(), () -> reference.restoreModel(model, job));
+    }
+    rollbackVersions = Set.copyOf(history.rollbackVersions.values());
+    history.rollbackVersions.forEach(
+        (batch, version) -> addChange(batch, () -> rollBackModel(batch, version)));
+    history.freezeBatches.forEach(batch -> addChange(batch, () -> reference.setFrozen(true)));
+    history.unfreezeBatches.forEach(batch -> addChange(batch, () -> reference.setFrozen(false)));
+  }
+
+  long getFirstOffset() {
+    return firstOffset;
+  }
+
+  NavigableMap<Long, Job> getJobsByEpoch() {
+    return jobsByEpoch;
+  }
+
+  /** Applies the changes before {@code batch}, and returns the run that is to process it. */
+  ReferenceRun advanceToBatch(long batch) {
+    saveRollbackTarget();
+    while (!changesByBatch.isEmpty() && changesByBatch.firstKey() < batch) {
+      changesByBatch.pollFirstEntry().getValue().run();
+      saveRollbackTarget();
+    }
+    return reference;
+  }
+
+  private ReferenceRun startAtModel(Path file, Job job) throws IOException {
+    ModelFile.Content content = ModelFile.readModel(file, job);
+    TrainingState state = content.state();
+    if (state == null) {
+      throw new IllegalArgumentException(
+          file + " has no state; write it with 'ecstream model export --with-state'");
+    }
+    if (!state.optimizer().equals(job.optimizer())) {
+      throw new IllegalArgumentException(
+          "%s has another optimizer than --job; pass the job of 'ecstream job show --epoch %d'"
+              .formatted(file, state.jobEpoch()));
+    }
+    firstBatch = content.nextBatch();
+    firstOffset = state.nextOffset();
+    jobsByEpoch.put(state.jobEpoch(), job);
+    ReferenceRun run = new ReferenceRun(job, content.model());
+    run.setFrozen(state.isFrozen());
+    return run;
+  }
+
+  private void addChange(long batch, Runnable change) {
+    if (batch >= firstBatch && changesByBatch.put(batch, change) != null) {
+      throw new IllegalArgumentException(
+          "two changes have batch %d; give each the number that it printed".formatted(batch));
+    }
+  }
+
+  private void saveRollbackTarget() {
+    Model model = reference.getModel();
+    if (rollbackVersions.contains(model.getVersion())) {
+      targetsByVersion.put(
+          model.getVersion(), new RollbackTarget(model, reference.getLearner().getJob()));
+    }
+  }
+
+  private void rollBackModel(long batch, long version) {
+    RollbackTarget target = targetsByVersion.get(version);
+    if (target == null) {
+      throw new IllegalArgumentException(
+          "the replay has not computed version %d before the rollback at batch %d; pass a --model from before that version or after the rollback"
+              .formatted(version, batch));
+    }
+    reference.restoreModel(target.model(), target.job());
+  }
+}

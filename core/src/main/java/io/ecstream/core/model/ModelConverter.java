@@ -1,0 +1,80 @@
+package io.ecstream.core.model;
+
+/**
+ * Converts one model to another job, as docs/job-updates.md specifies. The model is unknown when a
+ * job update commits, so the conversion cannot fail: a value that would overflow saturates.
+ */
+final class ModelConverter {
+  /** Keeps FTRL's z finite for every accepted coefficient and learning rate. */
+  private static final double MAX_SQUARED_SUM = 1e200;
+
+  private final Model model;
+  private final Job source;
+  private final Job target;
+  private final Optimizer sourceOptimizer;
+  private final Optimizer targetOptimizer;
+  private final double maxCoefficient;
+  private final double[] coefficients;
+  private final double[] state;
+
+  ModelConverter(Model model, Job source, Job target) {
+    this.model = model;
+    this.source = source;
+    this.target = target;
+    sourceOptimizer = Optimizer.create(source.optimizer());
+    targetOptimizer = Optimizer.create(target.optimizer());
+    maxCoefficient = target.optimizer().getMaxCoefficient();
+    coefficients = new double[target.getFeatureCount() + 1];
+    state = targetOptimizer.createState(coefficients);
+  }
+
+  Model convertModel(long version) {
+    FeatureMapping mapping = new FeatureMapping(source.getFeatureNames(), target.getFeatureNames());
+    double intercept = model.getCoefficients()[source.getFeatureCount()];
+    for (int index = 0; index < target.getFeatureCount(); index++) {
+      int sourceIndex = mapping.findSourceIndex(index);
+      if (sourceIndex == FeatureMapping.ABSENT) {
+        coefficients[index] = target.initialWeights().get(index);
+        targetOptimizer.setState(state, index, coefficients[index], 0);
+        continue;
+      }
+      Feature previous = source.features().get(sourceIndex);
+      Feature next = target.features().get(index);
+      double weight = model.getCoefficients()[sourceIndex];
+      setCoefficient(
+          sourceIndex,
+          index,
+          weight * divideSaturating(next.scale(), previous.scale()),
+          divideSaturating(previous.scale(), next.scale()));
+      if (next.offset() != previous.offset()) {
+        double shift = divideSaturating(next.offset() - previous.offset(), previous.scale());
+        intercept = Math.clamp(intercept + weight * shift, -maxCoefficient, maxCoefficient);
+      }
+    }
+    setCoefficient(source.getFeatureCount(), target.getFeatureCount(), intercept, 1);
+    return new Model(version, coefficients, state);
+  }
+
+  /** {@code gradientFactor} is the ratio of the coefficient's gradients in target and source. */
+  private void setCoefficient(int sourceIndex, int index, double value, double gradientFactor) {
+    coefficients[index] = Math.clamp(value, -maxCoefficient, maxCoefficient);
+    double[] sourceState = model.getOptimizerState();
+    if (gradientFactor == 1
+        && coefficients[index] == model.getCoefficients()[sourceIndex]
+        && sourceOptimizer.equals(targetOptimizer)) {
+      for (int variable = 0; variable < state.length / coefficients.length; variable++) {
+        state[variable * coefficients.length + index] =
+            sourceState[variable * model.getCoefficients().length + sourceIndex];
+      }
+      return;
+    }
+    double squaredSum =
+        sourceOptimizer.getSquaredSum(sourceState, sourceIndex) * gradientFactor * gradientFactor;
+    targetOptimizer.setState(
+        state, index, coefficients[index], Math.min(squaredSum, MAX_SQUARED_SUM));
+  }
+
+  private static double divideSaturating(double dividend, double divisor) {
+    return Math.clamp(dividend / divisor, -Double.MAX_VALUE, Double.MAX_VALUE);
+  }
+}

@@ -1,0 +1,46 @@
+package io.ecstream.core.model;
+
+import io.ecstream.core.numeric.LittleEndian;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The part of a job that standardizing rows and computing their gradient need. Little-endian:
+ *
+ * <pre>
+ * int8      ordinal of the loss
+ * float64   gradient_clip
+ * float64[] offset and scale of each feature
+ * </pre>
+ */
+public final class RowParameters {
+  private RowParameters() {}
+
+  /** Returns a learner that standardizes and computes gradients like that of the encoded job. */
+  public static Learner createLearner(ByteBuffer parameters) {
+    ByteBuffer source = LittleEndian.viewBytes(parameters);
+    Loss loss = Loss.values()[source.get()];
+    OptimizerSettings optimizer =
+        new OptimizerSettings(OptimizerSettings.Type.SGD, 0, 0, 0, source.getDouble());
+    List<Feature> features = new ArrayList<>();
+    while (source.hasRemaining()) {
+      features.add(
+          new Feature(Integer.toString(features.size()), source.getDouble(), source.getDouble()));
+    }
+    return new Learner(
+        new Job(features, Collections.nCopies(features.size(), 0.0), 0, loss, optimizer, 1));
+  }
+
+  // The encoding is never stored, and nodes connect only within one protocol version.
+  @SuppressWarnings("EnumOrdinal")
+  static byte[] encodeJob(Job job) {
+    ByteBuffer target =
+        LittleEndian.allocateBytes(1 + (1 + 2 * job.getFeatureCount()) * Double.BYTES);
+    target.put((byte) job.loss().ordinal()).putDouble(job.optimizer().gradientClip());
+    job.features()
+        .forEach(feature -> target.putDouble(feature.offset()).putDouble(feature.scale()));
+    return target.array();
+  }
+}

@@ -1,0 +1,210 @@
+package io.ecstream.server.admin;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.config.JobFile;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.model.Model;
+import io.ecstream.protocol.CoefficientArrays;
+import io.ecstream.protocol.v1.ChangeKind;
+import io.ecstream.protocol.v1.ChangeResponse;
+import io.ecstream.protocol.v1.ExportModelRequest;
+import io.ecstream.protocol.v1.FreezeModelRequest;
+import io.ecstream.protocol.v1.ImportModelRequest;
+import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.RollBackModelRequest;
+import io.ecstream.protocol.v1.UpdateJobRequest;
+import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.payload.BoundedValues;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Responder;
+import io.ecstream.server.scoring.ModelCodec;
+import io.ecstream.server.wire.ChangeModel;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.JobEntry;
+import io.ecstream.server.wire.OrderedBatch;
+import io.grpc.Status;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * The calls that change the job or the model. Each is validated against the latest job, and commits
+ * only while that job is the latest. Every method runs on the role thread.
+ */
+public final class ChangeRequests {
+  private record ParsedJob(Job job, String normalizedFile) {}
+
+  private final Environment environment;
+  private final MetadataReplica replica;
+  private final JobCatalog jobs;
+  private final HistoryRequests history;
+
+  public ChangeRequests(Environment environment, MetadataReplica replica, HistoryRequests history) {
+    this.environment = environment;
+    this.replica = replica;
+    this.history = history;
+    jobs = replica.getJobs();
+  }
+
+  public void updateJob(UpdateJobRequest request, Responder<ChangeResponse> responder) {
+    long token = request.getChangeToken();
+    environment.compute(
+        () -> parseJob(request.getJobFile()),
+        parsed ->
+            runUnlessRepeated(
+                token,
+                responder,
+                () ->
+                    submitChange(token, responder, () -> createJobUpdate(request, parsed.get()))));
+  }
+
+  public void importModel(ImportModelRequest request, Responder<ImportModelResponse> caller) {
+    Responder<ChangeResponse> responder =
+        caller.convertResponse(
+            change ->
+                ImportModelResponse.newBuilder()
+                    .setBatch(change.getBatch())
+                    .setFirstOffset(change.getFirstOffset())
+                    .build());
+    long token = request.getImportToken();
+    runUnlessRepeated(
+        token, responder, () -> submitChange(token, responder, () -> createImport(request)));
+  }
+
+  public void rollBackModel(RollBackModelRequest request, Responder<ChangeResponse> responder) {
+    long token = request.getChangeToken();
+    ExportModelRequest selection =
+        ExportModelRequest.newBuilder().setModelVersion(request.getModelVersion()).build();
+    runUnlessRepeated(
+        token,
+        responder,
+        () ->
+            history.selectModel(
+                selection,
+                responder::fail,
+                saved -> submitChange(token, responder, () -> createRollback(saved))));
+  }
+
+  public void freezeModel(FreezeModelRequest request, Responder<ChangeResponse> responder) {
+    long token = request.getChangeToken();
+    ChangeKind kind =
+        request.getIsFrozen() ? ChangeKind.CHANGE_KIND_FREEZE : ChangeKind.CHANGE_KIND_UNFREEZE;
+    runUnlessRepeated(
+        token, responder, () -> submitChange(token, responder, () -> createCommand(kind)));
+  }
+
+  /** A repeated call must get its first outcome even if it is invalid under a later job. */
+  private void runUnlessRepeated(long token, Responder<ChangeResponse> responder, Runnable action) {
+    if (token == 0) {
+      responder.fail(
+          Status.INVALID_ARGUMENT.withDescription(
+              "the import_token or change_token is 0; it must be random and nonzero"));
+      return;
+    }
+    replica.readCurrentState(
+        responder::fail,
+        _ -> {
+          if (!answerRepeatedCall(token, responder)) {
+            action.run();
+          }
+        });
+  }
+
+  private boolean answerRepeatedCall(long token, Responder<ChangeResponse> responder) {
+    Optional<Outcome> outcome = replica.getState().getChanges().findOutcome(token);
+    outcome.ifPresent(earlier -> Outcome.completeCall(earlier, ChangeResponse.class, responder));
+    return outcome.isPresent();
+  }
+
+  private void submitChange(
+      long token, Responder<ChangeResponse> responder, Supplier<ChangeModel.Builder> factory) {
+    ChangeModel.Builder command;
+    try {
+      command = factory.get().setToken(token).setValidatedJobEpoch(jobs.getLatestEpoch());
+    } catch (IllegalArgumentException exception) {
+      responder.fail(Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
+      return;
+    }
+    replica.submitCommand(
+        Command.newBuilder().setChangeModel(command),
+        outcome -> Outcome.completeCall(outcome, ChangeResponse.class, responder));
+  }
+
+  /** Runs on a worker, which must not throw, so the supplier throws for an invalid job. */
+  private static Supplier<ParsedJob> parseJob(String jobFile) {
+    try {
+      Job job = JobFile.parseText(jobFile);
+      ParsedJob parsed = new ParsedJob(job, JobFile.format(job));
+      return () -> parsed;
+    } catch (IllegalArgumentException exception) {
+      return () -> {
+        throw exception;
+      };
+    }
+  }
+
+  private ChangeModel.Builder createJobUpdate(UpdateJobRequest request, ParsedJob parsed) {
+    long epoch = jobs.getLatestEpoch();
+    if (request.getExpectedJobEpoch() != epoch) {
+      throw new IllegalArgumentException(
+          "expected_job_epoch is %d, but the latest job has epoch %d; read that job, then repeat the update"
+              .formatted(request.getExpectedJobEpoch(), epoch));
+    }
+    Job job = parsed.job();
+    Job previous = getLatestLearner().getJob();
+    previous.validateSuccessor(job);
+    boolean keepsNames = previous.getFeatureNames().equals(job.getFeatureNames());
+    return createCommand(ChangeKind.CHANGE_KIND_JOB_UPDATE)
+        .setJob(
+            JobEntry.newBuilder()
+                .setJobFile(parsed.normalizedFile())
+                .setFeaturesEpoch(keepsNames ? jobs.getFeaturesEpoch(epoch) : epoch + 1)
+                .setAcceptsBoundedValues(BoundedValues.areAcceptedBy(job)));
+  }
+
+  private ChangeModel.Builder createImport(ImportModelRequest request) {
+    Learner learner = getLatestLearner();
+    Learner origin = jobs.findLearner(request.getJobEpoch());
+    if (origin == null || !origin.getJob().features().equals(learner.getJob().features())) {
+      throw new IllegalArgumentException(
+          "the coefficients are for job_epoch %d, but the latest job (epoch %d) has other features or another scaling; import coefficients for that job"
+              .formatted(request.getJobEpoch(), jobs.getLatestEpoch()));
+    }
+    double[] coefficients = CoefficientArrays.toArray(request.getCoefficients());
+    learner.validateCoefficients(coefficients);
+    ChangeModel.Builder command = createCommand(ChangeKind.CHANGE_KIND_IMPORT);
+    if (request.getOptimizerStateCount() == 0) {
+      command.getChangeBuilder().setImportedModel(request.getCoefficients());
+      return command;
+    }
+    double[] state =
+        request.getOptimizerStateList().stream().mapToDouble(Double::doubleValue).toArray();
+    return setRestoredModel(command, origin.createModel(0, coefficients, state), origin);
+  }
+
+  private ChangeModel.Builder createRollback(Checkpoint saved) {
+    Learner origin = jobs.getLearner(saved.getJobEpoch());
+    return setRestoredModel(
+        createCommand(ChangeKind.CHANGE_KIND_ROLLBACK),
+        ModelCodec.readModel(saved, origin),
+        origin);
+  }
+
+  private ChangeModel.Builder setRestoredModel(
+      ChangeModel.Builder command, Model model, Learner origin) {
+    Model converted = getLatestLearner().convertModel(model, origin.getJob(), model.getVersion());
+    command.getChangeBuilder().setRestoredModel(ByteString.copyFrom(converted.toBytes()));
+    return command;
+  }
+
+  private Learner getLatestLearner() {
+    return jobs.getLearner(jobs.getLatestEpoch());
+  }
+
+  private static ChangeModel.Builder createCommand(ChangeKind kind) {
+    return ChangeModel.newBuilder().setChange(OrderedBatch.newBuilder().setChangeKind(kind));
+  }
+}

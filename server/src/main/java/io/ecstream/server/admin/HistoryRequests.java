@@ -1,0 +1,174 @@
+package io.ecstream.server.admin;
+
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Model;
+import io.ecstream.protocol.CoefficientArrays;
+import io.ecstream.protocol.v1.ExportModelRequest;
+import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.GetJobRequest;
+import io.ecstream.protocol.v1.JobFileResponse;
+import io.ecstream.protocol.v1.ListModelsResponse;
+import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.runtime.Responder;
+import io.ecstream.server.scoring.ModelCodec;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.Command;
+import io.grpc.Status;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The calls that read jobs and model versions. Every method runs on the role thread. */
+public final class HistoryRequests {
+  private static final int MAX_WAITING_CALLS = 256;
+
+  private record WaitingCall(
+      long nextBatch, Consumer<Status> failure, Consumer<KeptModels> reader) {}
+
+  private final MetadataReplica replica;
+  private final JobCatalog jobs;
+  private final Deque<WaitingCall> waitingCalls = new ArrayDeque<>();
+
+  public HistoryRequests(MetadataReplica replica) {
+    this.replica = replica;
+    jobs = replica.getJobs();
+  }
+
+  public void getJobFile(GetJobRequest request, Responder<JobFileResponse> responder) {
+    replica.readCurrentState(
+        responder::fail,
+        _ -> {
+          long epoch = request.getIsLatest() ? jobs.getLatestEpoch() : request.getJobEpoch();
+          String jobFile = jobs.findJobFile(epoch);
+          if (jobFile == null) {
+            responder.fail(
+                Status.NOT_FOUND.withDescription(
+                    "the cluster keeps no job of epoch %s; the latest job has epoch %d"
+                        .formatted(Long.toUnsignedString(epoch), jobs.getLatestEpoch())));
+          } else {
+            responder.respond(
+                JobFileResponse.newBuilder().setJobEpoch(epoch).setJobFile(jobFile).build());
+          }
+        });
+  }
+
+  public void listModels(Responder<ListModelsResponse> responder) {
+    replica.readCurrentState(
+        responder::fail,
+        _ ->
+            awaitScoring(
+                responder::fail,
+                models ->
+                    responder.respond(
+                        ListModelsResponse.newBuilder()
+                            .addAllModels(models.listSummaries())
+                            .build())));
+  }
+
+  /** Answers only when the exported version is saved in the history. */
+  public void exportModel(ExportModelRequest request, Responder<ExportModelResponse> responder) {
+    replica.readCurrentState(
+        responder::fail,
+        _ -> selectModel(request, responder::fail, saved -> saveExport(request, saved, responder)));
+  }
+
+  /** Answers the calls that wait for {@code latest}, the state after the sink's latest result. */
+  public void poll(Checkpoint latest) {
+    // A checkpoint from the other sink can be ahead of the replica.
+    while (!waitingCalls.isEmpty()
+        && waitingCalls.getFirst().nextBatch() <= latest.getNextBatch()
+        && jobs.isCommitted(latest.getJobEpoch())) {
+      waitingCalls.removeFirst().reader().accept(collectModels(latest));
+    }
+  }
+
+  /** Finds the version that {@code request} selects. The replica must be current. */
+  void selectModel(
+      ExportModelRequest request, Consumer<Status> failure, Consumer<Checkpoint> reader) {
+    // A saved version is available while scoring is behind.
+    Optional<Checkpoint> saved =
+        request.hasModelVersion()
+            ? collectModels(replica.getState().getOrder().getCheckpoint()).findModel(request)
+            : Optional.empty();
+    if (saved.isPresent()) {
+      reader.accept(saved.get());
+      return;
+    }
+    awaitScoring(
+        failure,
+        models ->
+            models
+                .findModel(request)
+                .ifPresentOrElse(reader, () -> failure.accept(createNotFoundStatus(request))));
+  }
+
+  private void awaitScoring(Consumer<Status> failure, Consumer<KeptModels> reader) {
+    waitingCalls.addLast(
+        new WaitingCall(replica.getState().getOrder().getNextBatch(), failure, reader));
+    if (waitingCalls.size() > MAX_WAITING_CALLS) {
+      waitingCalls
+          .removeFirst()
+          .failure()
+          .accept(Status.UNAVAILABLE.withDescription("scoring is behind the committed order"));
+    }
+  }
+
+  private KeptModels collectModels(Checkpoint latest) {
+    return new KeptModels(replica.getState(), latest, jobs.getLearner(0));
+  }
+
+  private void saveExport(
+      ExportModelRequest request, Checkpoint saved, Responder<ExportModelResponse> responder) {
+    if (!request.getIncludesJob() && !getFeatures(saved.getJobEpoch()).equals(getFeatures(0))) {
+      responder.fail(
+          Status.INVALID_ARGUMENT.withDescription(
+              "the model has other features or another scaling than the cluster's first job; set includes_job, and read them from the response"));
+      return;
+    }
+    Model model = ModelCodec.readModel(saved, jobs.getLearner(0));
+    ExportModelResponse.Builder response =
+        ExportModelResponse.newBuilder()
+            .setCoefficients(CoefficientArrays.toMessage(model.getCoefficients()))
+            .setModelVersion(model.getVersion())
+            .setNextBatch(saved.getNextBatch())
+            .setNextOffset(saved.getNextOffset())
+            .setJobEpoch(saved.getJobEpoch())
+            .setIsFrozen(saved.getIsFrozen());
+    if (request.getIncludesOptimizerState()) {
+      Arrays.stream(model.getOptimizerState()).forEach(response::addOptimizerState);
+    }
+    if (request.getIncludesJob()) {
+      response.setJobFile(Objects.requireNonNull(jobs.findJobFile(saved.getJobEpoch())));
+    }
+    replica.submitCommand(
+        Command.newBuilder().setSaveExport(saved),
+        outcome -> {
+          if (outcome instanceof Outcome.Failed failed) {
+            responder.fail(failed.status());
+          } else {
+            responder.respond(response.build());
+          }
+        });
+  }
+
+  private List<Feature> getFeatures(long jobEpoch) {
+    return jobs.getLearner(jobEpoch).getJob().features();
+  }
+
+  private static Status createNotFoundStatus(ExportModelRequest request) {
+    String selection =
+        request.hasModelVersion()
+            ? Long.toUnsignedString(request.getModelVersion())
+            : "from " + Instant.ofEpochMilli(request.getTimeMillis()) + " or before";
+    return Status.NOT_FOUND.withDescription(
+        "the cluster keeps no model version %s; 'ecstream model list' shows the kept versions"
+            .formatted(selection));
+  }
+}

@@ -1,0 +1,84 @@
+package io.ecstream.server.admin;
+
+import io.ecstream.core.model.Learner;
+import io.ecstream.protocol.v1.ExportModelRequest;
+import io.ecstream.protocol.v1.ModelSummary;
+import io.ecstream.protocol.v1.ModelSummary.Reason;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.ModelHistory;
+import io.ecstream.server.scoring.ModelCodec;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.SavedModel;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
+/** The model versions that a sink can return: the initial one, the saved ones and its own. */
+final class KeptModels {
+  private final Learner initialLearner;
+
+  /** Of the entries of one next_batch, that with the highest reason. */
+  private final NavigableMap<Long, SavedModel> modelsByBatch = new TreeMap<>();
+
+  /** {@code latest} is the sink's latest state, and must not precede the cluster's checkpoint. */
+  KeptModels(MetadataState state, Checkpoint latest, Learner initialLearner) {
+    this.initialLearner = initialLearner;
+    addModel(SavedModel.newBuilder().setReason(Reason.REASON_INITIAL).build());
+    state.getModelHistory().listModels().forEach(this::addModel);
+    ModelHistory.listUnsavedModels(latest, state.getOrder().getCheckpoint())
+        .forEach(this::addModel);
+    addModel(
+        SavedModel.newBuilder()
+            .setState(latest.toBuilder().clearChangeModels())
+            .setReason(Reason.REASON_LATEST)
+            .build());
+  }
+
+  List<ModelSummary> listSummaries() {
+    return modelsByBatch.values().stream()
+        .map(
+            saved ->
+                ModelSummary.newBuilder()
+                    .setModelVersion(readVersion(saved))
+                    .setNextBatch(saved.getState().getNextBatch())
+                    .setNextOffset(saved.getState().getNextOffset())
+                    .setJobEpoch(saved.getState().getJobEpoch())
+                    .setIsFrozen(saved.getState().getIsFrozen())
+                    .setTimeMillis(saved.getState().getTimeMillis())
+                    .setReason(saved.getReason())
+                    .setChangeKind(saved.getChangeKind())
+                    .build())
+        .toList();
+  }
+
+  Optional<Checkpoint> findModel(ExportModelRequest request) {
+    Stream<SavedModel> newestFirst = modelsByBatch.descendingMap().values().stream();
+    Stream<SavedModel> candidates =
+        switch (request.getSelectionCase()) {
+          case MODEL_VERSION ->
+              modelsByBatch.values().stream()
+                  .filter(saved -> readVersion(saved) == request.getModelVersion());
+          case TIME_MILLIS ->
+              newestFirst
+                  .filter(saved -> saved.getState().getTimeMillis() != 0)
+                  .filter(saved -> saved.getState().getTimeMillis() <= request.getTimeMillis());
+          case SELECTION_NOT_SET -> newestFirst;
+        };
+    return candidates.findFirst().map(SavedModel::getState);
+  }
+
+  private long readVersion(SavedModel saved) {
+    return ModelCodec.readModel(saved.getState(), initialLearner).getVersion();
+  }
+
+  private void addModel(SavedModel saved) {
+    modelsByBatch.merge(
+        saved.getState().getNextBatch(),
+        saved,
+        BinaryOperator.maxBy(Comparator.comparingInt(SavedModel::getReasonValue)));
+  }
+}

@@ -1,0 +1,137 @@
+package io.ecstream.server.metadata;
+
+import io.ecstream.protocol.v1.ChangeKind;
+import io.ecstream.protocol.v1.ChangeResponse;
+import io.ecstream.protocol.v1.ImportModelRequest;
+import io.ecstream.server.wire.ChangeModel;
+import io.ecstream.server.wire.ChangeReceipt;
+import io.ecstream.server.wire.MetadataLimits;
+import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.OrderedBatch;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Orders or refuses imports, rollbacks, job updates and freezes, and gives a repeated call the
+ * outcome of the first one.
+ */
+public final class ModelChanges {
+  private static final int RECEIPT_COUNT = 16;
+  private static final int REFUSED_TOKEN_COUNT = 1024;
+  private static final Outcome STALE_VALIDATION =
+      new Outcome.Failed(
+          Status.UNAVAILABLE.withDescription("the job changed during the call; repeat the call"));
+
+  private final BatchOrder order;
+  private final JobTable jobs;
+  private final List<ChangeReceipt> receipts;
+
+  /** Keeps a delayed attempt from applying a change that its client has reported as refused. */
+  private final List<Long> refusedTokens;
+
+  ModelChanges(MetadataSnapshot snapshot, BatchOrder order, JobTable jobs) {
+    this.order = order;
+    this.jobs = jobs;
+    receipts = new ArrayList<>(snapshot.getChangeReceiptsList());
+    refusedTokens = new ArrayList<>(snapshot.getRefusedChangeTokensList());
+  }
+
+  void writeSnapshot(MetadataSnapshot.Builder snapshot) {
+    snapshot.addAllChangeReceipts(receipts).addAllRefusedChangeTokens(refusedTokens);
+  }
+
+  /** Returns the outcome of the earlier change with {@code token}, if there was one. */
+  public Optional<Outcome> findOutcome(long token) {
+    if (refusedTokens.contains(token)) {
+      return Optional.of(createRefusal("an earlier attempt with this token exceeded a limit"));
+    }
+    return receipts.stream()
+        .filter(receipt -> receipt.getToken() == token)
+        .findFirst()
+        .map(receipt -> new Outcome.Answered(receipt.getResponse()));
+  }
+
+  /** Converts an import of format version 1. */
+  static ChangeModel convertImport(ImportModelRequest request) {
+    return ChangeModel.newBuilder()
+        .setToken(request.getImportToken())
+        .setChange(
+            OrderedBatch.newBuilder()
+                .setChangeKind(ChangeKind.CHANGE_KIND_IMPORT)
+                .setImportedModel(request.getCoefficients()))
+        .build();
+  }
+
+  Outcome changeModel(ChangeModel command, long backlogBytes, MetadataLimits limits) {
+    long token = command.getToken();
+    Optional<Outcome> earlierOutcome = findOutcome(token);
+    if (earlierOutcome.isPresent()) {
+      return earlierOutcome.get();
+    }
+    if (command.getValidatedJobEpoch() != jobs.getLatestEpoch()) {
+      return STALE_VALIDATION;
+    }
+    Optional<Outcome> refusal =
+        findRefusalReason(command.getChange(), backlogBytes, limits)
+            .map(ModelChanges::createRefusal)
+            .or(() -> appendJob(command, limits));
+    if (refusal.isPresent()) {
+      appendEvictingOldest(refusedTokens, token, REFUSED_TOKEN_COUNT);
+      return refusal.get();
+    }
+    OrderedBatch batch = order.appendBatch(command.getChange().toBuilder());
+    ChangeResponse response =
+        ChangeResponse.newBuilder()
+            .setBatch(batch.getBatch())
+            .setFirstOffset(batch.getFirstOffset())
+            .build();
+    appendEvictingOldest(
+        receipts,
+        ChangeReceipt.newBuilder().setToken(token).setResponse(response).build(),
+        RECEIPT_COUNT);
+    return new Outcome.Answered(response);
+  }
+
+  /** Appends the job of a job update, and returns the refusal if it does not fit. */
+  private Optional<Outcome> appendJob(ChangeModel command, MetadataLimits limits) {
+    long maxBytes = limits.getMaxJobBytes();
+    if (!command.hasJob()
+        || jobs.tryAppendJob(command.getJob(), order.getCheckpoint().getJobEpoch(), maxBytes)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        LimitSets.createRefusal(
+            "nothing was changed: the jobs that changed the feature names would exceed %d bytes, or the jobs in use %d; keep the feature names, or wait until scoring has caught up"
+                .formatted(maxBytes / 2, maxBytes)));
+  }
+
+  private Optional<String> findRefusalReason(
+      OrderedBatch change, long backlogBytes, MetadataLimits limits) {
+    if (order.getImportBytes() + BatchOrder.countImportBytes(change) > limits.getMaxImportBytes()) {
+      return Optional.of(
+          "retained model imports would exceed " + limits.getMaxImportBytes() + " bytes");
+    }
+    if (order.getRetainedCount() >= limits.getMaxBatchesAtImport()) {
+      return Optional.of(order.getRetainedCount() + " micro-batches and imports are retained");
+    }
+    if (backlogBytes + BacklogCharge.computeRecordCharge(0) > limits.getMaxBacklogBytesAtImport()) {
+      return Optional.of("backlog.max_bytes is reached");
+    }
+    return Optional.empty();
+  }
+
+  private static Outcome createRefusal(String reason) {
+    return LimitSets.createRefusal(
+        "nothing was changed: %s; check that the processors, both sinks and the subscribers are running, then repeat the change"
+            .formatted(reason));
+  }
+
+  private static <T> void appendEvictingOldest(List<T> elements, T element, int maxCount) {
+    elements.add(element);
+    if (elements.size() > maxCount) {
+      elements.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.ecstream.server.metadata;
+
+import io.ecstream.protocol.v1.ModelSummary.Reason;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.HistoryTier;
+import io.ecstream.server.wire.MetadataLimits;
+import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.SavedModel;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The saved model versions. Periodic versions, exports and the versions around changes each have
+ * {@code max_history_bytes}, so that frequent exports evict no version of another kind.
+ */
+public final class ModelHistory {
+  /** Also bounds the number of versions. */
+  private static final int MIN_CHARGE_BYTES = 1 << 10;
+
+  private final JobTable jobs;
+
+  /** Each list is in the order of eviction: by expiry for this one, by insertion for the others. */
+  private final List<SavedModel> periodicModels = new ArrayList<>();
+
+  private final List<SavedModel> exportedModels = new ArrayList<>();
+  private final List<SavedModel> changeModels = new ArrayList<>();
+
+  ModelHistory(MetadataSnapshot snapshot, JobTable jobs) {
+    this.jobs = jobs;
+    snapshot.getSavedModelsList().forEach(model -> selectList(model.getReason()).add(model));
+  }
+
+  void writeSnapshot(MetadataSnapshot.Builder snapshot) {
+    streamModels().forEach(snapshot::addSavedModels);
+  }
+
+  /** Returns the saved versions whose job is kept. One checkpoint can occur for several reasons. */
+  public List<SavedModel> listModels() {
+    return streamModels()
+        .filter(model -> jobs.containsEpoch(model.getState().getJobEpoch()))
+        .toList();
+  }
+
+  Outcome saveExport(Checkpoint state, MetadataLimits limits) {
+    exportedModels.removeIf(model -> model.getState().getNextBatch() == state.getNextBatch());
+    exportedModels.add(
+        SavedModel.newBuilder().setState(state).setReason(Reason.REASON_EXPORT).build());
+    evictModels(exportedModels, limits);
+    return Outcome.APPLIED;
+  }
+
+  /** Saves versions if {@code next} replaces {@code previous} as the cluster's checkpoint. */
+  void recordCheckpoint(Checkpoint previous, Checkpoint next, MetadataLimits limits) {
+    if (next.getNextBatch() <= previous.getNextBatch()) {
+      return;
+    }
+    if (next.getChangeModelsCount() > 0) {
+      changeModels.addAll(listUnsavedModels(next, previous));
+      evictModels(changeModels, limits);
+    }
+    long retentionMillis = 0;
+    for (HistoryTier tier : limits.getHistoryTiersList()) {
+      long intervalMillis = tier.getIntervalMillis();
+      if (previous.getTimeMillis() / intervalMillis < next.getTimeMillis() / intervalMillis) {
+        retentionMillis = Math.max(retentionMillis, tier.getRetentionMillis());
+      }
+    }
+    if (retentionMillis > 0 && previous.getNextBatch() > 0) {
+      periodicModels.removeIf(model -> model.getExpiryMillis() < next.getTimeMillis());
+      periodicModels.add(
+          SavedModel.newBuilder()
+              .setState(previous)
+              .setReason(Reason.REASON_PERIODIC)
+              .setExpiryMillis(next.getTimeMillis() + retentionMillis)
+              .build());
+      periodicModels.sort(Comparator.comparingLong(SavedModel::getExpiryMillis));
+      evictModels(periodicModels, limits);
+    }
+  }
+
+  /** Returns the change_models of {@code latest} whose change is not before {@code checkpoint}. */
+  public static List<SavedModel> listUnsavedModels(Checkpoint latest, Checkpoint checkpoint) {
+    return latest.getChangeModelsList().stream()
+        .filter(model -> getChangeBatch(model) >= checkpoint.getNextBatch())
+        .toList();
+  }
+
+  private static long getChangeBatch(SavedModel model) {
+    long nextBatch = model.getState().getNextBatch();
+    return model.getReason() == Reason.REASON_AFTER_CHANGE ? nextBatch - 1 : nextBatch;
+  }
+
+  private Stream<SavedModel> streamModels() {
+    return Stream.of(periodicModels, exportedModels, changeModels).flatMap(List::stream);
+  }
+
+  private List<SavedModel> selectList(Reason reason) {
+    return switch (reason) {
+      case REASON_PERIODIC -> periodicModels;
+      case REASON_EXPORT -> exportedModels;
+      default -> changeModels;
+    };
+  }
+
+  private static void evictModels(List<SavedModel> models, MetadataLimits limits) {
+    long chargedBytes = models.stream().mapToLong(ModelHistory::getCharge).sum();
+    while (chargedBytes > limits.getMaxHistoryBytes()) {
+      chargedBytes -= getCharge(models.removeFirst());
+    }
+  }
+
+  private static long getCharge(SavedModel model) {
+    return Math.max(MIN_CHARGE_BYTES, model.getSerializedSize());
+  }
+}
