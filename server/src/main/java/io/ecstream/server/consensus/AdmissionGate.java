@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -17,6 +18,7 @@ final class AdmissionGate {
   private volatile boolean isClosed;
   private volatile Predicate<AppendEntriesRequestProto> appendCheck = _ -> true;
   private volatile long leaderCommitIndex;
+  private volatile @Nullable LeaderContact leaderContact;
 
   void setFloor(AdmissionFloor floor) {
     this.floor = floor;
@@ -40,6 +42,10 @@ final class AdmissionGate {
     return leaderCommitIndex;
   }
 
+  Optional<LeaderContact> findLeaderContact() {
+    return Optional.ofNullable(leaderContact);
+  }
+
   boolean allowsCandidacy(RequestVoteRequestProto request) {
     return !isCandidacySuspended && allowsRequest(request);
   }
@@ -53,7 +59,12 @@ final class AdmissionGate {
     return switch (request) {
       case AppendEntriesRequestProto append -> {
         leaderCommitIndex = append.getLeaderCommit();
-        yield current.allowsLeader(append.getLeaderTerm()) && appendCheck.test(append);
+        boolean isAllowed =
+            current.allowsLeader(append.getLeaderTerm()) && appendCheck.test(append);
+        if (isAllowed) {
+          leaderContact = LeaderContact.fromRequest(append);
+        }
+        yield isAllowed;
       }
       case StartLeaderElectionRequestProto transfer ->
           current.allowsLeader(transfer.getLeaderLastEntry().getTerm());

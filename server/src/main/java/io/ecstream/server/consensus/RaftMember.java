@@ -14,6 +14,8 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -199,21 +201,32 @@ final class RaftMember implements Closeable {
   /** Raises the current term to at least {@code term}, and returns whether it did. Blocks. */
   boolean raiseTerm(long term) {
     // Ratis has no setter for the term, but adopts and stores that of a vote request.
-    RaftRpcRequestProto.Builder header =
-        RaftRpcRequestProto.newBuilder()
-            .setRequestorId(server.getId().toByteString())
-            .setRaftGroupId(
-                ProtoUtils.toRaftGroupIdProtoBuilder(division.getMemberId().getGroupId()));
     try {
       server.requestVote(
           RequestVoteRequestProto.newBuilder()
-              .setServerRequest(header)
+              .setServerRequest(createHeader(server.getId()))
               .setCandidateTerm(term)
               .build());
     } catch (IOException | IllegalStateException exception) {
       recordFailure(exception);
     }
     return findFailure().isEmpty() && getCurrentTerm() >= term;
+  }
+
+  /** Stands for election without a pre-vote, unless the term of {@code contact} is over. Blocks. */
+  boolean startElection(LeaderContact contact) {
+    // Ratis offers this only as the request by which a leader transfers its leadership.
+    StartLeaderElectionRequestProto request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(createHeader(RaftPeerId.valueOf(contact.leaderId())))
+            .setLeaderLastEntry(TermIndexProto.newBuilder().setTerm(contact.term()))
+            .build();
+    try {
+      return server.startLeaderElection(request).getServerReply().getSuccess();
+    } catch (IOException | IllegalStateException exception) {
+      LOGGER.debug("Cannot start an election", exception);
+      return false;
+    }
   }
 
   @Override
@@ -223,6 +236,12 @@ final class RaftMember implements Closeable {
     isInContact = false;
     proberThreads.forEach(Thread::interrupt);
     server.close();
+  }
+
+  private RaftRpcRequestProto.Builder createHeader(RaftPeerId requestorId) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(requestorId.toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(division.getMemberId().getGroupId()));
   }
 
   private boolean checkAppend(AppendEntriesRequestProto append) {

@@ -13,6 +13,7 @@ import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.WitnessReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.apache.ratis.statemachine.StateMachine;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final EntryDelivery delivery;
   private final RaftSupervisor supervisor;
   private final SlowLinkDetector linkDetector;
+  private final LeaderFailureDetector failureDetector;
   private AdmissionExchange admission;
 
   /**
@@ -78,11 +80,16 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       }
     }
     admission = createAdmission(supervisor.getMember());
+    List<String> peerIds =
+        config.getNodeIds(NodeRole.CONTROLLER).stream()
+            .filter(id -> !id.equals(settings.nodeId()))
+            .toList();
+    failureDetector =
+        new LeaderFailureDetector(
+            settings.nodeId(), peerIds, environment.getNetwork()::isConnected, this::sendControl);
     linkDetector =
         new SlowLinkDetector(
-            config.getNodeIds(NodeRole.CONTROLLER).stream()
-                .filter(id -> !id.equals(settings.nodeId()))
-                .toList(),
+            peerIds,
             (peerId, probe) ->
                 sendControl(peerId, ConsensusControl.newBuilder().setLinkProbe(probe)));
   }
@@ -129,9 +136,10 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public void handleControlMessage(String senderId, ByteString message) {
     ConsensusControl control = Protobufs.parseMessage(ConsensusControl.parser(), message);
+    failureDetector.handleMessage(senderId, control, environment.getNanoTime());
     if (control.hasLinkProbe()) {
       linkDetector.handleProbe(senderId, control.getLinkProbe(), environment.getNanoTime());
-    } else {
+    } else if (control.hasStatusQuery()) {
       admission.handleQuery(senderId, control.getStatusQuery());
     }
   }
@@ -157,6 +165,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       admission = createAdmission(member);
     }
     admission.poll();
+    detectLeaderFailure(member);
     linkDetector.poll(environment.getNanoTime());
     member.getSlowLeaderMonitor().setLinkSlow(linkDetector.isSlowerThanPeers());
   }
@@ -168,6 +177,25 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       supervisor.close();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void detectLeaderFailure(RaftMember member) {
+    if (member.isLeader()) {
+      failureDetector.sendHeartbeats(environment.getNanoTime());
+    }
+    LeaderContact contact = member.getGate().findLeaderContact().orElse(null);
+    if (contact != null
+        && contact.term() == member.getCurrentTerm()
+        && failureDetector.checkLeader(contact, environment.getNanoTime())) {
+      environment.runBlocking(
+          () -> member.startElection(contact),
+          hasStarted -> {
+            if (hasStarted) {
+              LOGGER.info(
+                  "Started an election: leader {} is disconnected or silent", contact.leaderId());
+            }
+          });
     }
   }
 

@@ -68,7 +68,7 @@ public final class ControllerRole implements Role {
     boolean isPeer = peerIds.contains(senderId);
     MetadataFollower follower = followers.get(senderId);
     if (message.hasPropose() && (isPeer || follower != null)) {
-      router.routeProposal(message.getPropose(), environment.getNanoTime());
+      router.routeProposal(senderId, message.getPropose(), environment.getNanoTime());
     } else if (message.hasFollowMetadata() && follower != null) {
       FollowMetadata request = message.getFollowMetadata();
       recordWitness(senderId, request.getWitnessReport());
@@ -85,6 +85,7 @@ public final class ControllerRole implements Role {
   @Override
   public long poll() {
     consensus.poll();
+    router.poll(environment.getNanoTime());
     if (consensus.isInQuorum()) {
       HistoryPosition applied = getAppliedPosition();
       long nowNanos = environment.getNanoTime();

@@ -9,8 +9,12 @@ import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Propose;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
-/** Submits proposals on the leader, without their repeats, and forwards retries elsewhere. */
+/**
+ * Submits proposals on the leader, without their repeats, and forwards retries elsewhere. A
+ * follower keeps each sender's last proposal, so that as a new leader it need not wait for a retry.
+ */
 final class ProposalRouter {
 
   private final Consensus consensus;
@@ -20,18 +24,28 @@ final class ProposalRouter {
   /** The submit time of each recent proposal, oldest first. */
   private final LinkedHashMap<ByteString, Long> submitNanos = new LinkedHashMap<>();
 
+  private final Map<String, ByteString> lastProposalsBySender = new LinkedHashMap<>();
+
   ProposalRouter(Consensus consensus, Network network, List<String> peerIds) {
     this.consensus = consensus;
     this.network = network;
     this.peerIds = peerIds;
   }
 
-  void routeProposal(Propose propose, long nowNanos) {
+  void poll(long nowNanos) {
+    if (!lastProposalsBySender.isEmpty() && consensus.isLeader()) {
+      lastProposalsBySender.values().forEach(proposal -> submitOnce(proposal, nowNanos));
+      lastProposalsBySender.clear();
+    }
+  }
+
+  void routeProposal(String senderId, Propose propose, long nowNanos) {
     if (consensus.isLeader()) {
       submitOnce(propose.getProposal(), nowNanos);
       return;
     }
     submitNanos.clear();
+    lastProposalsBySender.put(senderId, propose.getProposal());
     if (propose.getIsRetry()) {
       NodeMessage forwarded =
           NodeMessage.newBuilder().setPropose(propose.toBuilder().clearIsRetry()).build();

@@ -54,6 +54,11 @@ public final class Timeouts {
   /** The leader drops repeats of a proposal for this long only, as consensus reports no loss. */
   public static final long PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS = MILLISECONDS.toNanos(90);
 
+  public static final long LEADER_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
+
+  /** Without a message from the leading controller, until a follower suspects it. */
+  public static final long MIN_LEADER_TIMEOUT_NANOS = MILLISECONDS.toNanos(45);
+
   // Sources and holders
 
   public static final long BATCH_LINGER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1);
