@@ -57,6 +57,7 @@ public final class MetadataReplica {
   /** Volatile for the threads that use {@link #getJobs}. */
   private volatile MetadataState state = new MetadataState();
 
+  private Consumer<MetadataState.AppliedProposal> proposalListener;
   private boolean hasSnapshot;
   private long lastContactNanos;
 
@@ -68,6 +69,7 @@ public final class MetadataReplica {
     historyGuard = new HistoryGuard(historyLog);
     witness = new CommitWitness(controllerIds);
     commandChannel = new CommandChannel(environment, config);
+    proposalListener = commandChannel::handleAppliedProposal;
     lastContactNanos = environment.getNanoTime();
     Gauge.builder(
             "ecstream.producer.ids.usage.ratio",
@@ -132,6 +134,11 @@ public final class MetadataReplica {
     commandChannel.submitCommand(command.build(), completion);
   }
 
+  /** {@code listener} gets every node's proposals, except those that a snapshot skips. */
+  public void addProposalListener(Consumer<MetadataState.AppliedProposal> listener) {
+    proposalListener = proposalListener.andThen(listener);
+  }
+
   /** Reports to {@code controllerId} only; the others get the report with the next request. */
   public void handleAnnouncement(String controllerId, HistoryPosition position) {
     if (controllerIds.contains(controllerId)) {
@@ -172,7 +179,7 @@ public final class MetadataReplica {
     }
     lastContactNanos = environment.getNanoTime();
     for (long index = skippedCount; index < entries.getProposalsCount(); index++) {
-      commandChannel.handleAppliedProposal(state.applyProposal(entries.getProposals((int) index)));
+      proposalListener.accept(state.applyProposal(entries.getProposals((int) index)));
     }
     state.verifyDefinition(jobFingerprint);
   }

@@ -32,7 +32,8 @@ public final class MetadataState {
   public static final int RESULT_COPY_COUNT = 2;
 
   /** The outcome of each command of a proposal; none if it opened a session or was a duplicate. */
-  public record AppliedProposal(String nodeId, long incarnation, List<Outcome> outcomes) {}
+  public record AppliedProposal(
+      String nodeId, long incarnation, List<Command> commands, List<Outcome> outcomes) {}
 
   private final Map<String, SessionState> sessions;
   private final ProducerTable producers;
@@ -175,7 +176,7 @@ public final class MetadataState {
     }
     CommandList list = proposal.getCommandList();
     List<Outcome> outcomes = proposal.hasCommandList() ? applyCommands(nodeId, list) : List.of();
-    return new AppliedProposal(nodeId, list.getIncarnation(), outcomes);
+    return new AppliedProposal(nodeId, list.getIncarnation(), list.getCommandsList(), outcomes);
   }
 
   boolean isDefined() {

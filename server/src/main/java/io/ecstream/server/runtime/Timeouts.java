@@ -63,6 +63,9 @@ public final class Timeouts {
 
   public static final long BATCH_LINGER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1);
 
+  /** A throttled producer commits one request this often, so that it does not fail over. */
+  public static final long THROTTLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+
   /** Bounds of the wait for a copy whose target confirms no record. */
   public static final long MIN_COPY_TARGET_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 

@@ -37,6 +37,7 @@ final class ScoringDriver {
   private final JobCatalog jobs;
   private final ResultStore store;
   private final String peerId;
+  private final List<String> sourceIds;
   private final DriverSelection selection;
   private final RunningClock clock = new RunningClock();
   private @Nullable ScoringPipeline pipeline;
@@ -62,6 +63,7 @@ final class ScoringDriver {
     this.jobs = jobs;
     this.store = store;
     this.peerId = peerId;
+    sourceIds = config.getNodeIds(NodeRole.SOURCE);
     selection =
         new DriverSelection(
             config.getNodeIds(NodeRole.SINK).getFirst().equals(environment.getNodeId()));
@@ -142,10 +144,14 @@ final class ScoringDriver {
           .ifPresent(shipment -> emitResults(shipment, nowNanos));
     }
     if (heartbeatInterval.tryRestart(nowNanos)) {
-      DriverHeartbeat heartbeat = selection.createHeartbeat(runningNanos);
-      environment
-          .getNetwork()
-          .send(peerId, NodeMessage.newBuilder().setDriverHeartbeat(heartbeat).build());
+      NodeMessage heartbeat =
+          NodeMessage.newBuilder()
+              .setDriverHeartbeat(selection.createHeartbeat(runningNanos))
+              .build();
+      environment.getNetwork().send(peerId, heartbeat);
+      if (pipeline != null) {
+        sourceIds.forEach(sourceId -> environment.getNetwork().send(sourceId, heartbeat));
+      }
     }
   }
 

@@ -6,11 +6,13 @@ import static io.ecstream.server.runtime.Timeouts.IDLE_POLL_INTERVAL_NANOS;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.BacklogCharge;
+import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.metadata.ProducerTable;
@@ -35,9 +37,9 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Accepts events. A request is accepted ({@link BacklogLimiter}), packed into a record ({@link
- * MicroBatcher}), synced on two nodes ({@link RecordReplicator}), ordered by the controllers, and
- * only then acknowledged.
+ * Accepts events. A request is accepted ({@link BacklogLimiter}), delayed if it is part of a flood
+ * ({@link FloodThrottle}), packed into a record ({@link MicroBatcher}), synced on two nodes ({@link
+ * RecordReplicator}), ordered by the controllers, and only then acknowledged.
  */
 public final class SourceRole implements Role {
   private final Environment environment;
@@ -45,9 +47,11 @@ public final class SourceRole implements Role {
   private final MetadataReplica replica;
   private final RecordLog payloadLog;
   private final long maxBacklogBytes;
+  private final ProducerShares shares = new ProducerShares();
   private final BacklogLimiter limiter;
   private final RequestPreparer preparer;
   private final JobDescriber jobDescriber;
+  private final FloodThrottle throttle;
   private final MicroBatcher batcher;
   private final RecordReplicator replicator;
   private final ResultBackup resultBackup;
@@ -56,7 +60,6 @@ public final class SourceRole implements Role {
   private final Counter committedCounter;
   private final Counter refusedCounter;
   private final Timer commitTimer;
-  private long uncommittedBytes;
 
   public SourceRole(Environment environment, ClusterConfig config, NodeStorage storage) {
     this.environment = environment;
@@ -64,19 +67,31 @@ public final class SourceRole implements Role {
     replica = services.getReplica();
     payloadLog = storage.payloadLog();
     maxBacklogBytes = config.settings().maxBacklogBytes();
-    limiter = new BacklogLimiter(maxBacklogBytes, environment.getMaxQueueBytes());
+    replica.addProposalListener(
+        applied -> shares.recordProposal(applied, environment.getNanoTime()));
+    limiter =
+        new BacklogLimiter(
+            shares,
+            maxBacklogBytes,
+            environment.getMaxQueueBytes(),
+            config.getNodeIds(NodeRole.SOURCE).size());
     replicator = new RecordReplicator(environment, config, services);
     resultBackup = new ResultBackup(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());
     jobDescriber = new JobDescriber(replica);
     batcher = new MicroBatcher(config.job().getBatchEventLimit(), this::storeBatch);
+    throttle =
+        new FloodThrottle(
+            shares,
+            new FloodWindow(config.job().getBatchEventLimit(), environment.getNanoTime()),
+            batcher::addRequest);
     committedCounter = environment.getMeterRegistry().counter("ecstream.source.committed.events");
     refusedCounter = environment.getMeterRegistry().counter("ecstream.source.refused.events");
     commitTimer =
         LatencyTimers.registerTimer(
             environment.getMeterRegistry(),
             "ecstream.source.commit.latency",
-            "From limiter to acknowledgement");
+            "From acceptance to acknowledgement");
   }
 
   public RequestPreparer getPreparer() {
@@ -130,8 +145,8 @@ public final class SourceRole implements Role {
       call.refuseRequest(range, refusalReason.get());
       return;
     }
-    uncommittedBytes += chargedBytes;
-    batcher.addRequest(
+    shares.addUncommitted(range.getProducerId(), range.getEventCount(), chargedBytes);
+    throttle.addRequest(
         new PendingRequest(call, range, chargedBytes, environment.getNanoTime()),
         request.payload());
   }
@@ -142,6 +157,9 @@ public final class SourceRole implements Role {
     if (message.hasDispatch()) {
       replicator.recordDriver(senderId);
     }
+    if (message.hasDriverHeartbeat()) {
+      throttle.recordSinkProgress(message.getDriverHeartbeat().getNextBatch());
+    }
     resultBackup.handleMessage(senderId, message);
     if (message.hasStoreOutcome()) {
       replicator.handleStoreOutcome(senderId, message.getStoreOutcome());
@@ -151,7 +169,13 @@ public final class SourceRole implements Role {
   @Override
   public long poll() {
     long nowNanos = environment.getNanoTime();
-    limiter.poll(nowNanos);
+    BatchOrder order = replica.getState().getOrder();
+    long retainedOffset = replica.getState().getSubscriptions().getRetainedOffset();
+    shares.poll(
+        Math.min(retainedOffset, order.getCheckpoint().getNextOffset()),
+        order.getNextOffset(),
+        nowNanos);
+    throttle.poll(order, nowNanos);
     replicator.poll(nowNanos);
     batcher.poll(nowNanos, replicator.isIdle());
     if (heartbeatInterval.tryRestart(nowNanos)) {
@@ -161,7 +185,7 @@ public final class SourceRole implements Role {
     }
     resultBackup.poll(nowNanos);
     services.poll(nowNanos);
-    return uncommittedBytes > 0 ? BUSY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS;
+    return shares.getUncommittedBytes() > 0 ? BUSY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS;
   }
 
   @Override
@@ -189,7 +213,10 @@ public final class SourceRole implements Role {
       return Optional.of("the disk of " + environment.getNodeId() + " is full or failing");
     }
     return limiter.findRefusalReason(
-        producerId, chargedBytes, replica.getState().getBacklogBytes(), uncommittedBytes);
+        producerId,
+        chargedBytes,
+        replica.getState().getBacklogBytes(),
+        replica.getState().getOrder().getNextOffset());
   }
 
   private void storeBatch(List<PendingRequest> requests, ByteString payload) {
@@ -220,14 +247,20 @@ public final class SourceRole implements Role {
       if (outcome instanceof Outcome.RangeResponses ranges) {
         answerRequest(request, ranges.responses().get(index));
       } else {
-        uncommittedBytes -= request.chargedBytes();
+        releaseRequest(request);
         request.call().failCall(((Outcome.Failed) outcome).status());
       }
     }
   }
 
+  private void releaseRequest(PendingRequest request) {
+    ProducerRange range = request.range();
+    shares.addUncommitted(range.getProducerId(), -range.getEventCount(), -request.chargedBytes());
+    throttle.recordAnswer(request);
+  }
+
   private void answerRequest(PendingRequest request, ProduceResponse response) {
-    uncommittedBytes -= request.chargedBytes();
+    releaseRequest(request);
     if (response.getStatus() == ProduceResponse.Status.STATUS_COMMITTED) {
       committedCounter.increment(request.range().getEventCount());
       commitTimer.record(environment.getNanoTime() - request.arrivalNanos(), TimeUnit.NANOSECONDS);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ModelProducer {
   private static final int WINDOW_REQUEST_COUNT = 16;
   private static final long TICK_NANOS = 5_000_000;
-  private static final long BACKOFF_NANOS = 15_000_000;
+
   private static final long SILENCE_TIMEOUT_NANOS = 100_000_000;
   private static final long RESPONSE_TIMEOUT_NANOS = 400_000_000;
 
@@ -44,6 +44,7 @@ final class ModelProducer {
   private final NavigableMap<Long, SubmittedRequest> pendingRequests = new TreeMap<>();
   private SimulatedNode source;
   private @Nullable Connection connection;
+  private long backoffNanos = 15_000_000;
   private long epoch;
   private int jobEpoch;
   private long nextSequence;
@@ -78,6 +79,11 @@ final class ModelProducer {
   /** Later requests have the feature columns of this job. */
   void setJobEpoch(int jobEpoch) {
     this.jobEpoch = jobEpoch;
+  }
+
+  /** Sets the wait after a refusal. */
+  void setBackoffNanos(long backoffNanos) {
+    this.backoffNanos = backoffNanos;
   }
 
   void stopGenerating() {
@@ -261,7 +267,7 @@ final class ModelProducer {
           listener.recordRefusal(producerId);
           if (!isBackingOff) {
             isBackingOff = true;
-            backoffEndNanos = lastAnswerNanos + BACKOFF_NANOS;
+            backoffEndNanos = lastAnswerNanos + backoffNanos;
           }
         }
         case STATUS_FENCED -> {

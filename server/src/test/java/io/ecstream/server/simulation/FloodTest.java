@@ -1,0 +1,154 @@
+package io.ecstream.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.SettingsFormat;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A quiet producer beside four that send as fast as their windows allow (P7). */
+final class FloodTest {
+  private static final long UNREACHED_BACKLOG_BYTES = 1 << 30;
+  private static final Duration INTERVAL = Duration.ofSeconds(3);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void quietProducerKeepsItsReserveAtTheBacklogBound(long seed) {
+    FloodedCluster run = new FloodedCluster(seed, 8 << 20);
+    run.subscriber.setReading(false);
+
+    run.cluster.scheduler.runFor(Duration.ofSeconds(12));
+
+    assertThat(run.cluster.history.getState().getBacklogBytes()).isGreaterThan(6 << 20);
+    assertThat(run.refusalCount).isZero();
+    assertThat(run.maxAnswerNanos).isBetween(1L, 200_000_000L);
+  }
+
+  /** The limited route carries the replies of the processors, or the second copies. */
+  @ParameterizedTest
+  @CsvSource({"processor.*, sink.*, 300000", "source.*, (source|sink).*, 2000000"})
+  void quietProducerKeepsItsLatencyWhileAFloodSaturatesALink(
+      String senders, String receivers, long bytesPerSecond) {
+    FloodedCluster run = new FloodedCluster(1, UNREACHED_BACKLOG_BYTES);
+    var _ =
+        new GrayFaults(run.cluster)
+            .limitLink(
+                (senderId, receiverId) ->
+                    senderId.matches(senders) && receiverId.matches(receivers),
+                bytesPerSecond);
+    run.cluster.scheduler.runFor(INTERVAL);
+    run.maxResultNanos = 0;
+
+    long throttledCount = run.countResults();
+
+    assertThat(run.refusalCount).isZero();
+    assertThat(run.maxResultNanos).isBetween(1L, 200_000_000L);
+    assertThat(throttledCount).isGreaterThan(run.countUnthrottledResults() * 7 / 10);
+  }
+
+  @Test
+  void floodKeepsItsRateWhereSlowDisksCauseTheLatency() {
+    FloodedCluster run = new FloodedCluster(1, UNREACHED_BACKLOG_BYTES);
+    for (SimulatedNode node : run.cluster.getNodes(NodeRole.SOURCE)) {
+      var _ = new GrayFaults(run.cluster).delayDisk(node, Duration.ofMillis(120));
+    }
+    run.cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    long meanCount = (run.countResults() + run.countResults() + run.countResults()) / 3;
+
+    assertThat(meanCount).isGreaterThan(run.countUnthrottledResults() * 7 / 10);
+  }
+
+  /** Records what the quiet producer observes. */
+  private static final class FloodedCluster implements ModelProducer.Listener {
+    private record Commit(long endOffset, long sentNanos) {}
+
+    final SimulatedCluster cluster;
+    final ModelSubscriber subscriber;
+    private final ModelProducer quietProducer;
+    private final Queue<Commit> pendingCommits = new ArrayDeque<>();
+    int refusalCount;
+    long maxAnswerNanos;
+    long maxResultNanos;
+
+    FloodedCluster(long seed, long maxBacklogBytes) {
+      cluster = new SimulatedCluster(new SplittableRandom(seed), createScenario(maxBacklogBytes));
+      EventGenerator generator = new EventGenerator(new SplittableRandom(1), cluster.config.job());
+      quietProducer = new ModelProducer(cluster, "quiet", generator, this, 100_000_000);
+      subscriber = new ModelSubscriber(cluster, "default", this::recordOutput);
+      cluster.getAllNodes().forEach(SimulatedNode::start);
+      cluster.scheduler.runFor(Duration.ofSeconds(1));
+      refusalCount = 0;
+      TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
+      for (int index = 0; index < 4; index++) {
+        // Like the client libraries, a refused producer offers few bytes.
+        new ModelProducer(cluster, "flood-" + index, generator, timing, 2_000_000)
+            .setBackoffNanos(350_000_000);
+      }
+    }
+
+    long countResults() {
+      long startOffset = subscriber.getDurableOffset();
+      cluster.scheduler.runFor(INTERVAL);
+      return subscriber.getDurableOffset() - startOffset;
+    }
+
+    long countUnthrottledResults() {
+      quietProducer.stopGenerating();
+      cluster.scheduler.runFor(Duration.ofSeconds(6));
+      return countResults();
+    }
+
+    @Override
+    public void recordAcknowledgement(String producerId) {}
+
+    @Override
+    public void recordRefusal(String producerId) {
+      refusalCount++;
+    }
+
+    @Override
+    public void recordLatency(long latencyNanos) {
+      maxAnswerNanos = Math.max(maxAnswerNanos, latencyNanos);
+      pendingCommits.add(
+          new Commit(
+              cluster.history.getExpectedResults().getEndOffset(),
+              cluster.scheduler.getNowNanos() - latencyNanos));
+    }
+
+    private void recordOutput() {
+      pendingCommits.removeIf(commit -> commit.endOffset() <= subscriber.getDurableOffset());
+      Commit oldest = pendingCommits.peek();
+      if (oldest != null) {
+        maxResultNanos =
+            Math.max(maxResultNanos, cluster.scheduler.getNowNanos() - oldest.sentNanos());
+      }
+    }
+
+    private static Scenario createScenario(long maxBacklogBytes) {
+      ClusterConfig base = CongestionTest.createScenario().config();
+      return new Scenario(
+          Scenario.Kind.CHAOS,
+          new ClusterConfig(
+              base.clusterId(),
+              base.job(),
+              base.dataPieceCount(),
+              base.parityPieceCount(),
+              base.subscriptions(),
+              SettingsFormat.applyAssignments(
+                  base.settings(), List.of("backlog.max_bytes=" + maxBacklogBytes)),
+              null,
+              base.nodes()),
+          Scenario.UNREACHED_QUEUE_BYTES);
+    }
+  }
+}
