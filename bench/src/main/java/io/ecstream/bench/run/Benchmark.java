@@ -81,7 +81,7 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
               config.job(),
               target,
               resources,
-              faults::injectFault,
+              clock -> faults.injectFaults(clock, load.duration()),
               clock -> monitor.scrapeRepeatedly(clock, load.duration()));
       resources.addNodes(cluster.getStatus());
       resources.takeSample();

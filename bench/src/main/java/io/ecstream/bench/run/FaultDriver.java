@@ -14,28 +14,35 @@ import java.util.function.Consumer;
 
 /** Carries out a {@link FaultSpec} on the processes of a local cluster. */
 final class FaultDriver {
-  private final LocalCluster cluster;
+  private static final String FAILURE = "failure";
+private static final String REJOIN = "rejoin";
+
+/** A restarted node still counts as failed until its peers have dialed it again. */
+private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
+
+private final LocalCluster cluster;
   private final FaultSpec spec;
-  private final List<String> nodeIds;
+  private final long seed;
   private final Consumer<String> progress;
   private final List<Mark> marks = new CopyOnWriteArrayList<>();
-  private volatile boolean areNodesDown;
+  private volatile List<String> nodeIds;
+private volatile boolean areNodesDown;
   private volatile double rejoinSeconds;
 
-  FaultDriver(LocalCluster cluster, FaultSpec spec, long seed, Consumer<String> progress) {
+  FaultDriver(LocalCluster cluster, FaultSpec spec, long seed, Consumer<String> progress) throws IOException, InterruptedException { this.seed = seed;
     this.cluster = cluster;
     this.spec = spec;
     this.nodeIds = spec.selectNodes(cluster.getConfig(), seed);
     this.progress = progress;
   }
 
-  /** Returns the times of the failure and the rejoin that have happened. */
+  /** Returns the times of the failures and rejoins that have happened. */
   List<Mark> getMarks() {
     return marks;
   }
 
   boolean killsNode(NodeConfig node) {
-    return spec.kind() == FaultSpec.Kind.KILL && nodeIds.contains(node.id());
+    return spec.kind() == FaultSpec.Kind.KILL && (nodeIds.contains(node.id()) || (spec.period() != null && spec.processorsPerGroup() > 0));
   }
 
   /** Reports the fault, and the longest output gap before it, during it and from the rejoin on. */
@@ -45,15 +52,12 @@ final class FaultDriver {
       return;
     }
     Timeline timeline = report.getTimeline();
-    Duration rejoinTime = spec.rejoinTime();
-    long failureNanos = spec.failureTime().toNanos();
-    long rejoinNanos = rejoinTime == null ? Long.MAX_VALUE : rejoinTime.toNanos();
     report.putFigure("fault_node_count", nodeIds.size());
-    report.putFigure("max_gap_before_fault_ms", timeline.getMaxGapMillis(0, failureNanos));
-    report.putFigure("max_gap_at_failure_ms", timeline.getMaxGapMillis(failureNanos, rejoinNanos));
-    if (rejoinTime != null) {
-      report.putFigure(
-          "max_gap_at_rejoin_ms", timeline.getMaxGapMillis(rejoinNanos, Long.MAX_VALUE));
+report.putFigure("failure_count", marks.stream().filter(mark -> mark.name().equals(FAILURE)).count());
+report.putFigure("max_gap_before_fault_ms", timeline.getMaxGapMillis(0, spec.failureTime().toNanos()));
+report.putFigure("max_gap_at_failure_ms", computeMaxGapMillis(timeline, FAILURE));
+if (spec.rejoinTime() != null) {
+report.putFigure("max_gap_at_rejoin_ms", computeMaxGapMillis(timeline, REJOIN));
       report.putFigure("rejoin_seconds", BenchReport.roundFigure(rejoinSeconds));
     }
   }
@@ -67,12 +71,31 @@ final class FaultDriver {
     cluster.resumeNodes(nodeIds);
   }
 
-  void injectFault(RunClock clock) throws IOException, InterruptedException {
+  void injectFaults(RunClock clock, Duration duration) throws IOException, InterruptedException {
     if (nodeIds.isEmpty()) {
       return;
     }
-    clock.sleepUntil(spec.failureTime().toNanos());
-    marks.add(new Mark(clock.getNanos(), "failure"));
+    Duration period = spec.period();
+Duration rejoinTime = spec.rejoinTime();
+long failureNanos = spec.failureTime().toNanos();
+for (int index = 0; ; index++) {
+clock.sleepUntil(failureNanos);
+nodeIds = spec.selectNodes(cluster.getConfig(), seed + index);
+failNodes(clock);
+if (rejoinTime == null) { return; }
+long outageNanos = rejoinTime.minus(spec.failureTime()).toNanos();
+clock.sleepUntil(failureNanos + outageNanos);
+marks.add(new Mark(clock.getNanos(), REJOIN));
+progress.accept("rejoin: " + FaultSpec.describeNodes(nodeIds));
+restoreNodes();
+if (period == null) { return; }
+failureNanos = Math.max(failureNanos + period.toNanos(), clock.getNanos() + RECONNECT_DELAY.toNanos());
+if (failureNanos + outageNanos >= duration.toNanos()) { return; }
+}
+}
+
+private void failNodes(RunClock clock) throws IOException, InterruptedException {
+marks.add(new Mark(clock.getNanos(), FAILURE));
     areNodesDown = true;
     progress.accept(
         "fault: " + EnumNames.format(spec.kind()) + " " + FaultSpec.describeNodes(nodeIds));
@@ -81,14 +104,18 @@ final class FaultDriver {
     } else {
       cluster.pauseNodes(nodeIds);
     }
-    Duration rejoinTime = spec.rejoinTime();
-    if (rejoinTime != null) {
-      clock.sleepUntil(rejoinTime.toNanos());
-      marks.add(new Mark(clock.getNanos(), "rejoin"));
-      progress.accept("rejoin: " + FaultSpec.describeNodes(nodeIds));
-      restoreNodes();
     }
-  }
+
+/** Returns the longest gap between any mark named {@code markName} and the following one. */
+private double computeMaxGapMillis(Timeline timeline, String markName) {
+double gapMillis = 0;
+for (int index = 0; index < marks.size(); index++) {
+if (marks.get(index).name().equals(markName)) {
+long endNanos = index + 1 < marks.size() ? marks.get(index + 1).timeNanos() : Long.MAX_VALUE;
+gapMillis = Math.max(gapMillis, timeline.getMaxGapMillis(marks.get(index).timeNanos(), endNanos));
+} }
+return gapMillis;
+}
 
   /** Restarts or resumes the nodes if they are still down. */
   void restoreNodes() throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package io.ecstream.bench.run;
 
+import java.io.IOException;
+import java.util.Optional;
 import io.ecstream.config.ClusterConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,15 +14,16 @@ import org.jspecify.annotations.Nullable;
  * The fault of a benchmark. Times count from the end of the warm-up.
  *
  * @param processorsPerGroup how many processors of every group fail
- * @param nodeIds further nodes that fail at the same time
+ * @param nodeIds further nodes that fail at the same time, by id or {@link ElectedNode} name
  * @param rejoinTime when the nodes are restarted or resumed; null for after the measurement
+ * @param period from one failure to the next, if the rejoin has ended by then; null for one failure
  */
 public record FaultSpec(
     Kind kind,
     int processorsPerGroup,
     List<String> nodeIds,
     Duration failureTime,
-    @Nullable Duration rejoinTime) {
+    @Nullable Duration rejoinTime, @Nullable Duration period) {
 
   /** SIGKILL and a restart, or SIGSTOP and SIGCONT. */
   public enum Kind {
@@ -37,13 +40,17 @@ public record FaultSpec(
           "the fault count is %d; expected 0 to %d, the size of a group"
               .formatted(processorsPerGroup, groupSize));
     }
-    nodeIds.forEach(config::getNode);
+    nodeIds.stream().filter(id -> ElectedNode.findByName(id).isEmpty()).forEach(config::getNode);
   }
 
   /** Returns the ids of the nodes that fail; {@code seed} chooses the processors. */
-  public List<String> selectNodes(ClusterConfig config, long seed) {
+  public List<String> selectNodes(ClusterConfig config, long seed) throws IOException, InterruptedException {
     validateNodes(config);
-    List<String> selectedIds = new ArrayList<>(nodeIds);
+    List<String> selectedIds = new ArrayList<>();
+for (String nodeId : nodeIds) {
+Optional<ElectedNode> elected = ElectedNode.findByName(nodeId);
+selectedIds.add(elected.isPresent() ? elected.get().queryNodeId(config) : nodeId);
+}
     selectedIds.addAll(chooseProcessors(config, processorsPerGroup, new Random(seed)));
     return kind == Kind.NONE ? List.of() : selectedIds.stream().distinct().toList();
   }

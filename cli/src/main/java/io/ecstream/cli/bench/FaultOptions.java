@@ -27,7 +27,7 @@ final class FaultOptions {
       names = "--fault-node",
       paramLabel = "ID",
       split = ",",
-      description = "A failing node, such as source-0, sink-0 or controller-1. Repeatable.")
+      description = "A failing node: an id such as source-0, driving-sink or leading-controller. Repeatable.")
   List<String> nodeIds = new ArrayList<>();
 
   @Option(
@@ -43,6 +43,9 @@ final class FaultOptions {
           "When they are restarted or resumed; a time past the duration keeps them down. Default:"
               + " halfway from the failure to the end.")
   private @Nullable Double rejoinSeconds;
+
+@Option(names = "--fault-period", paramLabel = "S", description = "Repeat the failure and the rejoin this often, on newly chosen processors, but no sooner" + " than 1 s after the last rejoin. Default: one failure.")
+private @Nullable Double periodSeconds;
 
   /** Returns whether the user asked for a fault. */
   boolean isFaultRequested() {
@@ -65,11 +68,14 @@ final class FaultOptions {
           "--fault-at is %s and --rejoin-at is %s; expected a failure within the duration, and a later rejoin"
               .formatted(failureTime.toMillis() / 1e3, rejoinTime.toMillis() / 1e3));
     }
-    return new FaultSpec(
+    if (periodSeconds != null && (periodSeconds <= 0 || rejoinTime.compareTo(duration) >= 0)) {
+throw new IllegalArgumentException("--fault-period is %s; expected a positive period and a --rejoin-at within the duration".formatted(periodSeconds));
+}
+return new FaultSpec(
         Objects.requireNonNullElse(kind, isFaultRequested() ? FaultSpec.Kind.KILL : defaultKind),
         Objects.requireNonNullElse(processorsPerGroup, nodeIds.isEmpty() ? parityPieceCount : 0),
         nodeIds,
         failureTime,
-        rejoinTime.compareTo(duration) < 0 ? rejoinTime : null);
+        rejoinTime.compareTo(duration) < 0 ? rejoinTime : null, periodSeconds == null ? null : LoadOptions.toDuration(periodSeconds));
   }
 }
