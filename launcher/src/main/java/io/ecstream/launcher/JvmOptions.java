@@ -69,7 +69,12 @@ final class JvmOptions {
     return options;
   }
 
-  static List<String> getOverrides(NodeRole role) {
+  /** Returns whether {@code node} is a processor on a host with more processors than cores. */
+static boolean isSharingCores(ClusterConfig config, NodeConfig node) {
+return node.role() == NodeRole.PROCESSOR && countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR)) > Runtime.getRuntime().availableProcessors();
+}
+
+static List<String> getOverrides(NodeRole role) {
     String text = System.getenv().getOrDefault("ECSTREAM_" + role + "_JAVA_OPTIONS", "").strip();
     return text.isEmpty() ? List.of() : List.of(text.split("\\s+"));
   }
@@ -113,7 +118,7 @@ final class JvmOptions {
         "-XX:TrimNativeHeapInterval=10000",
         "-XX:ReservedCodeCacheSize=48m");
     options.addAll(
-        processorCount > hostCoreCount ? SHARED_CORE_OPTIONS : createProcessorCompilerOptions());
+        isSharingCores(config, node) ? SHARED_CORE_OPTIONS : createProcessorCompilerOptions());
     return options;
   }
 

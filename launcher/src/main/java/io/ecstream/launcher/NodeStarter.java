@@ -114,14 +114,21 @@ final class NodeStarter {
     while (startingNodes.size() > maxCount) {
       Thread.sleep(POLL_INTERVAL);
       for (Iterator<StartingNode> iterator = startingNodes.iterator(); iterator.hasNext(); ) {
-        if (iterator.next().hasAnswered()) {
-          iterator.remove();
+        StartingNode starting = iterator.next();
+if (starting.hasAnswered()) { iterator.remove();
+pinIdleThreads(starting.node());
         }
       }
     }
   }
 
-  private record StartingNode(LocalNode node, long startNanos) {
+  private void pinIdleThreads(LocalNode node) throws IOException {
+Optional<DetachedProcess> process = node.findProcess();
+if (process.isPresent() && JvmOptions.isSharingCores(config, node.config())) {
+IdleThreads.pinThreads(process.get());
+} }
+
+private record StartingNode(LocalNode node, long startNanos) {
     boolean hasAnswered() throws IOException {
       NodeStatus status = node.queryStatus();
       if (status.pid() == null) {

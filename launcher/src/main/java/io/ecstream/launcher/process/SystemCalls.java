@@ -1,5 +1,7 @@
 package io.ecstream.launcher.process;
 
+import java.util.BitSet;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -23,7 +25,9 @@ public final class SystemCalls {
   private static final MethodHandle EXECV =
       linkFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
 
-  private SystemCalls() {}
+  private static final MethodHandle SET_AFFINITY = linkFunction("sched_setaffinity", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
+
+private SystemCalls() {}
 
   /** Sends {@code signal} to one process. Does nothing if the process has exited. */
   static void sendSignal(long pid, Signal signal) throws IOException {
@@ -38,7 +42,18 @@ public final class SystemCalls {
     }
   }
 
-  /** Replaces this process with {@code command}, keeping the pid. Never returns normally. */
+  /** Confines one thread to one core. Does nothing if the thread has exited. */
+static void pinThread(int threadId, int coreIndex) throws IOException {
+BitSet cores = new BitSet();
+cores.set(coreIndex);
+try (Arena arena = Arena.ofConfined()) {
+MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
+int errno = callFunction(SET_AFFINITY, threadId, mask.byteSize(), mask);
+if (errno != 0 && errno != ESRCH) {
+throw new IOException("cannot pin thread %d to core %d (errno %d); allow the system call sched_setaffinity".formatted(threadId, coreIndex, errno));
+} } }
+
+/** Replaces this process with {@code command}, keeping the pid. Never returns normally. */
   public static void replaceProcess(List<String> command) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       // Allocation zeroes the terminating element.
