@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
 final class NodeChannels implements AutoCloseable {
   /** A stream without any message for this long suggests that its node is paused or cut off. */
-  static final long SILENCE_TIMEOUT_MILLIS = 100;
+  static final long SILENCE_TIMEOUT_MILLIS = 70;
 
   /** After this much silence, a new connection recovers sooner than TCP retransmission. */
   static final long CONNECTION_TIMEOUT_MILLIS = 2_000;

@@ -25,7 +25,7 @@ final class SourceSelector {
   private final List<SourceStream> candidates;
 
   private final AdaptiveTimeout silenceTimeout =
-      new AdaptiveTimeout(NodeChannels.SILENCE_TIMEOUT_MILLIS, 2, 5_000);
+      new AdaptiveTimeout(NodeChannels.SILENCE_TIMEOUT_MILLIS, 3, 5_000);
   private final AdaptiveTimeout lagTimeout = new AdaptiveTimeout(MIN_LAG_TIMEOUT_MILLIS, 7, 10_000);
   private final AdaptiveTimeout returnDelay =
       new AdaptiveTimeout(MIN_RETURN_DELAY_MILLIS, 4, 60_000);

@@ -166,7 +166,9 @@ final class HedgeControl {
         expectMissingReplies(task, nowNanos);
       }
     }
-    if (task.getWaitNanos(nowNanos) < computeMinWaitNanos(task, nowNanos)) {
+    // Congestion closes no connection, so the latency estimate does not apply to a killed holder.
+boolean isHolderLost = task.getAttemptCount() == 1 && !peers.isConnected(attempt.holderId);
+if (!isHolderLost && task.getWaitNanos(nowNanos) < computeMinWaitNanos(task, nowNanos)) {
       return;
     }
     if (isOldest

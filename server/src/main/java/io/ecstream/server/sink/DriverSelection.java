@@ -1,5 +1,6 @@
 package io.ecstream.server.sink;
 
+import static io.ecstream.server.runtime.Timeouts.DISCONNECTED_DRIVER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MAX_HEARTBEAT_AGE_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_HEARTBEAT_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROGRESS_TIMEOUT_NANOS;
@@ -154,10 +155,10 @@ final class DriverSelection {
   }
 
   private boolean hasPeerTimedOut(long nowNanos) {
-    long timeoutNanos =
-        status.isPeerConnected() && peer.getState() == STATE_DRIVING
-            ? heartbeatTimeout.getTimeout(nowNanos)
-            : MIN_HEARTBEAT_TIMEOUT_NANOS;
+    long timeoutNanos = MIN_HEARTBEAT_TIMEOUT_NANOS;
+if (peer.getState() == STATE_DRIVING) {
+timeoutNanos = status.isPeerConnected() ? heartbeatTimeout.getTimeout(nowNanos) : DISCONNECTED_DRIVER_TIMEOUT_NANOS;
+}
     return nowNanos - peerDrivingNanos > timeoutNanos
         && nowNanos - overtakenNanos > PROGRESS_TIMEOUT_NANOS;
   }
