@@ -1,5 +1,7 @@
 package io.ecstream.launcher;
 
+import io.ecstream.launcher.process.IdleThreads;
+import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.process.ExclusiveFileLock;

@@ -1,5 +1,10 @@
 package io.ecstream.bench.run;
 
+import io.ecstream.launcher.MonitoringClient;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.bench.measure.MetricsSnapshot;
+import io.ecstream.config.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

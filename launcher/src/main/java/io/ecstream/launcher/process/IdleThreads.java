@@ -15,7 +15,7 @@ import java.util.Set;
  */
 public final class IdleThreads {
   /** Linux truncates the names to 15 bytes. "java" is the launcher and the finished main thread. */
-  private static final Set<String> NAMES = Set.of("java", "Finalizer", "Reference Handl", "Common-Cleaner", "Notification Th", "Monitor Deflati");
+  static final Set<String> NAMES = Set.of("java", "Finalizer", "Reference Handl", "Common-Cleaner", "Notification Th", "Monitor Deflati");
 
   private IdleThreads() {}
 
