@@ -70,11 +70,13 @@ final class JvmOptions {
   }
 
   /** Returns whether {@code node} is a processor on a host with more processors than cores. */
-static boolean isSharingCores(ClusterConfig config, NodeConfig node) {
-return node.role() == NodeRole.PROCESSOR && countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR)) > Runtime.getRuntime().availableProcessors();
-}
+  static boolean isSharingCores(ClusterConfig config, NodeConfig node) {
+    return node.role() == NodeRole.PROCESSOR
+        && countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR))
+            > Runtime.getRuntime().availableProcessors();
+  }
 
-static List<String> getOverrides(NodeRole role) {
+  static List<String> getOverrides(NodeRole role) {
     String text = System.getenv().getOrDefault("ECSTREAM_" + role + "_JAVA_OPTIONS", "").strip();
     return text.isEmpty() ? List.of() : List.of(text.split("\\s+"));
   }

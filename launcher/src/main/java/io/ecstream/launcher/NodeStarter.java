@@ -1,10 +1,10 @@
 package io.ecstream.launcher;
 
-import io.ecstream.launcher.process.IdleThreads;
-import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.launcher.process.ExclusiveFileLock;
+import io.ecstream.launcher.process.IdleThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,20 +117,22 @@ final class NodeStarter {
       Thread.sleep(POLL_INTERVAL);
       for (Iterator<StartingNode> iterator = startingNodes.iterator(); iterator.hasNext(); ) {
         StartingNode starting = iterator.next();
-if (starting.hasAnswered()) { iterator.remove();
-pinIdleThreads(starting.node());
+        if (starting.hasAnswered()) {
+          iterator.remove();
+          pinIdleThreads(starting.node());
         }
       }
     }
   }
 
   private void pinIdleThreads(LocalNode node) throws IOException {
-Optional<DetachedProcess> process = node.findProcess();
-if (process.isPresent() && JvmOptions.isSharingCores(config, node.config())) {
-IdleThreads.pinThreads(process.get());
-} }
+    Optional<DetachedProcess> process = node.findProcess();
+    if (process.isPresent() && JvmOptions.isSharingCores(config, node.config())) {
+      IdleThreads.pinThreads(process.get());
+    }
+  }
 
-private record StartingNode(LocalNode node, long startNanos) {
+  private record StartingNode(LocalNode node, long startNanos) {
     boolean hasAnswered() throws IOException {
       NodeStatus status = node.queryStatus();
       if (status.pid() == null) {

@@ -1,10 +1,10 @@
 package io.ecstream.bench.run;
 
-import io.ecstream.launcher.MonitoringClient;
+import io.ecstream.bench.measure.MetricsSnapshot;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
-import io.ecstream.bench.measure.MetricsSnapshot;
 import io.ecstream.config.NodeRole;
+import io.ecstream.launcher.MonitoringClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +49,7 @@ enum ElectedNode {
       }
       Thread.sleep(QUERY_INTERVAL);
     }
-    throw new IOException("the cluster has no single " + optionName + "; check 'ecstream cluster status'");
+    throw new IOException(
+        "the cluster has no single " + optionName + "; check 'ecstream cluster status'");
   }
 }

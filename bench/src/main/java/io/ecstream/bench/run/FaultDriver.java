@@ -15,21 +15,23 @@ import java.util.function.Consumer;
 /** Carries out a {@link FaultSpec} on the processes of a local cluster. */
 final class FaultDriver {
   private static final String FAILURE = "failure";
-private static final String REJOIN = "rejoin";
+  private static final String REJOIN = "rejoin";
 
-/** A restarted node still counts as failed until its peers have dialed it again. */
-private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
+  /** A restarted node still counts as failed until its peers have dialed it again. */
+  private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
 
-private final LocalCluster cluster;
+  private final LocalCluster cluster;
   private final FaultSpec spec;
   private final long seed;
   private final Consumer<String> progress;
   private final List<Mark> marks = new CopyOnWriteArrayList<>();
   private volatile List<String> nodeIds;
-private volatile boolean areNodesDown;
+  private volatile boolean areNodesDown;
   private volatile double rejoinSeconds;
 
-  FaultDriver(LocalCluster cluster, FaultSpec spec, long seed, Consumer<String> progress) throws IOException, InterruptedException { this.seed = seed;
+  FaultDriver(LocalCluster cluster, FaultSpec spec, long seed, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    this.seed = seed;
     this.cluster = cluster;
     this.spec = spec;
     this.nodeIds = spec.selectNodes(cluster.getConfig(), seed);
@@ -42,7 +44,9 @@ private volatile boolean areNodesDown;
   }
 
   boolean killsNode(NodeConfig node) {
-    return spec.kind() == FaultSpec.Kind.KILL && (nodeIds.contains(node.id()) || (spec.period() != null && spec.processorsPerGroup() > 0));
+    return spec.kind() == FaultSpec.Kind.KILL
+        && (nodeIds.contains(node.id())
+            || (spec.period() != null && spec.processorsPerGroup() > 0));
   }
 
   /** Reports the fault, and the longest output gap before it, during it and from the rejoin on. */
@@ -53,11 +57,13 @@ private volatile boolean areNodesDown;
     }
     Timeline timeline = report.getTimeline();
     report.putFigure("fault_node_count", nodeIds.size());
-report.putFigure("failure_count", marks.stream().filter(mark -> mark.name().equals(FAILURE)).count());
-report.putFigure("max_gap_before_fault_ms", timeline.getMaxGapMillis(0, spec.failureTime().toNanos()));
-report.putFigure("max_gap_at_failure_ms", computeMaxGapMillis(timeline, FAILURE));
-if (spec.rejoinTime() != null) {
-report.putFigure("max_gap_at_rejoin_ms", computeMaxGapMillis(timeline, REJOIN));
+    report.putFigure(
+        "failure_count", marks.stream().filter(mark -> mark.name().equals(FAILURE)).count());
+    report.putFigure(
+        "max_gap_before_fault_ms", timeline.getMaxGapMillis(0, spec.failureTime().toNanos()));
+    report.putFigure("max_gap_at_failure_ms", computeMaxGapMillis(timeline, FAILURE));
+    if (spec.rejoinTime() != null) {
+      report.putFigure("max_gap_at_rejoin_ms", computeMaxGapMillis(timeline, REJOIN));
       report.putFigure("rejoin_seconds", BenchReport.roundFigure(rejoinSeconds));
     }
   }
@@ -76,26 +82,33 @@ report.putFigure("max_gap_at_rejoin_ms", computeMaxGapMillis(timeline, REJOIN));
       return;
     }
     Duration period = spec.period();
-Duration rejoinTime = spec.rejoinTime();
-long failureNanos = spec.failureTime().toNanos();
-for (int index = 0; ; index++) {
-clock.sleepUntil(failureNanos);
-nodeIds = spec.selectNodes(cluster.getConfig(), seed + index);
-failNodes(clock);
-if (rejoinTime == null) { return; }
-long outageNanos = rejoinTime.minus(spec.failureTime()).toNanos();
-clock.sleepUntil(failureNanos + outageNanos);
-marks.add(new Mark(clock.getNanos(), REJOIN));
-progress.accept("rejoin: " + FaultSpec.describeNodes(nodeIds));
-restoreNodes();
-if (period == null) { return; }
-failureNanos = Math.max(failureNanos + period.toNanos(), clock.getNanos() + RECONNECT_DELAY.toNanos());
-if (failureNanos + outageNanos >= duration.toNanos()) { return; }
-}
-}
+    Duration rejoinTime = spec.rejoinTime();
+    long failureNanos = spec.failureTime().toNanos();
+    for (int index = 0; ; index++) {
+      clock.sleepUntil(failureNanos);
+      nodeIds = spec.selectNodes(cluster.getConfig(), seed + index);
+      failNodes(clock);
+      if (rejoinTime == null) {
+        return;
+      }
+      long outageNanos = rejoinTime.minus(spec.failureTime()).toNanos();
+      clock.sleepUntil(failureNanos + outageNanos);
+      marks.add(new Mark(clock.getNanos(), REJOIN));
+      progress.accept("rejoin: " + FaultSpec.describeNodes(nodeIds));
+      restoreNodes();
+      if (period == null) {
+        return;
+      }
+      failureNanos =
+          Math.max(failureNanos + period.toNanos(), clock.getNanos() + RECONNECT_DELAY.toNanos());
+      if (failureNanos + outageNanos >= duration.toNanos()) {
+        return;
+      }
+    }
+  }
 
-private void failNodes(RunClock clock) throws IOException, InterruptedException {
-marks.add(new Mark(clock.getNanos(), FAILURE));
+  private void failNodes(RunClock clock) throws IOException, InterruptedException {
+    marks.add(new Mark(clock.getNanos(), FAILURE));
     areNodesDown = true;
     progress.accept(
         "fault: " + EnumNames.format(spec.kind()) + " " + FaultSpec.describeNodes(nodeIds));
@@ -104,18 +117,21 @@ marks.add(new Mark(clock.getNanos(), FAILURE));
     } else {
       cluster.pauseNodes(nodeIds);
     }
-    }
+  }
 
-/** Returns the longest gap between any mark named {@code markName} and the following one. */
-private double computeMaxGapMillis(Timeline timeline, String markName) {
-double gapMillis = 0;
-for (int index = 0; index < marks.size(); index++) {
-if (marks.get(index).name().equals(markName)) {
-long endNanos = index + 1 < marks.size() ? marks.get(index + 1).timeNanos() : Long.MAX_VALUE;
-gapMillis = Math.max(gapMillis, timeline.getMaxGapMillis(marks.get(index).timeNanos(), endNanos));
-} }
-return gapMillis;
-}
+  /** Returns the longest gap between any mark named {@code markName} and the following one. */
+  private double computeMaxGapMillis(Timeline timeline, String markName) {
+    double gapMillis = 0;
+    for (int index = 0; index < marks.size(); index++) {
+      if (marks.get(index).name().equals(markName)) {
+        long endNanos =
+            index + 1 < marks.size() ? marks.get(index + 1).timeNanos() : Long.MAX_VALUE;
+        gapMillis =
+            Math.max(gapMillis, timeline.getMaxGapMillis(marks.get(index).timeNanos(), endNanos));
+      }
+    }
+    return gapMillis;
+  }
 
   /** Restarts or resumes the nodes if they are still down. */
   void restoreNodes() throws IOException, InterruptedException {

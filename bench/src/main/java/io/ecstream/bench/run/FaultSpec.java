@@ -1,12 +1,12 @@
 package io.ecstream.bench.run;
 
-import java.io.IOException;
-import java.util.Optional;
 import io.ecstream.config.ClusterConfig;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,8 @@ public record FaultSpec(
     int processorsPerGroup,
     List<String> nodeIds,
     Duration failureTime,
-    @Nullable Duration rejoinTime, @Nullable Duration period) {
+    @Nullable Duration rejoinTime,
+    @Nullable Duration period) {
 
   /** SIGKILL and a restart, or SIGSTOP and SIGCONT. */
   public enum Kind {
@@ -44,13 +45,14 @@ public record FaultSpec(
   }
 
   /** Returns the ids of the nodes that fail; {@code seed} chooses the processors. */
-  public List<String> selectNodes(ClusterConfig config, long seed) throws IOException, InterruptedException {
+  public List<String> selectNodes(ClusterConfig config, long seed)
+      throws IOException, InterruptedException {
     validateNodes(config);
     List<String> selectedIds = new ArrayList<>();
-for (String nodeId : nodeIds) {
-Optional<ElectedNode> elected = ElectedNode.findByName(nodeId);
-selectedIds.add(elected.isPresent() ? elected.get().queryNodeId(config) : nodeId);
-}
+    for (String nodeId : nodeIds) {
+      Optional<ElectedNode> elected = ElectedNode.findByName(nodeId);
+      selectedIds.add(elected.isPresent() ? elected.get().queryNodeId(config) : nodeId);
+    }
     selectedIds.addAll(chooseProcessors(config, processorsPerGroup, new Random(seed)));
     return kind == Kind.NONE ? List.of() : selectedIds.stream().distinct().toList();
   }

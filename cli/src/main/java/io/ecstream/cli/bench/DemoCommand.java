@@ -76,7 +76,8 @@ public final class DemoCommand implements Callable<Integer> {
             code.parityPieceCount(),
             List.of(),
             duration.dividedBy(3),
-            duration.multipliedBy(2).dividedBy(3), /* period= */ null);
+            duration.multipliedBy(2).dividedBy(3),
+            /* period= */ null);
     printProgress(
         "Each micro-batch is cut into %d pieces plus %d of parity, one per processor. Any %d answers suffice, so %d processors can fail without a pause."
             .formatted(

@@ -28,7 +28,8 @@ final class FaultOptions {
       names = "--fault-node",
       paramLabel = "ID",
       split = ",",
-      description = "A failing node: an id such as source-0, driving-sink or leading-controller. Repeatable.")
+      description =
+          "A failing node: an id such as source-0, driving-sink or leading-controller. Repeatable.")
   List<String> nodeIds = new ArrayList<>();
 
   @Option(
@@ -45,8 +46,13 @@ final class FaultOptions {
               + " halfway from the failure to the end.")
   private @Nullable Double rejoinSeconds;
 
-@Option(names = "--fault-period", paramLabel = "S", description = "Repeat the failure and the rejoin this often, on newly chosen processors, but no sooner" + " than 1 s after the last rejoin. Default: one failure.")
-private @Nullable Double periodSeconds;
+  @Option(
+      names = "--fault-period",
+      paramLabel = "S",
+      description =
+          "Repeat the failure and the rejoin this often, on newly chosen processors, but no sooner"
+              + " than 1 s after the last rejoin. Default: one failure.")
+  private @Nullable Double periodSeconds;
 
   /** Returns whether the user asked for a fault. */
   boolean isFaultRequested() {
@@ -70,13 +76,16 @@ private @Nullable Double periodSeconds;
               .formatted(failureTime.toMillis() / 1e3, rejoinTime.toMillis() / 1e3));
     }
     if (periodSeconds != null && (periodSeconds <= 0 || rejoinTime.compareTo(duration) >= 0)) {
-throw new IllegalArgumentException("--fault-period is %s; expected a positive period and a --rejoin-at within the duration".formatted(periodSeconds));
-}
-return new FaultSpec(
+      throw new IllegalArgumentException(
+          "--fault-period is %s; expected a positive period and a --rejoin-at within the duration"
+              .formatted(periodSeconds));
+    }
+    return new FaultSpec(
         Objects.requireNonNullElse(kind, isFaultRequested() ? FaultSpec.Kind.KILL : defaultKind),
         Objects.requireNonNullElse(processorsPerGroup, nodeIds.isEmpty() ? parityPieceCount : 0),
         nodeIds,
         failureTime,
-        rejoinTime.compareTo(duration) < 0 ? rejoinTime : null, periodSeconds == null ? null : LoadOptions.toDuration(periodSeconds));
+        rejoinTime.compareTo(duration) < 0 ? rejoinTime : null,
+        periodSeconds == null ? null : LoadOptions.toDuration(periodSeconds));
   }
 }

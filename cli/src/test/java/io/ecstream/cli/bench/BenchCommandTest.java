@@ -68,9 +68,17 @@ class BenchCommandTest {
       runBench("--config", config, "--fault", "pause", "--fault-node", "sink-0");
       runBench("--config", config, "--label-share", 1);
 
-JsonNode figures = runBench("--config", config, "--fault=pause", "--fault-node=driving-sink,leading-controller", "--fault-at=0", "--rejoin-at=0.1", "--fault-period=1.6");
-assertThat(figures.get("fault_node_count").asInt()).isEqualTo(2);
-assertThat(figures.get("failure_count").asInt()).isEqualTo(2);
+      JsonNode figures =
+          runBench(
+              "--config",
+              config,
+              "--fault=pause",
+              "--fault-node=driving-sink,leading-controller",
+              "--fault-at=0",
+              "--rejoin-at=0.1",
+              "--fault-period=1.6");
+      assertThat(figures.get("fault_node_count").asInt()).isEqualTo(2);
+      assertThat(figures.get("failure_count").asInt()).isEqualTo(2);
     }
   }
 

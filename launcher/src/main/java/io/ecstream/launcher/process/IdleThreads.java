@@ -15,7 +15,14 @@ import java.util.Set;
  */
 public final class IdleThreads {
   /** Linux truncates the names to 15 bytes. "java" is the launcher and the finished main thread. */
-  static final Set<String> NAMES = Set.of("java", "Finalizer", "Reference Handl", "Common-Cleaner", "Notification Th", "Monitor Deflati");
+  static final Set<String> NAMES =
+      Set.of(
+          "java",
+          "Finalizer",
+          "Reference Handl",
+          "Common-Cleaner",
+          "Notification Th",
+          "Monitor Deflati");
 
   private IdleThreads() {}
 
@@ -25,7 +32,8 @@ public final class IdleThreads {
    */
   public static void pinThreads(DetachedProcess jvm) throws IOException {
     int coreIndex = readLastCoreIndex();
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/" + jvm.pid() + "/task"))) {
+    try (DirectoryStream<Path> threads =
+        Files.newDirectoryStream(Path.of("/proc/" + jvm.pid() + "/task"))) {
       for (Path thread : threads) {
         if (isIdleThread(thread)) {
           SystemCalls.pinThread(Integer.parseInt(thread.getFileName().toString()), coreIndex);
@@ -43,7 +51,11 @@ public final class IdleThreads {
   }
 
   private static int readLastCoreIndex() throws IOException {
-    String line = Files.readAllLines(Path.of("/proc/self/status")).stream().filter(text -> text.startsWith("Cpus_allowed_list:")).findFirst().orElseThrow();
+    String line =
+        Files.readAllLines(Path.of("/proc/self/status")).stream()
+            .filter(text -> text.startsWith("Cpus_allowed_list:"))
+            .findFirst()
+            .orElseThrow();
     return Integer.parseInt(line.replaceFirst(".*\\D", ""));
   }
 }

@@ -1,9 +1,8 @@
 package io.ecstream.launcher.process;
 
-import java.util.BitSet;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -13,6 +12,7 @@ import java.lang.foreign.MemoryLayout.PathElement;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** The POSIX calls for which the JDK has no API. */
@@ -25,9 +25,11 @@ public final class SystemCalls {
   private static final MethodHandle EXECV =
       linkFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
 
-  private static final MethodHandle SET_AFFINITY = linkFunction("sched_setaffinity", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
+  private static final MethodHandle SET_AFFINITY =
+      linkFunction(
+          "sched_setaffinity", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
 
-private SystemCalls() {}
+  private SystemCalls() {}
 
   /** Sends {@code signal} to one process. Does nothing if the process has exited. */
   static void sendSignal(long pid, Signal signal) throws IOException {
@@ -43,17 +45,21 @@ private SystemCalls() {}
   }
 
   /** Confines one thread to one core. Does nothing if the thread has exited. */
-static void pinThread(int threadId, int coreIndex) throws IOException {
-BitSet cores = new BitSet();
-cores.set(coreIndex);
-try (Arena arena = Arena.ofConfined()) {
-MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
-int errno = callFunction(SET_AFFINITY, threadId, mask.byteSize(), mask);
-if (errno != 0 && errno != ESRCH) {
-throw new IOException("cannot pin thread %d to core %d (errno %d); allow the system call sched_setaffinity".formatted(threadId, coreIndex, errno));
-} } }
+  static void pinThread(int threadId, int coreIndex) throws IOException {
+    BitSet cores = new BitSet();
+    cores.set(coreIndex);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
+      int errno = callFunction(SET_AFFINITY, threadId, mask.byteSize(), mask);
+      if (errno != 0 && errno != ESRCH) {
+        throw new IOException(
+            "cannot pin thread %d to core %d (errno %d); allow the system call sched_setaffinity"
+                .formatted(threadId, coreIndex, errno));
+      }
+    }
+  }
 
-/** Replaces this process with {@code command}, keeping the pid. Never returns normally. */
+  /** Replaces this process with {@code command}, keeping the pid. Never returns normally. */
   public static void replaceProcess(List<String> command) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       // Allocation zeroes the terminating element.

@@ -22,17 +22,24 @@ class IdleThreadsTest {
   void pinsTheIdleThreadsOfAJvmAndNoOthers(@TempDir Path directory) throws IOException {
     Path source = Files.writeString(directory.resolve("Sleeper.java"), PROGRAM);
     Path logFile = directory.resolve("log");
-    List<String> command = List.of(System.getProperty("java.home") + "/bin/java", "-XX:-UseDynamicNumberOfCompilerThreads", source.toString());
+    List<String> command =
+        List.of(
+            System.getProperty("java.home") + "/bin/java",
+            "-XX:-UseDynamicNumberOfCompilerThreads",
+            source.toString());
     DetachedProcess jvm = DetachedProcess.start(command, logFile, directory.resolve("pid"));
     try {
-      await().atMost(Duration.ofMinutes(1)).until(() -> Files.readString(logFile).contains("ready"));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> Files.readString(logFile).contains("ready"));
       String allCores = readCoreLists(jvm).get("VM Thread");
 
       IdleThreads.pinThreads(jvm);
 
       Map<String, String> coreListsByThread = readCoreLists(jvm);
       assertThat(coreListsByThread).containsEntry("VM Thread", allCores);
-      assertThat(IdleThreads.NAMES).allSatisfy(name -> assertThat(coreListsByThread.get(name)).matches("\\d+"));
+      assertThat(IdleThreads.NAMES)
+          .allSatisfy(name -> assertThat(coreListsByThread.get(name)).matches("\\d+"));
     } finally {
       jvm.sendSignal(Signal.KILL);
     }
@@ -40,11 +47,13 @@ class IdleThreadsTest {
 
   private static Map<String, String> readCoreLists(DetachedProcess jvm) throws IOException {
     Map<String, String> coreListsByThread = new HashMap<>();
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/" + jvm.pid() + "/task"))) {
+    try (DirectoryStream<Path> threads =
+        Files.newDirectoryStream(Path.of("/proc/" + jvm.pid() + "/task"))) {
       for (Path thread : threads) {
         coreListsByThread.put(
             Files.readString(thread.resolve("comm")).strip(),
-            Files.readString(thread.resolve("status")).replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1"));
+            Files.readString(thread.resolve("status"))
+                .replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1"));
       }
     }
     return coreListsByThread;

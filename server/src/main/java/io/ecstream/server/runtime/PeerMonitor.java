@@ -67,9 +67,12 @@ public final class PeerMonitor {
     return (silence == null
             || clock.getRunningNanos(nowNanos) - silence.startNanos() < REPLY_TIMEOUT_NANOS)
         && (penaltyEnd == null || nowNanos - penaltyEnd >= 0)
-        && isConnected(peerId); }
+        && isConnected(peerId);
+  }
 
-public boolean isConnected(String peerId) { return network.isConnected(peerId); }
+  public boolean isConnected(String peerId) {
+    return network.isConnected(peerId);
+  }
 
   /** Pings the silent peers sooner, because work waits until one of them is available again. */
   public void requestUrgentPings() {

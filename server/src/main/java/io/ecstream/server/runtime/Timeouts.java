@@ -105,8 +105,8 @@ public final class Timeouts {
 
   public static final long DRIVER_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   public static final long MIN_HEARTBEAT_TIMEOUT_NANOS = MILLISECONDS.toNanos(70);
-  public static final long DISCONNECTED_DRIVER_TIMEOUT_NANOS = MILLISECONDS.toNanos(25);
-public static final long MAX_HEARTBEAT_AGE_NANOS = MILLISECONDS.toNanos(250);
+  public static final long DISCONNECTED_DRIVER_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
+  public static final long MAX_HEARTBEAT_AGE_NANOS = MILLISECONDS.toNanos(250);
 
   /** Without a result for a committed micro-batch, until a sink reports itself unhealthy. */
   public static final long SINK_STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);

@@ -167,8 +167,8 @@ final class HedgeControl {
       }
     }
     // Congestion closes no connection, so the latency estimate does not apply to a killed holder.
-boolean isHolderLost = task.getAttemptCount() == 1 && !peers.isConnected(attempt.holderId);
-if (!isHolderLost && task.getWaitNanos(nowNanos) < computeMinWaitNanos(task, nowNanos)) {
+    boolean isHolderLost = task.getAttemptCount() == 1 && !peers.isConnected(attempt.holderId);
+    if (!isHolderLost && task.getWaitNanos(nowNanos) < computeMinWaitNanos(task, nowNanos)) {
       return;
     }
     if (isOldest

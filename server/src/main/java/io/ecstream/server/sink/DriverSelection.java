@@ -156,9 +156,12 @@ final class DriverSelection {
 
   private boolean hasPeerTimedOut(long nowNanos) {
     long timeoutNanos = MIN_HEARTBEAT_TIMEOUT_NANOS;
-if (peer.getState() == STATE_DRIVING) {
-timeoutNanos = status.isPeerConnected() ? heartbeatTimeout.getTimeout(nowNanos) : DISCONNECTED_DRIVER_TIMEOUT_NANOS;
-}
+    if (peer.getState() == STATE_DRIVING) {
+      timeoutNanos =
+          status.isPeerConnected()
+              ? heartbeatTimeout.getTimeout(nowNanos)
+              : DISCONNECTED_DRIVER_TIMEOUT_NANOS;
+    }
     return nowNanos - peerDrivingNanos > timeoutNanos
         && nowNanos - overtakenNanos > PROGRESS_TIMEOUT_NANOS;
   }

@@ -50,6 +50,7 @@ final class FloodThrottle {
 
   void recordAnswer(PendingRequest request) {
     releasedEventCount -= request.range().getEventCount();
+    window.recordLocalAnswer(request.range().getEventCount());
   }
 
   /** Notes a sink's first micro-batch without results. */
@@ -73,7 +74,7 @@ final class FloodThrottle {
   private boolean tryReleaseRequest(String producerId, long endOffset, long nowNanos) {
     ProducerQueue queue = Objects.requireNonNull(queuesByProducer.get(producerId));
     if (shares.isFlooding(producerId)
-        && !window.containsOffset(endOffset + releasedEventCount)
+        && !window.hasCapacity(endOffset, releasedEventCount)
         && nowNanos - queue.lastReleaseNanos() < THROTTLE_TIMEOUT_NANOS) {
       return false;
     }

@@ -10,8 +10,9 @@ import io.ecstream.protocol.AdaptiveTimeout;
  * to its minimum. The limit is then useless and is suspended, each time for twice as long.
  */
 final class FloodWindow {
-  private static final double TARGET_LATENCY_NANOS = 80e6;
+  private static final double TARGET_LATENCY_NANOS = 100e6;
   private static final double RATE_TIME_CONSTANT_NANOS = 200e6;
+  private static final double EVENT_WEIGHT = TARGET_LATENCY_NANOS / RATE_TIME_CONSTANT_NANOS;
   private static final int MIN_BATCH_COUNT = 4;
   private static final long MIN_WINDOW_TIMEOUT_NANOS = 200_000_000;
   private static final long MIN_SUSPENSION_NANOS = 200_000_000;
@@ -21,13 +22,19 @@ final class FloodWindow {
   private final double minEventCount;
   private final AdaptiveTimeout suspension =
       new AdaptiveTimeout(MIN_SUSPENSION_NANOS, MAX_SUSPENSION_DOUBLINGS, SUSPENSION_DECAY_NANOS);
+  private final int sourceCount;
   private double eventLimit;
+
+  /** The part of {@link #eventLimit} that this source has contributed. */
+  private double localEventCount;
+
   private long scoredOffset;
   private long lastUpdateNanos;
   private long lastUsefulNanos;
   private long suspensionEndNanos;
 
-  FloodWindow(int batchEventLimit, long nowNanos) {
+  FloodWindow(int batchEventLimit, int sourceCount, long nowNanos) {
+    this.sourceCount = sourceCount;
     minEventCount = (double) MIN_BATCH_COUNT * batchEventLimit;
     lastUpdateNanos = nowNanos;
     lastUsefulNanos = nowNanos;
@@ -39,9 +46,9 @@ final class FloodWindow {
     // The first offset after a start covers the cluster's whole history.
     long scoredCount = scoredOffset == 0 ? 0 : Math.max(0, newScoredOffset - scoredOffset);
     scoredOffset = Math.max(scoredOffset, newScoredOffset);
-    eventLimit =
-        eventLimit * Math.exp((double) (lastUpdateNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS)
-            + (double) scoredCount * TARGET_LATENCY_NANOS / RATE_TIME_CONSTANT_NANOS;
+    double decayFactor = Math.exp((double) (lastUpdateNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
+    eventLimit = eventLimit * decayFactor + (double) scoredCount * EVENT_WEIGHT;
+    localEventCount *= decayFactor;
     lastUpdateNanos = nowNanos;
     if (!isLimiting || eventLimit > minEventCount) {
       lastUsefulNanos = nowNanos;
@@ -51,9 +58,22 @@ final class FloodWindow {
     }
   }
 
-  /** Returns whether a request fits whose events would start at {@code offset}. */
-  boolean containsOffset(long offset) {
+  void recordLocalAnswer(int eventCount) {
+    localEventCount += eventCount * EVENT_WEIGHT;
+  }
+
+  /**
+   * Returns whether another request fits. The other sources' uncommitted events are estimated in
+   * proportion to their rate.
+   *
+   * @param endOffset the offset after the last committed event
+   */
+  boolean hasCapacity(long endOffset, long localUncommittedCount) {
+    double uncommittedCount =
+        (double) localUncommittedCount
+            * Math.clamp(eventLimit / Math.max(1, localEventCount), 1, sourceCount);
     return lastUpdateNanos - suspensionEndNanos < 0
-        || (double) (offset - scoredOffset) < Math.max(minEventCount, eventLimit);
+        || (double) (endOffset - scoredOffset) + uncommittedCount
+            < Math.max(minEventCount, eventLimit);
   }
 }

@@ -69,12 +69,9 @@ public final class SourceRole implements Role {
     maxBacklogBytes = config.settings().maxBacklogBytes();
     replica.addProposalListener(
         applied -> shares.recordProposal(applied, environment.getNanoTime()));
+    int sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
     limiter =
-        new BacklogLimiter(
-            shares,
-            maxBacklogBytes,
-            environment.getMaxQueueBytes(),
-            config.getNodeIds(NodeRole.SOURCE).size());
+        new BacklogLimiter(shares, maxBacklogBytes, environment.getMaxQueueBytes(), sourceCount);
     replicator = new RecordReplicator(environment, config, services);
     resultBackup = new ResultBackup(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());
@@ -83,7 +80,8 @@ public final class SourceRole implements Role {
     throttle =
         new FloodThrottle(
             shares,
-            new FloodWindow(config.job().getBatchEventLimit(), environment.getNanoTime()),
+            new FloodWindow(
+                config.job().getBatchEventLimit(), sourceCount, environment.getNanoTime()),
             batcher::addRequest);
     committedCounter = environment.getMeterRegistry().counter("ecstream.source.committed.events");
     refusedCounter = environment.getMeterRegistry().counter("ecstream.source.refused.events");

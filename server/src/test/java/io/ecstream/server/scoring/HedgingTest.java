@@ -83,26 +83,28 @@ class HedgingTest {
   }
 
   @ParameterizedTest
-@ValueSource(longs = {60, 400})
-void oneSlowSampleDoesNotDelayTheHedgeOfADisconnectedHolder(long sampleMillis) {
-finishSlowBatch(sampleMillis);
-Dispatch dispatch = dispatchOneBatch();
+  @ValueSource(longs = {60, 400})
+  void oneSlowSampleDoesNotDelayTheHedgeOfADisconnectedHolder(long sampleMillis) {
+    finishSlowBatch(sampleMillis);
+    Dispatch dispatch = dispatchOneBatch();
 
-sink.network.disconnectNode(FIRST_HOLDER);
+    sink.network.disconnectNode(FIRST_HOLDER);
 
-assertThat(listBatches(sink.awaitDispatch(SECOND_HOLDER, 1))).isEqualTo(listBatches(dispatch));
-}
+    assertThat(listBatches(sink.awaitDispatch(SECOND_HOLDER, 1))).isEqualTo(listBatches(dispatch));
+  }
 
-@ParameterizedTest
-@ValueSource(longs = {60, 400, 5000})
-void oneSlowSampleKeepsTheHedgeOfASilentHolderWithinTheFailoverLimit(long sampleMillis) {
-finishSlowBatch(sampleMillis);
-Dispatch dispatch = dispatchOneBatch();
+  @ParameterizedTest
+  @ValueSource(longs = {60, 400, 5000})
+  void oneSlowSampleKeepsTheHedgeOfASilentHolderWithinTheFailoverLimit(long sampleMillis) {
+    finishSlowBatch(sampleMillis);
+    Dispatch dispatch = dispatchOneBatch();
 
-assertThat(listBatches(sink.awaitDispatch(SECOND_HOLDER, 900))).isEqualTo(listBatches(dispatch));
-}
+    assertThat(listBatches(sink.awaitDispatch(SECOND_HOLDER, 900)))
+        .isEqualTo(listBatches(dispatch));
+  }
 
-@Test void backsOffWhileNoHedgeIsAnswered() {
+  @Test
+  void backsOffWhileNoHedgeIsAnswered() {
     dispatchOneBatch();
 
     sink.runFor(10_000);
@@ -111,18 +113,17 @@ assertThat(listBatches(sink.awaitDispatch(SECOND_HOLDER, 900))).isEqualTo(listBa
   }
 
   private void finishSlowBatch(long latencyMillis) {
-sink.measureShortLatency();
-Dispatch dispatch = dispatchOneBatch();
-long batch = listBatches(dispatch).getFirst();
-sink.sendManifests(dispatch);
-sink.sendReplies(dispatch, batch, 0);
-sink.runFor(latencyMillis);
-sink.sendReplies(dispatch, batch, 1);
-assertThat(sink.countFinishedBatches()).isEqualTo(batch + 1);
-var _ = takeAllDispatches();
-}
+    sink.measureShortLatency();
+    Dispatch dispatch = dispatchOneBatch();
+    long batch = listBatches(dispatch).getFirst();
+    sink.sendManifests(dispatch);
+    sink.sendReplies(dispatch, batch, 0);
+    sink.pauseFor(latencyMillis);
+    sink.sendReplies(dispatch, batch, 1);
+    assertThat(sink.countFinishedBatches()).isEqualTo(batch + 1);
+  }
 
-private Dispatch dispatchOneBatch() {
+  private Dispatch dispatchOneBatch() {
     sink.commitBatch(FIRST_HOLDER);
     return sink.awaitDispatch(FIRST_HOLDER, 1);
   }

@@ -124,6 +124,11 @@ final class ScriptedPipeline {
     }
   }
 
+  /** Advances the clock without polling. */
+  void pauseFor(long durationMillis) {
+    scheduler.runFor(Duration.ofMillis(durationMillis));
+  }
+
   /** Lets the pipeline decode, and returns the number of micro-batches that it has output. */
   long countFinishedBatches() {
     runFor(5);

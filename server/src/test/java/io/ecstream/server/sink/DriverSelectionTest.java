@@ -1,6 +1,7 @@
 package io.ecstream.server.sink;
 
 import static io.ecstream.server.runtime.Timeouts.DELIVERY_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.DISCONNECTED_DRIVER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.DRIVER_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_HEARTBEAT_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROGRESS_TIMEOUT_NANOS;
@@ -21,6 +22,7 @@ class DriverSelectionTest {
     long nextBatch;
     boolean canScore = true;
     boolean canSend = true;
+    boolean isConnected = true;
     boolean hasCapacity = true;
 
     Sink(boolean isFirstSink) {
@@ -45,6 +47,16 @@ class DriverSelectionTest {
     first.canSend = false;
 
     runFor(MIN_HEARTBEAT_TIMEOUT_NANOS, () -> assertThat(listDrivers()).doesNotContain(second));
+    runFor(STEP_NANOS, () -> assertThat(listDrivers()).contains(second));
+  }
+
+  @Test
+  void standbyTakesOverSoonerFromADisconnectedDriver() {
+    first.canSend = false;
+    first.isConnected = false;
+
+    runFor(
+        DISCONNECTED_DRIVER_TIMEOUT_NANOS, () -> assertThat(listDrivers()).doesNotContain(second));
     runFor(STEP_NANOS, () -> assertThat(listDrivers()).contains(second));
   }
 
@@ -140,7 +152,7 @@ class DriverSelectionTest {
     }
     sink.selection.poll(
         new DriverSelection.Status(
-            sink.nextBatch, checkpointBatch, endBatch, sink.hasCapacity, peer.canSend),
+            sink.nextBatch, checkpointBatch, endBatch, sink.hasCapacity, peer.isConnected),
         nowNanos);
   }
 
