@@ -5,6 +5,9 @@ final class LatencyEstimator {
   private static final double GAIN = 1.0 / 16;
   private static final double PEAK_DECAY_NANOS = 1e9;
 
+/** Keeps one outlier, as after a pause, from delaying the next hedge beyond the limit of P8. */
+private static final double MAX_SAMPLE_EXCESS_NANOS = 500e6;
+
   private final long minPeakNanos;
   private double roundTripNanos = 1e6;
   private double manifestLatencyNanos;
@@ -49,7 +52,7 @@ final class LatencyEstimator {
   }
 
   private double addSample(double meanNanos, long waitNanos, long nowNanos) {
-    double sampleNanos = (double) waitNanos;
+    double sampleNanos = Math.min((double) waitNanos, MAX_SAMPLE_EXCESS_NANOS + 2 * meanNanos);
     if (sampleNanos > minPeakNanos && sampleNanos > getPeakNanos(nowNanos)) {
       peakNanos = sampleNanos;
       peakTimeNanos = nowNanos;

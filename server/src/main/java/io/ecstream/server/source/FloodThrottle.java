@@ -27,9 +27,9 @@ final class FloodThrottle {
   /** The queues that are not empty, in the order of their last release. */
   private final LinkedHashMap<String, ProducerQueue> queuesByProducer = new LinkedHashMap<>();
 
-  private long releasedEventCount;
+  
   private long scoredBatchCount;
-  private boolean isLimiting;
+  
 
   FloodThrottle(
       ProducerShares shares, FloodWindow window, BiConsumer<PendingRequest, ByteString> output) {
@@ -48,10 +48,7 @@ final class FloodThrottle {
         .add(new DelayedRequest(request, payload));
   }
 
-  void recordAnswer(PendingRequest request) {
-    releasedEventCount -= request.range().getEventCount();
-    window.recordLocalAnswer(request.range().getEventCount());
-  }
+  void recordAnswer(PendingRequest request, BatchOrder order) { window.recordAnswer(request, order.getNextOffset()); }
 
   /** Notes a sink's first micro-batch without results. */
   void recordSinkProgress(long nextBatch) {
@@ -60,7 +57,7 @@ final class FloodThrottle {
 
   /** Releases the requests that may proceed, one per producer in turn. */
   void poll(BatchOrder order, long nowNanos) {
-    window.recordProgress(findScoredOffset(order), isLimiting, nowNanos);
+    window.poll(findScoredOffset(order), order.getNextOffset(), nowNanos);
     boolean hasReleased = true;
     while (hasReleased && !queuesByProducer.isEmpty()) {
       hasReleased = false;
@@ -68,13 +65,13 @@ final class FloodThrottle {
         hasReleased |= tryReleaseRequest(producerId, order.getNextOffset(), nowNanos);
       }
     }
-    isLimiting = !queuesByProducer.isEmpty();
+    
   }
 
   private boolean tryReleaseRequest(String producerId, long endOffset, long nowNanos) {
     ProducerQueue queue = Objects.requireNonNull(queuesByProducer.get(producerId));
     if (shares.isFlooding(producerId)
-        && !window.hasCapacity(endOffset, releasedEventCount)
+        && !window.hasCapacity(endOffset, nowNanos)
         && nowNanos - queue.lastReleaseNanos() < THROTTLE_TIMEOUT_NANOS) {
       return false;
     }
@@ -83,7 +80,7 @@ final class FloodThrottle {
     if (!queue.requests().isEmpty()) {
       queuesByProducer.put(producerId, new ProducerQueue(queue.requests(), nowNanos));
     }
-    releasedEventCount += delayed.request().range().getEventCount();
+    window.recordRelease(delayed.request(), nowNanos);
     output.accept(delayed.request(), delayed.payload());
     return true;
   }

@@ -254,7 +254,7 @@ public final class SourceRole implements Role {
   private void releaseRequest(PendingRequest request) {
     ProducerRange range = request.range();
     shares.addUncommitted(range.getProducerId(), -range.getEventCount(), -request.chargedBytes());
-    throttle.recordAnswer(request);
+    throttle.recordAnswer(request, replica.getState().getOrder());
   }
 
   private void answerRequest(PendingRequest request, ProduceResponse response) {
