@@ -67,9 +67,9 @@ public final class Timeouts {
   public static final long THROTTLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
   /** Without a new result, until a source stops throttling and lets the backlog fill. */
-public static final long SCORING_OUTAGE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  public static final long SCORING_OUTAGE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
-/** Bounds of the wait for a copy whose target confirms no record. */
+  /** Bounds of the wait for a copy whose target confirms no record. */
   public static final long MIN_COPY_TARGET_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
   public static final long MAX_COPY_TARGET_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);

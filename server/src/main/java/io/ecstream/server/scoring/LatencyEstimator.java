@@ -5,8 +5,8 @@ final class LatencyEstimator {
   private static final double GAIN = 1.0 / 16;
   private static final double PEAK_DECAY_NANOS = 1e9;
 
-/** Keeps one outlier, as after a pause, from delaying the next hedge beyond the limit of P8. */
-private static final double MAX_SAMPLE_EXCESS_NANOS = 500e6;
+  /** Keeps one outlier, as after a pause, from delaying the next hedge beyond the limit of P8. */
+  private static final double MAX_SAMPLE_EXCESS_NANOS = 500e6;
 
   private final long minPeakNanos;
   private double roundTripNanos = 1e6;

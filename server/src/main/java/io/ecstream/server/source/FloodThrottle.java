@@ -27,9 +27,7 @@ final class FloodThrottle {
   /** The queues that are not empty, in the order of their last release. */
   private final LinkedHashMap<String, ProducerQueue> queuesByProducer = new LinkedHashMap<>();
 
-  
   private long scoredBatchCount;
-  
 
   FloodThrottle(
       ProducerShares shares, FloodWindow window, BiConsumer<PendingRequest, ByteString> output) {
@@ -48,7 +46,9 @@ final class FloodThrottle {
         .add(new DelayedRequest(request, payload));
   }
 
-  void recordAnswer(PendingRequest request, BatchOrder order) { window.recordAnswer(request, order.getNextOffset()); }
+  void recordAnswer(PendingRequest request, BatchOrder order) {
+    window.recordAnswer(request, order.getNextOffset());
+  }
 
   /** Notes a sink's first micro-batch without results. */
   void recordSinkProgress(long nextBatch) {
@@ -65,7 +65,6 @@ final class FloodThrottle {
         hasReleased |= tryReleaseRequest(producerId, order.getNextOffset(), nowNanos);
       }
     }
-    
   }
 
   private boolean tryReleaseRequest(String producerId, long endOffset, long nowNanos) {

@@ -56,7 +56,8 @@ final class FloodWindow {
     // The first offset after a start covers the cluster's whole history.
     long scoredCount = scoredOffset == 0 ? 0 : newScoredOffset - scoredOffset;
     scoredOffset = newScoredOffset;
-    double decayFactor = StrictMath.exp((double) (lastPollNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
+    double decayFactor =
+        StrictMath.exp((double) (lastPollNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
     scoredEventsPerNano =
         scoredEventsPerNano * decayFactor + (double) scoredCount / RATE_TIME_CONSTANT_NANOS;
     localEventsPerNano *= decayFactor;

@@ -2,8 +2,8 @@ package io.ecstream.server.source;
 
 /**
  * The latency up to which a flood may fill the queues: twice the lowest recent latency, so that
- * slow disks or links do not throttle it, and at least {@link #MIN_TARGET_NANOS}. Each period starts
- * with a lower target, which empties the queues, so the lowest latency excludes them.
+ * slow disks or links do not throttle it, and at least {@link #MIN_TARGET_NANOS}. Each period
+ * starts with a lower target, which empties the queues, so the lowest latency excludes them.
  */
 final class LatencyTarget {
   private static final long MIN_TARGET_NANOS = 70_000_000;
@@ -31,7 +31,9 @@ final class LatencyTarget {
 
   long getTargetNanos(long nowNanos) {
     long targetNanos = getSteadyTargetNanos();
-    return nowNanos - periodStartNanos < 2 * targetNanos ? targetNanos / DRAIN_DIVISOR : targetNanos;
+    return nowNanos - periodStartNanos < 2 * targetNanos
+        ? targetNanos / DRAIN_DIVISOR
+        : targetNanos;
   }
 
   private long getSteadyTargetNanos() {
