@@ -36,7 +36,8 @@ public final class ScoringPipeline {
   /** One round trip per update is too slow for a larger window: its pieces would expire waiting. */
   private static final int MAX_CODED_WINDOW_BATCHES = 64;
 
-  private static final long MAX_WINDOW_BYTES = 48 << 20;
+  /** The limit on a small heap. 10 million events/s of 40 features need about three times this. */
+  private static final long MIN_WINDOW_LIMIT_BYTES = 48 << 20;
 
   /** Keeps the window of a small fleet within its processors' send queues. */
   private static final long WINDOW_BYTES_PER_PROCESSOR = 1500 << 10;
@@ -183,7 +184,7 @@ public final class ScoringPipeline {
   private void createTasks(BatchOrder order, long nowNanos) {
     long maxWindowBytes =
         Math.min(
-            MAX_WINDOW_BYTES,
+            Math.max(MIN_WINDOW_LIMIT_BYTES, environment.getMaxQueueBytes() / 2),
             WINDOW_BYTES_PER_PROCESSOR * pool.getGroupCount() * code.getDataPieceCount());
     while (nextBatch < order.getNextBatch()
         && window.size() < Math.min(maxWindowBatches, hedgeControl.getBatchLimit())
