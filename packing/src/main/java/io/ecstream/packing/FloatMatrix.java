@@ -39,12 +39,25 @@ public final class FloatMatrix {
     reader.requireEnd();
   }
 
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public int getColumnCount() {
+    return columnCount;
+  }
+
+  /** Returns the bytes that the constructor received. */
+  public ByteBuffer viewBytes() {
+    return bytes.slice();
+  }
+
   public ColumnReader readColumns() {
     if (isPlain()) {
       return new PlainColumnReader(bytes, rowCount, columnCount);
     }
     return new ColumnReader(rowCount, columnCount) {
-      private final long[] codes = new long[getRowCount()];
+      private final long[] codes = new long[rowCount];
       private int nextColumn;
 
       @Override

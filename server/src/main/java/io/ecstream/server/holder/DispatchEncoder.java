@@ -15,6 +15,7 @@ import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.Piece;
 import io.ecstream.server.wire.Pieces;
 import io.ecstream.server.wire.Trainer;
@@ -117,9 +118,8 @@ final class DispatchEncoder {
     boolean hasGradient = includesLabels && batch.entry().getLabelledCount() > 0;
     Rows rows = hasGradient ? batch.rows() : batch.rows().dropLabels();
     List<Piece> pieces = new ArrayList<>();
-    for (Rows part : rows.splitRows(code.computeFirstRows(rows.rowCount()))) {
-      pieces.add(
-          Piece.newBuilder().setBatch(batch.entry().getBatch()).setRows(part.packRows()).build());
+    for (PackedRows part : rows.splitRows(code.computeFirstRows(rows.features().getRowCount()))) {
+      pieces.add(Piece.newBuilder().setBatch(batch.entry().getBatch()).setRows(part).build());
     }
     return pieces;
   }

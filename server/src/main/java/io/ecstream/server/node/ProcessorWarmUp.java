@@ -6,6 +6,7 @@ import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.packing.FloatMatrix;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.runtime.Network;
@@ -78,10 +79,9 @@ final class ProcessorWarmUp implements Network {
       boolean isValid = Double.isFinite((value - feature.offset()) / feature.scale());
       values[index] = isValid && index % 7 != 0 ? value : Double.NaN;
     }
-    ByteString features = ByteString.copyFrom(LittleEndian.encodeDoubles(values));
-    return new Rows(
-            rowCount, featureCount, features, false, encodeZeros(rowCount), ByteString.EMPTY)
-        .packRows();
+    FloatMatrix features =
+        new FloatMatrix(LittleEndian.encodeDoubles(values), rowCount, featureCount);
+    return new Rows(features, false, encodeZeros(rowCount), ByteString.EMPTY).packRows();
   }
 
   private static NodeMessage createPieces(int batch, PackedRows rows, ByteString rowParameters) {

@@ -1,10 +1,12 @@
 package io.ecstream.server.payload;
 
+import io.ecstream.packing.FloatMatrix;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.server.wire.PackedRows;
+import java.nio.ByteBuffer;
 
 /**
  * The events of one micro-batch.
@@ -27,12 +29,11 @@ public record MicroBatch(PackedEvents resultColumns, Rows rows) {
 
   static MicroBatch fromColumns(EventColumns events, boolean isStandardized) {
     int rowCount = Columns.countEvents(events);
+    ByteBuffer features = events.getFeatures().asReadOnlyByteBuffer();
     return new MicroBatch(
         EventPacker.packEvents(events.toBuilder().clearFeatures().clearSampleWeights().build()),
         new Rows(
-            rowCount,
-            events.getFeatures().size() / Double.BYTES / rowCount,
-            events.getFeatures(),
+            new FloatMatrix(features, rowCount, features.remaining() / Double.BYTES / rowCount),
             isStandardized,
             events.getLabels(),
             events.getSampleWeights()));

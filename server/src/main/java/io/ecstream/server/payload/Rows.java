@@ -15,55 +15,42 @@ import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
  * The numeric columns of some events, as little-endian float64 values.
  *
- * @param features a {@link FloatMatrix}, packed or plain
  * @param isStandardized true only for rows from version 1 of the {@link PayloadFormat}
  * @param labels NaN means no label; empty if the rows are only to be scored
  * @param sampleWeights empty if all are 1
  */
 public record Rows(
-    int rowCount,
-    int featureCount,
-    ByteString features,
-    boolean isStandardized,
-    ByteString labels,
-    ByteString sampleWeights) {
+    FloatMatrix features, boolean isStandardized, ByteString labels, ByteString sampleWeights) {
 
   public static Rows createEmpty(int featureCount) {
-    return new Rows(0, featureCount, ByteString.EMPTY, true, ByteString.EMPTY, ByteString.EMPTY);
+    return new Rows(
+        new FloatMatrix(ByteBuffer.allocate(0), 0, featureCount),
+        true,
+        ByteString.EMPTY,
+        ByteString.EMPTY);
   }
 
   public static Rows unpackRows(PackedRows packed, int featureCount) {
     int rowCount = packed.getRowCount();
     return new Rows(
-        rowCount,
-        featureCount,
-        packed.getFeatures(),
+        new FloatMatrix(packed.getFeatures().asReadOnlyByteBuffer(), rowCount, featureCount),
         packed.getIsStandardized(),
         EventPacker.unpackOptionalColumn(packed.getLabels(), rowCount),
         EventPacker.unpackOptionalColumn(packed.getSampleWeights(), rowCount));
   }
 
   public PackedRows packRows() {
-    boolean isPlain =
-        FloatMatrixCodec.isPlain(features.asReadOnlyByteBuffer(), rowCount, featureCount);
-    return PackedRows.newBuilder()
-        .setRowCount(rowCount)
-        .setFeatures(isPlain ? EventPacker.packMatrix(features, rowCount) : features)
-        .setIsStandardized(isStandardized)
-        .setLabels(EventPacker.packMatrix(labels, rowCount))
-        .setSampleWeights(EventPacker.packMatrix(sampleWeights, rowCount))
-        .build();
+    return packPart(features.viewBytes(), 0, features.getRowCount());
   }
 
   /** Returns the features as the model of {@code learner} sees them. */
   public ColumnReader readStandardizedColumns(Learner learner) {
-    ColumnReader columns = viewFeatures().readColumns();
+    ColumnReader columns = features.readColumns();
     return isStandardized ? columns : learner.standardizeColumns(columns);
   }
 
@@ -71,22 +58,16 @@ public record Rows(
   public Rows standardizeRows(Learner learner) {
     ByteBuffer values =
         isStandardized
-            ? viewFeatures().unpackRows()
+            ? features.unpackRows()
             : FloatMatrixCodec.collectRows(readStandardizedColumns(learner));
-    return new Rows(
-        rowCount,
-        featureCount,
-        UnsafeByteOperations.unsafeWrap(values),
-        true,
-        labels,
-        sampleWeights);
+    return new Rows(viewMatrix(values, features.getRowCount()), true, labels, sampleWeights);
   }
 
   /** Returns the gradient of the labelled rows. */
   public Gradient computeGradient(Learner learner, double[] coefficients) {
     return learner.computeGradient(
         coefficients,
-        standardizeRows(learner).features.asReadOnlyByteBuffer(),
+        standardizeRows(learner).features.unpackRows(),
         labels.asReadOnlyByteBuffer(),
         sampleWeights.asReadOnlyByteBuffer());
   }
@@ -97,18 +78,14 @@ public record Rows(
   }
 
   public Rows dropLabels() {
-    return new Rows(
-        rowCount, featureCount, features, isStandardized, ByteString.EMPTY, ByteString.EMPTY);
+    return new Rows(features, isStandardized, ByteString.EMPTY, ByteString.EMPTY);
   }
 
   /** Returns the rows from {@code firstRows[i]} up to {@code firstRows[i + 1]}, for each i. */
-  public List<Rows> splitRows(int[] firstRows) {
-    List<Rows> parts = new ArrayList<>();
-    for (ByteBuffer part : viewFeatures().splitRows(firstRows)) {
-      int firstRow = firstRows[parts.size()];
-      int endRow = firstRows[parts.size() + 1];
-      parts.add(
-          deriveRows(endRow - firstRow, part, column -> sliceColumn(column, firstRow, endRow)));
+  public List<PackedRows> splitRows(int[] firstRows) {
+    List<PackedRows> parts = new ArrayList<>();
+    for (ByteBuffer part : features.splitRows(firstRows)) {
+      parts.add(packPart(part, firstRows[parts.size()], firstRows[parts.size() + 1]));
     }
     return parts;
   }
@@ -116,35 +93,47 @@ public record Rows(
   public Rows selectLabelledRows() {
     DoubleBuffer values = Columns.viewColumn(labels).asDoubleBuffer();
     int[] rows =
-        IntStream.range(0, rowCount).filter(row -> !Double.isNaN(values.get(row))).toArray();
-    return rows.length == rowCount
+        IntStream.range(0, features.getRowCount())
+            .filter(row -> !Double.isNaN(values.get(row)))
+            .toArray();
+    return rows.length == features.getRowCount()
         ? this
-        : deriveRows(
-            rows.length, viewFeatures().selectRows(rows), column -> selectFromColumn(column, rows));
+        : new Rows(
+            viewMatrix(features.selectRows(rows), rows.length),
+            isStandardized,
+            selectFromColumn(labels, rows),
+            selectFromColumn(sampleWeights, rows));
   }
 
-  private FloatMatrix viewFeatures() {
-    return new FloatMatrix(features.asReadOnlyByteBuffer(), rowCount, featureCount);
+  private FloatMatrix viewMatrix(ByteBuffer bytes, int rowCount) {
+    return new FloatMatrix(bytes, rowCount, features.getColumnCount());
   }
 
-  private Rows deriveRows(
-      int newRowCount, ByteBuffer newFeatures, UnaryOperator<ByteString> transform) {
-    return new Rows(
-        newRowCount,
-        featureCount,
-        UnsafeByteOperations.unsafeWrap(newFeatures),
-        isStandardized,
-        transform.apply(labels),
-        transform.apply(sampleWeights));
+  /** {@code partFeatures} is the packed or plain matrix of just these rows. */
+  private PackedRows packPart(ByteBuffer partFeatures, int firstRow, int endRow) {
+    int rowCount = endRow - firstRow;
+    ByteBuffer packedFeatures =
+        FloatMatrixCodec.isPlain(partFeatures, rowCount, features.getColumnCount())
+            ? FloatMatrixCodec.packMatrix(partFeatures, rowCount, features.getColumnCount())
+            : partFeatures;
+    return PackedRows.newBuilder()
+        .setRowCount(rowCount)
+        .setFeatures(UnsafeByteOperations.unsafeWrap(packedFeatures))
+        .setIsStandardized(isStandardized)
+        .setLabels(EventPacker.packMatrix(sliceColumn(labels, firstRow, endRow), rowCount))
+        .setSampleWeights(
+            EventPacker.packMatrix(sliceColumn(sampleWeights, firstRow, endRow), rowCount))
+        .build();
   }
 
-  private ByteString sliceColumn(ByteString column, int firstRow, int endRow) {
-    int rowBytes = column.size() / rowCount;
-    return column.substring(firstRow * rowBytes, endRow * rowBytes);
+  private static ByteString sliceColumn(ByteString column, int firstRow, int endRow) {
+    return column.isEmpty()
+        ? column
+        : column.substring(firstRow * Double.BYTES, endRow * Double.BYTES);
   }
 
-  private ByteString selectFromColumn(ByteString column, int[] rows) {
-    ByteBuffer selected = ByteBuffer.allocate(column.size() / rowCount * rows.length);
+  private static ByteString selectFromColumn(ByteString column, int[] rows) {
+    ByteBuffer selected = ByteBuffer.allocate(column.isEmpty() ? 0 : rows.length * Double.BYTES);
     for (int row : rows) {
       sliceColumn(column, row, row + 1).copyTo(selected);
     }

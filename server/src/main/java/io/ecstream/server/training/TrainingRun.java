@@ -25,7 +25,10 @@ public record TrainingRun(
   long countBytes() {
     return rowsByBatch.stream()
         .mapToLong(
-            rows -> rows.features().size() + rows.labels().size() + rows.sampleWeights().size())
+            rows ->
+                rows.features().viewBytes().remaining()
+                    + rows.labels().size()
+                    + rows.sampleWeights().size())
         .sum();
   }
 

@@ -13,6 +13,7 @@ import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.ReferenceRun;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.core.plan.Plan;
+import io.ecstream.packing.FloatMatrix;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.BatchOrder;
@@ -53,7 +54,12 @@ final class ScriptedPipeline {
   static final long MAX_HEDGE_DELAY_MILLIS = Settings.DEFAULTS.maxHedgeDelay().toMillis();
   private static final int ROW_COUNT = 2;
   private static final ByteString ZEROS = ByteString.copyFrom(new byte[ROW_COUNT * Double.BYTES]);
-  private static final Rows ROWS = new Rows(ROW_COUNT, 1, ZEROS, false, ZEROS, ByteString.EMPTY);
+  private static final Rows ROWS =
+      new Rows(
+          new FloatMatrix(ZEROS.asReadOnlyByteBuffer(), ROW_COUNT, 1),
+          false,
+          ZEROS,
+          ByteString.EMPTY);
 
   final RecordingNetwork network = new RecordingNetwork();
   private final Job job = Job.withDefaults(List.of(new Feature("x", 0, 1)));

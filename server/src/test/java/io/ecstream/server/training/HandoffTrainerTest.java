@@ -8,6 +8,7 @@ import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.ReferenceRun;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.packing.FloatMatrix;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.RecordingNetwork;
 import io.ecstream.server.wire.Handoff;
@@ -168,7 +169,7 @@ class HandoffTrainerTest {
     for (long batch = 0; batch < nextBatch; batch++) {
       Rows rows = createRows(batch);
       reference.processBatch(
-          rows.features().asReadOnlyByteBuffer(),
+          rows.features().unpackRows(),
           rows.labels().asReadOnlyByteBuffer(),
           ByteBuffer.allocate(0));
     }
@@ -179,7 +180,11 @@ class HandoffTrainerTest {
   }
 
   private static Rows createRows(long batch) {
-    return new Rows(1, 1, encodeValue(batch + 1), true, encodeValue(batch % 2), ByteString.EMPTY);
+    return new Rows(
+        new FloatMatrix(encodeValue(batch + 1).asReadOnlyByteBuffer(), 1, 1),
+        true,
+        encodeValue(batch % 2),
+        ByteString.EMPTY);
   }
 
   private static ByteString encodeValue(long value) {
