@@ -1,6 +1,5 @@
 package io.ecstream.cli.bench;
 
-import io.ecstream.server.simulation.Scenario.Kind;
 import io.ecstream.bench.run.FaultSpec;
 import java.time.Duration;
 import java.util.ArrayList;
