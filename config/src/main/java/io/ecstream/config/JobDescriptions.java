@@ -1,6 +1,7 @@
 package io.ecstream.config;
 
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.protocol.v1.JobDescription;
 
@@ -16,6 +17,9 @@ public final class JobDescriptions {
     JobDescription.Builder description =
         JobDescription.newBuilder()
             .setMaxRequestEvents(Math.min(job.getBatchEventLimit(), MAX_REQUEST_EVENTS))
+            .setStreamColumn(job.columns().stream())
+            .setIdColumn(job.columns().eventId())
+            .setLabelColumn(job.columns().label())
             .setLoss(
                 switch (job.loss()) {
                   case LOGISTIC -> JobDescription.Loss.LOSS_LOGISTIC;
@@ -29,5 +33,13 @@ public final class JobDescriptions {
           .setScale(feature.scale());
     }
     return description.build();
+  }
+
+  public static InputColumns getColumns(JobDescription job) {
+    InputColumns defaults = InputColumns.DEFAULTS;
+    return new InputColumns(
+        job.getStreamColumn().isEmpty() ? defaults.stream() : job.getStreamColumn(),
+        job.getIdColumn().isEmpty() ? defaults.eventId() : job.getIdColumn(),
+        job.getLabelColumn().isEmpty() ? defaults.label() : job.getLabelColumn());
   }
 }

@@ -1,6 +1,7 @@
 package io.ecstream.config;
 
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Reads and formats job files, which docs/configuration.md describes. */
 public final class JobFile {
@@ -41,7 +43,8 @@ public final class JobFile {
 
   static Job parseJob(YamlValue value) {
     YamlMapping job =
-        value.asMapping(List.of("features", "loss", "initial_model", "optimizer", "batch"));
+        value.asMapping(
+            List.of("features", "loss", "initial_model", "optimizer", "batch", "columns"));
     List<Feature> features =
         job.getRequired("features").asList().stream().map(JobFile::parseFeature).toList();
     Loss loss = job.getOptional("loss").map(name -> name.asEnum(Loss.class)).orElse(Loss.LOGISTIC);
@@ -62,8 +65,18 @@ public final class JobFile {
             .flatMap(batch -> batch.asMapping(List.of("max_events")).getOptional("max_events"))
             .map(YamlValue::asInt)
             .orElse(Job.DEFAULT_MAX_BATCH_EVENTS);
+    InputColumns columns =
+        job.getOptional("columns").map(JobFile::parseColumns).orElse(InputColumns.DEFAULTS);
     return value.callWithLocation(
-        () -> new Job(features, weights, intercept, loss, optimizer, maxBatchEvents));
+        () -> new Job(features, weights, intercept, loss, optimizer, maxBatchEvents, columns));
+  }
+
+  private static InputColumns parseColumns(YamlValue value) {
+    YamlMapping columns = value.asMapping(List.of("stream", "event_id", "label"));
+    UnaryOperator<String> getName =
+        key -> columns.getOptional(key).map(YamlValue::asText).orElse(key);
+    return new InputColumns(
+        getName.apply("stream"), getName.apply("event_id"), getName.apply("label"));
   }
 
   private static Feature parseFeature(YamlValue value) {
@@ -97,6 +110,9 @@ public final class JobFile {
 
   static Map<String, Object> toDocument(Job job) {
     Map<String, Object> document = new LinkedHashMap<>();
+    if (!job.columns().equals(InputColumns.DEFAULTS)) {
+      document.put("columns", toEntry(job.columns()));
+    }
     document.put("features", job.features().stream().map(JobFile::toEntry).toList());
     document.put("loss", EnumNames.format(job.loss()));
     Double zero = 0.0;
@@ -110,6 +126,15 @@ public final class JobFile {
     document.put("optimizer", toEntry(job.optimizer()));
     document.put("batch", Map.of("max_events", job.maxBatchEvents()));
     return document;
+  }
+
+  private static Map<String, Object> toEntry(InputColumns columns) {
+    Map<String, Object> entry = new LinkedHashMap<>();
+    entry.put("stream", columns.stream());
+    entry.put("event_id", columns.eventId());
+    entry.put("label", columns.label());
+    entry.entrySet().removeIf(column -> column.getKey().equals(column.getValue()));
+    return entry;
   }
 
   private static Map<String, Object> toEntry(Feature feature) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
@@ -20,6 +21,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class JobFileTest {
   @TempDir Path directory;
+
+  @Test
+  void recordsColumnNamesOutsideTheFingerprint() throws IOException {
+    Job plain = readJob("features: [{name: x}]");
+    Job job = readJob("features: [{name: x}]\ncolumns: {event_id: 'No', label: Late}");
+    assertThat(job.columns()).isEqualTo(new InputColumns("stream", "No", "Late"));
+    assertThat(readJob(JobFile.format(job))).isEqualTo(job);
+    assertThat(JobDescriptions.getColumns(JobDescriptions.describeJob(job)))
+        .isEqualTo(job.columns());
+    assertThat(job.computeFingerprint()).isEqualTo(plain.computeFingerprint());
+    assertThat(JobFile.format(plain)).doesNotContain("columns");
+  }
+
+  @Test
+  void refusesALabelColumnThatIsAFeature() {
+    assertThatThrownBy(() -> readJob("features: [{name: late}]\ncolumns: {label: Late}"))
+        .hasMessageContaining("columns: the name 'Late'");
+  }
 
   @Test
   void appliesDefaultsToEverythingButFeatures() throws IOException {

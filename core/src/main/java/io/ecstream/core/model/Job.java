@@ -5,14 +5,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Everything that determines the results of an ordered sequence of micro-batches. */
+/**
+ * Everything that determines the results of an ordered sequence of micro-batches.
+ *
+ * @param columns only used to read inputs, and therefore not part of the fingerprint
+ */
 public record Job(
     List<Feature> features,
     List<Double> initialWeights,
     double initialIntercept,
     Loss loss,
     OptimizerSettings optimizer,
-    int maxBatchEvents) {
+    int maxBatchEvents,
+    InputColumns columns) {
   public static final int DEFAULT_MAX_BATCH_EVENTS = 500;
   public static final int MAX_BATCH_FEATURE_BYTES = 4 << 20;
   public static final int MAX_FEATURES = 16_384;
@@ -39,6 +44,25 @@ public record Job(
               .formatted(maxBatchEvents, MAX_BATCH_EVENTS));
     }
     optimizer.validateWeightDecay(maxBatchEvents);
+    columns.validateNames(features);
+  }
+
+  /** Creates a job with the default column names. */
+  public Job(
+      List<Feature> features,
+      List<Double> initialWeights,
+      double initialIntercept,
+      Loss loss,
+      OptimizerSettings optimizer,
+      int maxBatchEvents) {
+    this(
+        features,
+        initialWeights,
+        initialIntercept,
+        loss,
+        optimizer,
+        maxBatchEvents,
+        InputColumns.DEFAULTS);
   }
 
   /** Returns the job with {@code features} and every default. */
@@ -50,6 +74,16 @@ public record Job(
         Loss.LOGISTIC,
         OptimizerSettings.DEFAULTS,
         DEFAULT_MAX_BATCH_EVENTS);
+  }
+
+  public Job withOptimizer(OptimizerSettings settings) {
+    return new Job(
+        features, initialWeights, initialIntercept, loss, settings, maxBatchEvents, columns);
+  }
+
+  public Job withMaxBatchEvents(int eventCount) {
+    return new Job(
+        features, initialWeights, initialIntercept, loss, optimizer, eventCount, columns);
   }
 
   public int getFeatureCount() {
@@ -85,7 +119,7 @@ public record Job(
     return Math.min(maxBatchEvents, MAX_BATCH_FEATURE_BYTES / (features.size() * Double.BYTES));
   }
 
-  /** Returns a digest that differs between any two different jobs, and is equal in all releases. */
+  /** Returns a digest that covers everything but {@code columns}, and is equal in all releases. */
   public String computeFingerprint() {
     return JobFingerprint.computeFingerprint(this);
   }
