@@ -3,7 +3,7 @@ package io.ecstream.cli.consume;
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.StandardOutput;
-import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Subscriber;
@@ -45,6 +45,11 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   @Option(names = "--until-end", description = "Exit after the events acknowledged at the start.")
   private boolean stopsAtEnd;
+
+  @Option(
+      names = "--served-predictions",
+      description = "Add the column served_prediction, which repeats that of each event.")
+  private boolean writesServedPredictions;
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
@@ -102,9 +107,10 @@ public final class ConsumeCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     ResultOutput output = pipe == null ? new StreamOutput(stream) : new PipeOutput(stream, pipe);
     output.tryWriteRows(
-        ResultCsvWriter.HEADER_LINE.getBytes(StandardCharsets.UTF_8), subscription.getPosition());
+        getFormat().getHeaderLine().getBytes(StandardCharsets.UTF_8), subscription.getPosition());
     try (Subscriber subscriber = openSubscriber(config, subscription)) {
-      new ResultCopier(subscriber, output).copyResults(getEndOffset(subscription), progress);
+      new ResultCopier(subscriber, output, getFormat())
+          .copyResults(getEndOffset(subscription), progress);
     }
   }
 
@@ -115,9 +121,10 @@ public final class ConsumeCommand implements Callable<Integer> {
     long endOffset = getEndOffset(initialSubscription);
     Subscription subscription = initialSubscription;
     while (true) {
-      try (ResultFile file = ResultFile.open(path, subscription);
+      try (ResultFile file = ResultFile.open(path, subscription, getFormat());
           Subscriber subscriber = openSubscriber(config, subscription)) {
-        if (new ResultCopier(subscriber, file).copyResults(endOffset, progress) >= endOffset) {
+        if (new ResultCopier(subscriber, file, getFormat()).copyResults(endOffset, progress)
+            >= endOffset) {
           return;
         }
       }
@@ -142,5 +149,9 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   private PrintWriter getErrors() {
     return spec.commandLine().getErr();
+  }
+
+  private ResultFormat getFormat() {
+    return writesServedPredictions ? ResultFormat.WITH_SERVED_PREDICTION : ResultFormat.DEFAULT;
   }
 }

@@ -2,6 +2,7 @@ package io.ecstream.cli.consume;
 
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
 import io.ecstream.client.UnknownOutcomeException;
@@ -23,11 +24,12 @@ final class ResultCopier {
   private final ResultOutput output;
   private final Queue<ResultColumns> polledBatches = new ArrayDeque<>();
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-  private final ResultCsvWriter writer = new ResultCsvWriter(buffer);
+  private final ResultCsvWriter writer;
   private long writtenOffset;
   private volatile long committedOffset;
 
-  ResultCopier(Subscriber subscriber, ResultOutput output) {
+  ResultCopier(Subscriber subscriber, ResultOutput output, ResultFormat format) {
+    this.writer = new ResultCsvWriter(buffer, format);
     this.subscriber = subscriber;
     this.output = output;
     this.writtenOffset = subscriber.getNextOffset();

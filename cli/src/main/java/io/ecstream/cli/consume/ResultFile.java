@@ -1,7 +1,7 @@
 package io.ecstream.cli.consume;
 
 import io.ecstream.cli.csv.FormulaEscaping;
-import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.files.FileIdentity;
 import io.ecstream.files.FileLostException;
 import io.ecstream.files.FileSync;
@@ -45,7 +45,8 @@ final class ResultFile implements ResultOutput, Closeable {
   }
 
   /** Opens or creates {@code file}, and locks it. */
-  static ResultFile open(Path file, Subscription subscription) throws IOException {
+  static ResultFile open(Path file, Subscription subscription, ResultFormat format)
+      throws IOException {
     if (file.toString().endsWith(".gz")) {
       throw new IllegalArgumentException(
           "--output %s: results are written uncompressed; choose a name without .gz"
@@ -59,7 +60,7 @@ final class ResultFile implements ResultOutput, Closeable {
         throw new IOException("another process is writing to %s; stop it first".formatted(file));
       }
       ResultFile resultFile = new ResultFile(file, subscription, channel);
-      resultFile.seekPosition(subscription.getPosition(), subscription.getLag());
+      resultFile.seekPosition(subscription.getPosition(), subscription.getLag(), format);
       FileSync.syncPath(file.toRealPath().resolveSibling("."));
       return resultFile;
     } catch (IOException | RuntimeException e) {
@@ -68,10 +69,10 @@ final class ResultFile implements ResultOutput, Closeable {
     }
   }
 
-  private void seekPosition(long position, long lag) throws IOException {
+  private void seekPosition(long position, long lag, ResultFormat format) throws IOException {
     ResultFileLayout layout;
     try {
-      layout = ResultFileLayout.scanFile(Channels.newInputStream(channel), position);
+      layout = ResultFileLayout.scanFile(Channels.newInputStream(channel), position, format);
     } catch (IllegalArgumentException e) {
       throw createMismatchException(String.valueOf(e.getMessage()));
     }
@@ -89,7 +90,7 @@ final class ResultFile implements ResultOutput, Closeable {
     channel.position(layout.committedBytes());
     dropTornTailIfVerified();
     if (completeBytes == 0) {
-      appendBytes(StandardCharsets.UTF_8.encode(ResultCsvWriter.HEADER_LINE));
+      appendBytes(StandardCharsets.UTF_8.encode(format.getHeaderLine()));
       // Synced before any row, so that the header identifies the file after a power loss.
       channel.force(false);
     }

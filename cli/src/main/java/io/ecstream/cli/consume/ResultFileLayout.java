@@ -1,6 +1,6 @@
 package io.ecstream.cli.consume;
 
-import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.cli.csv.ResultFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -16,25 +16,31 @@ import java.util.Arrays;
  */
 record ResultFileLayout(
     long firstOffset, long nextOffset, long committedBytes, long completeBytes) {
-  private static final byte[] HEADER = ResultCsvWriter.HEADER_LINE.getBytes(StandardCharsets.UTF_8);
 
   /**
    * Scans the whole file, since only a forward scan can tell a quoted line break from a row's end.
    *
    * @throws IllegalArgumentException if the content is not consecutive results
    */
-  static ResultFileLayout scanFile(InputStream content, long position) throws IOException {
-    byte[] header = content.readNBytes(HEADER.length);
-    int mismatch = Arrays.mismatch(header, HEADER);
+  static ResultFileLayout scanFile(InputStream content, long position, ResultFormat format)
+      throws IOException {
+    byte[] expectedHeader = format.getHeaderLine().getBytes(StandardCharsets.UTF_8);
+    byte[] header = content.readNBytes(expectedHeader.length);
+    int mismatch = Arrays.mismatch(header, expectedHeader);
     // A power loss before the header is synced can leave zeros of exactly its length.
-    boolean isZeroedHeader = Arrays.equals(header, new byte[HEADER.length]) && content.read() < 0;
+    boolean isZeroedHeader =
+        Arrays.equals(header, new byte[expectedHeader.length]) && content.read() < 0;
     if (mismatch == header.length || isZeroedHeader) {
       return new ResultFileLayout(position, position, 0, 0);
+    }
+    if (mismatch == ResultFormat.DEFAULT.getHeaderLine().length() - 1) {
+      throw new IllegalArgumentException(
+          "its columns differ; pass --served-predictions only if it has the column served_prediction");
     }
     if (mismatch >= 0) {
       throw new IllegalArgumentException("its first line is not the header of a result CSV");
     }
-    RowScanner scanner = new RowScanner(position);
+    RowScanner scanner = new RowScanner(position, header.length);
     byte[] buffer = new byte[1 << 16];
     int byteCount = content.read(buffer);
     while (byteCount >= 0 && scanner.scanBytes(buffer, byteCount)) {
@@ -46,16 +52,21 @@ record ResultFileLayout(
 
   private static final class RowScanner {
     private final long position;
+    private final int headerBytes;
     private long firstOffset;
     private long nextOffset;
-    private long committedBytes = HEADER.length;
-    private long completeBytes = HEADER.length;
-    private long scannedBytes = HEADER.length;
+    private long committedBytes;
+    private long completeBytes;
+    private long scannedBytes;
     private long rowOffset;
     private boolean isInOffset = true;
     private boolean isInQuotes;
 
-    RowScanner(long position) {
+    RowScanner(long position, int headerBytes) {
+      this.headerBytes = headerBytes;
+      this.committedBytes = headerBytes;
+      this.completeBytes = headerBytes;
+      this.scannedBytes = headerBytes;
       this.position = position;
       this.firstOffset = position;
       this.nextOffset = position;
@@ -83,7 +94,7 @@ record ResultFileLayout(
     }
 
     private boolean hasRows() {
-      return completeBytes > HEADER.length;
+      return completeBytes > headerBytes;
     }
 
     private void endRow(long endBytes) {

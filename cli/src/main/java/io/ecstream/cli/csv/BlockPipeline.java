@@ -8,31 +8,37 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads blocks on one thread, parses them on several, and delivers them in input order. */
+/** Reads blocks on one thread, converts them on several, and delivers them in input order. */
 public final class BlockPipeline<T> implements AutoCloseable {
-  /** More parsers would wait for the one reading thread. */
-  private static final int MAX_PARSER_THREADS = 8;
+  /** Supplies the blocks in order, and then null. */
+  public interface BlockSource<S> {
+    @Nullable S readBlock() throws InterruptedException;
+  }
 
-  private static final int QUEUE_CAPACITY = 4 * MAX_PARSER_THREADS;
+  /** More workers would wait for the one reading thread. */
+  private static final int MAX_WORKER_THREADS = 12;
+
+  private static final int QUEUE_CAPACITY = 4 * MAX_WORKER_THREADS;
 
   private final BlockingQueue<CompletableFuture<Optional<T>>> queue =
       new ArrayBlockingQueue<>(QUEUE_CAPACITY);
-  private final ExecutorService parsers =
+  private final ExecutorService workers =
       Executors.newFixedThreadPool(
-          Math.min(MAX_PARSER_THREADS, Runtime.getRuntime().availableProcessors()),
-          Thread.ofPlatform().daemon().name("csv-parser-", 0).factory());
+          Math.min(MAX_WORKER_THREADS, Runtime.getRuntime().availableProcessors()),
+          Thread.ofPlatform().daemon().name("csv-worker-", 0).factory());
   private final Thread readerThread;
   private boolean isExhausted;
 
-  BlockPipeline(Supplier<@Nullable RowBlock> blocks, Function<RowBlock, T> parser) {
+  public <S> BlockPipeline(BlockSource<S> blocks, Function<S, T> converter) {
     readerThread =
-        Thread.ofPlatform().daemon().name("csv-reader").start(() -> readBlocks(blocks, parser));
+        Thread.ofPlatform().daemon().name("csv-reader").start(() -> readBlocks(blocks, converter));
   }
 
-  /** Returns the next parsed block, or null at the end; rethrows a failure to read or parse it. */
+  /**
+   * Returns the next converted block, or null at the end; rethrows a failure to read or convert it.
+   */
   public @Nullable T takeBlock() throws InterruptedException {
     if (isExhausted) {
       return null;
@@ -47,12 +53,13 @@ public final class BlockPipeline<T> implements AutoCloseable {
     }
   }
 
-  private void readBlocks(Supplier<@Nullable RowBlock> blocks, Function<RowBlock, T> parser) {
+  private <S> void readBlocks(BlockSource<S> blocks, Function<S, T> converter) {
     try {
       try {
-        for (RowBlock next = blocks.get(); next != null; next = blocks.get()) {
-          RowBlock block = next;
-          queue.put(CompletableFuture.supplyAsync(() -> Optional.of(parser.apply(block)), parsers));
+        for (S next = blocks.readBlock(); next != null; next = blocks.readBlock()) {
+          S block = next;
+          queue.put(
+              CompletableFuture.supplyAsync(() -> Optional.of(converter.apply(block)), workers));
         }
         queue.put(CompletableFuture.completedFuture(Optional.empty()));
       } catch (RuntimeException | Error e) {
@@ -66,6 +73,6 @@ public final class BlockPipeline<T> implements AutoCloseable {
   @Override
   public void close() {
     readerThread.interrupt();
-    parsers.shutdownNow();
+    workers.shutdownNow();
   }
 }

@@ -1,7 +1,7 @@
 package io.ecstream.cli.csv;
 
 /** A CSV file cannot be read. The message names the file, the line and the cause. */
-public final class CsvException extends IllegalArgumentException {
+public class CsvException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
   private final long line;

@@ -4,10 +4,12 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -20,39 +22,50 @@ public record CsvHeader(
   private static final String DELIMITERS = ",;\t|";
   private static final int MAX_HEADER_LINE = 100;
 
-  /** Reads up to and including the first line that has all {@code requiredNames}. */
-  static CsvHeader readHeader(TextInput input, List<String> requiredNames) throws IOException {
+  /**
+   * Reads up to and including the first line that has all the names that {@code listRequiredNames}
+   * returns for it, and adds the lines above it to {@code skippedLines}.
+   */
+  static CsvHeader readHeader(
+      TextInput input,
+      Function<CsvHeader, List<String>> listRequiredNames,
+      List<String> skippedLines)
+      throws IOException {
     CsvHeader closest = null;
-    int fewestMissing = requiredNames.size();
-    List<String> skippedLines = new ArrayList<>();
+    int mostMatches = 0;
     String text;
     for (int line = 1;
         line <= MAX_HEADER_LINE && (text = input.reader().readLine()) != null;
         line++) {
       for (int index = 0; index < DELIMITERS.length() && !text.isBlank(); index++) {
         CsvHeader header = parseHeader(input.name(), line, DELIMITERS.charAt(index), text);
-        int missingCount = header.findMissingNames(requiredNames).size();
-        if (missingCount == 0) {
-          header.checkSkippedLines(skippedLines);
+        List<String> requiredNames = listRequiredNames.apply(header);
+        int matchCount = requiredNames.size() - header.findMissingNames(requiredNames).size();
+        if (matchCount == requiredNames.size()) {
           return header;
         }
-        if (missingCount < fewestMissing) {
+        if (matchCount > mostMatches
+            || (mostMatches == 0
+                && header.countTextNames() > (closest == null ? 1 : closest.countTextNames()))) {
           closest = header;
-          fewestMissing = missingCount;
+          mostMatches = matchCount;
         }
       }
       skippedLines.add(text);
     }
     if (closest != null) {
-      throw closest.createMissingException(requiredNames);
+      throw closest.createMissingException(listRequiredNames.apply(closest));
     }
     throw new CsvException(
-        "%s: found no header; expected a CSV row with the columns %s within the first %d lines; add or rename columns, as docs/files.md describes"
-            .formatted(input.name(), String.join(", ", requiredNames), MAX_HEADER_LINE));
+        "%s: found no header within the first %d lines; add a first line that names the columns"
+            .formatted(input.name(), MAX_HEADER_LINE));
   }
 
-  private void checkSkippedLines(List<String> skippedLines) {
-    EventLineMatcher matcher = new EventLineMatcher(this);
+  private long countTextNames() {
+    return names.stream().filter(NumberParser::isText).count();
+  }
+
+  void checkSkippedLines(List<String> skippedLines, EventLineMatcher matcher) {
     List<Integer> eventLines =
         IntStream.rangeClosed(1, skippedLines.size())
             .filter(number -> matcher.matchesLine(skippedLines.get(number - 1)))
@@ -148,19 +161,15 @@ public record CsvHeader(
   }
 
   private List<String> findMissingNames(List<String> requiredNames) {
-    return requiredNames.stream().filter(name -> findMatches(name).isEmpty()).toList();
+    Set<String> presentNames =
+        names.stream().map(CsvHeader::normalizeName).collect(Collectors.toSet());
+    return requiredNames.stream()
+        .filter(name -> !presentNames.contains(normalizeName(name)))
+        .toList();
   }
 
   private CsvException createMissingException(List<String> requiredNames) {
     IntStream.range(0, names.size()).forEach(this::checkEncoding);
-    List<String> missingNames = findMissingNames(requiredNames);
-    return new CsvException(
-        inputName,
-        line,
-        "the header lacks the column%s %s; add or rename %s"
-            .formatted(
-                missingNames.size() == 1 ? "" : "s",
-                String.join(", ", missingNames),
-                missingNames.size() == 1 ? "it" : "them"));
+    return new MissingColumnsException(this, findMissingNames(requiredNames));
   }
 }

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
@@ -14,14 +15,19 @@ import org.jspecify.annotations.Nullable;
 public final class CsvInput implements Closeable {
   private final TextInput text;
   private final CsvHeader header;
+  private final List<String> skippedLines = new ArrayList<>();
 
   // Both fields are confined to the reading thread.
   private final Queue<TextBlock> sampledBlocks = new ArrayDeque<>();
   private NumberParser @Nullable [] numberParsers;
 
-  private CsvInput(TextInput text, CsvHeader header, @Nullable DecimalMark decimalMark) {
+  private CsvInput(
+      TextInput text,
+      Function<CsvHeader, List<String>> listRequiredNames,
+      @Nullable DecimalMark decimalMark)
+      throws IOException {
     this.text = text;
-    this.header = header;
+    this.header = CsvHeader.readHeader(text, listRequiredNames, skippedLines);
     this.numberParsers =
         decimalMark == null ? null : new NumberParser(decimalMark, true).repeatForColumns(header);
   }
@@ -30,12 +36,13 @@ public final class CsvInput implements Closeable {
     return file.toString().equals("-");
   }
 
-  /** Opens {@code file} and reads through the first row that has all {@code requiredNames}. */
-  public static CsvInput open(Path file, CsvOptions options, List<String> requiredNames)
+  /** Opens {@code file} and reads through the first row that has all its required names. */
+  public static CsvInput open(
+      Path file, CsvOptions options, Function<CsvHeader, List<String>> listRequiredNames)
       throws IOException {
     TextInput text = TextInput.open(file, options.encoding);
     try {
-      return new CsvInput(text, CsvHeader.readHeader(text, requiredNames), options.decimalMark);
+      return new CsvInput(text, listRequiredNames, options.decimalMark);
     } catch (IOException e) {
       text.close();
       throw new IOException("%s is truncated or damaged (%s)".formatted(text.name(), e), e);
@@ -54,15 +61,24 @@ public final class CsvInput implements Closeable {
     return text.isRegularFile();
   }
 
+  /** At the end of the input, returns whether a process may still append to it. */
+  boolean mayGrow() throws IOException, InterruptedException {
+    RegularFile file = text.file();
+    return file != null && file.mayGrow();
+  }
+
   /**
    * Starts to apply {@code parser}, on several threads, to blocks of {@code maxRowCount} rows. Only
    * the last block of a regular file is shorter. Call this once.
    *
+   * @param layout identifies events above the header or within quotes
    * @param numberColumns the columns that indicate the decimal mark
    */
   public <T> BlockPipeline<T> parseBlocks(
-      int maxRowCount, int[] numberColumns, Function<RowBlock, T> parser) {
-    RecordSplitter splitter = new RecordSplitter(text, header, maxRowCount);
+      int maxRowCount, EventLayout layout, int[] numberColumns, Function<RowBlock, T> parser) {
+    EventLineMatcher matcher = new EventLineMatcher(header, layout);
+    header.checkSkippedLines(skippedLines, matcher);
+    RecordSplitter splitter = new RecordSplitter(text, header, matcher, maxRowCount);
     return new BlockPipeline<>(() -> readBlock(splitter, numberColumns), parser);
   }
 

@@ -26,8 +26,18 @@ public final class CsvOptions {
           "Whether a label of -1 is class 0 or no label. Default: class 0 in a file whose labels are -1 and 1.")
   @Nullable MinusOneLabel minusOneLabel;
 
-  /** Returns the label in {@code column} of {@code row}; NaN if it is missing. */
+  @Nullable String timeColumn;
+
+  /** Names the column of {@link EventCsvReader#getEpochSeconds}. */
+  public void setTimeColumn(@Nullable String name) {
+    timeColumn = name;
+  }
+
+  /** Returns the label in {@code column} of {@code row}; NaN if it is missing or column is -1. */
   public double readLabel(CsvRow row, int column) {
+    if (column < 0) {
+      return Double.NaN;
+    }
     try {
       double label = row.parseNumber(column);
       return label == -1 && minusOneLabel == MinusOneLabel.MISSING ? Double.NaN : label;

@@ -72,6 +72,10 @@ public final class CsvRow {
     return false;
   }
 
+  public boolean startsWithZero(int column) {
+    return boundaries[column] < boundaries[column + 1] && text[boundaries[column]] == '0';
+  }
+
   /** Returns the field as an int64. A fraction of one or two zeros, as in 12.0, is accepted. */
   public long getInteger(int column) {
     int start = skipLeadingSpace(text, boundaries[column], boundaries[column + 1]);

@@ -22,7 +22,8 @@ final class DecimalMarkDetector {
   DecimalMarkDetector(CsvHeader header, int[] numberColumns) {
     this.header = header;
     this.samples = Arrays.stream(numberColumns).mapToObj(ColumnSample::new).toList();
-    this.remainingRowCount = Math.clamp(MAX_SAMPLE_FIELDS / samples.size(), 1, MAX_SAMPLE_ROWS);
+    this.remainingRowCount =
+        Math.clamp(MAX_SAMPLE_FIELDS / Math.max(1, samples.size()), 1, MAX_SAMPLE_ROWS);
   }
 
   boolean isSampleComplete() {

@@ -1,31 +1,33 @@
 package io.ecstream.cli.csv;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.EventParser.ParsedBlock;
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an input CSV as validated events. Background threads parse ahead of the caller. */
 public final class EventCsvReader implements Closeable {
-  public static final String STREAM = "stream";
-  public static final String EVENT_ID = "event_id";
-  public static final String LABEL = "label";
-  public static final String SAMPLE_WEIGHT = "sample_weight";
-  public static final List<String> REQUIRED_COLUMNS = List.of(STREAM, EVENT_ID, LABEL);
 
   private final Path file;
   private final CsvOptions options;
   private final CsvInput input;
   private final JobDescription job;
+  private final EventLayout layout;
   private final EventParser parser;
   private final BlockPipeline<ParsedBlock> blocks;
   private @Nullable CsvException failure;
+  private long eventCount;
+  private double[] epochSeconds = {};
   private long unterminatedLine;
   private boolean isMinusOneLabelKnown;
 
@@ -35,9 +37,11 @@ public final class EventCsvReader implements Closeable {
     this.input = input;
     this.job = job;
     this.isMinusOneLabelKnown = options.minusOneLabel != null;
-    this.parser = new EventParser(input.getHeader(), options, job);
+    this.layout = EventLayout.findColumns(input.getHeader(), JobDescriptions.getColumns(job));
+    this.parser = new EventParser(input.getHeader(), layout, options, job);
     this.blocks =
-        input.parseBlocks(job.getMaxRequestEvents(), parser.getNumberColumns(), parser::parseBlock);
+        input.parseBlocks(
+            job.getMaxRequestEvents(), layout, parser.getNumberColumns(), parser::parseBlock);
   }
 
   /** Opens {@code file}, which is standard input if it is "-". */
@@ -50,7 +54,8 @@ public final class EventCsvReader implements Closeable {
   public static EventCsvReader open(
       Path file, CsvOptions options, Function<CsvHeader, JobDescription> selectJob)
       throws IOException {
-    CsvInput input = CsvInput.open(file, options, REQUIRED_COLUMNS);
+    CsvInput input =
+        CsvInput.open(file, options, header -> InputFeatures.listNames(selectJob.apply(header)));
     try {
       return new EventCsvReader(file, options, input, selectJob.apply(input.getHeader()));
     } catch (RuntimeException e) {
@@ -66,6 +71,10 @@ public final class EventCsvReader implements Closeable {
   /** Returns the job whose feature columns the events have. */
   public JobDescription getJob() {
     return job;
+  }
+
+  public EventLayout getLayout() {
+    return layout;
   }
 
   public String getInputName() {
@@ -94,7 +103,11 @@ public final class EventCsvReader implements Closeable {
       failure = block.failure();
       if (Columns.countEvents(block.events()) > 0) {
         unterminatedLine = block.unterminatedLine();
-        return block.events();
+        epochSeconds = block.epochSeconds();
+        EventColumns events =
+            layout.eventId() < 0 ? assignRowIndexes(block.events()) : block.events();
+        eventCount += Columns.countEvents(events);
+        return events;
       }
     }
     throw failure;
@@ -108,12 +121,35 @@ public final class EventCsvReader implements Closeable {
     return unterminatedLine;
   }
 
+  /** At the end of the input, returns whether a process may still append to it. May take 2 s. */
+  public boolean mayGrow() throws InterruptedException {
+    try {
+      return input.mayGrow();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the times of the events that {@link #readEvents} returned last. */
+  public double[] getEpochSeconds() {
+    return epochSeconds;
+  }
+
+  private EventColumns assignRowIndexes(EventColumns events) {
+    ByteBuffer eventIds = LittleEndian.allocateBytes(events.getEventIds().size());
+    for (long index = eventCount; eventIds.hasRemaining(); index++) {
+      eventIds.putLong(index);
+    }
+    return events.toBuilder().setEventIds(ByteString.copyFrom(eventIds.flip())).build();
+  }
+
   private void checkSignedLabels(long minusOneLine) throws InterruptedException {
     if (!isRegularFile()) {
       throw SignedLabelCheck.createException(
           getInputName(), minusOneLine, "it has -1, and the later labels of a pipe are unknown");
     }
-    SignedLabelCheck.checkFile(file, options, minusOneLine, parser.getNumberColumns());
+    SignedLabelCheck.checkFile(
+        file, options, input.getHeader(), layout, minusOneLine, parser.getNumberColumns());
     isMinusOneLabelKnown = true;
   }
 

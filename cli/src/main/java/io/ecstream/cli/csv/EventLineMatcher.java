@@ -1,5 +1,6 @@
 package io.ecstream.cli.csv;
 
+import com.google.common.base.CharMatcher;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -9,7 +10,7 @@ import java.util.stream.IntStream;
 /** Recognizes an event in a line that is not parsed as a row: above the header, or in quotes. */
 final class EventLineMatcher {
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*+\"");
-  private static final Pattern EVENT_ID = Pattern.compile("[+-]?\\d+([.,]00?)?");
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
   private final String delimiter;
   private final Pattern delimiterPattern;
@@ -17,11 +18,11 @@ final class EventLineMatcher {
   private final int labelColumn;
   private final int minFieldCount;
 
-  EventLineMatcher(CsvHeader header) {
+  EventLineMatcher(CsvHeader header, EventLayout layout) {
     delimiter = String.valueOf(header.delimiter());
     delimiterPattern = Pattern.compile(delimiter, Pattern.LITERAL);
-    eventIdColumn = header.findColumn(EventCsvReader.EVENT_ID);
-    labelColumn = header.findColumn(EventCsvReader.LABEL);
+    eventIdColumn = layout.eventId();
+    labelColumn = layout.label();
     minFieldCount =
         IntStream.rangeClosed(1, header.names().size())
             .filter(count -> !header.names().get(count - 1).isEmpty())
@@ -30,8 +31,9 @@ final class EventLineMatcher {
   }
 
   /**
-   * Returns whether {@code line} has a field for each named column, an integer event id, a label
-   * that is no text, and a third value. The last condition excludes a title such as "Year,2024,,".
+   * Returns whether {@code line} has a field for each named column, a number, an event id with a
+   * digit, a label that is no text, and a third value. The last condition excludes a title such as
+   * "Year,2024,,".
    */
   boolean matchesLine(String line) {
     String unquotedLine =
@@ -42,8 +44,10 @@ final class EventLineMatcher {
     List<String> fields =
         Arrays.stream(delimiterPattern.split(unquotedLine, -1)).map(String::strip).toList();
     return fields.size() >= minFieldCount
-        && EVENT_ID.matcher(fields.get(eventIdColumn)).matches()
-        && !NumberParser.isText(fields.get(labelColumn))
-        && fields.stream().filter(field -> !field.isEmpty()).count() > 2;
+        && (eventIdColumn < 0 || DIGIT.matchesAnyOf(fields.get(eventIdColumn)))
+        && (labelColumn < 0 || !NumberParser.isText(fields.get(labelColumn)))
+        && fields.stream()
+            .anyMatch(field -> DIGIT.matchesAnyOf(field) && !NumberParser.isText(field))
+        && fields.stream().filter(field -> !field.isEmpty()).count() >= Math.min(3, minFieldCount);
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.cli.csv;
 
+import com.google.common.primitives.Ints;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.protocol.EventValidator;
@@ -7,6 +8,8 @@ import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,43 +18,47 @@ final class EventParser {
   /**
    * The events of a block, up to its first invalid row.
    *
+   * @param epochSeconds the time of each event; empty without a time column
    * @param failure the fault of that row, if there is one
    * @param minusOneLine the first line with the binary label -1, or 0
    * @param unterminatedLine the line of the last event if no line break follows it, or 0
    */
+  @SuppressWarnings("ArrayRecordComponent")
   record ParsedBlock(
       EventColumns events,
+      double[] epochSeconds,
       @Nullable CsvException failure,
       long minusOneLine,
       long unterminatedLine) {}
+
+  private static final String DEFAULT_STREAM = "default";
 
   private final CsvOptions options;
   private final String inputName;
   private final EventValidator validator;
   private final boolean hasBinaryLabels;
-  private final int streamColumn;
-  private final int eventIdColumn;
-  private final int labelColumn;
-  private final int sampleWeightColumn;
+  private final EventLayout layout;
+  private final int servedPredictionColumn;
+  private final int timeColumn;
   private final int[] featureColumns;
 
-  EventParser(CsvHeader header, CsvOptions options, JobDescription job) {
+  EventParser(CsvHeader header, EventLayout layout, CsvOptions options, JobDescription job) {
     this.options = options;
     inputName = header.inputName();
     validator = new EventValidator(job);
     hasBinaryLabels = job.getLoss() == JobDescription.Loss.LOSS_LOGISTIC;
-    streamColumn = header.findColumn(EventCsvReader.STREAM);
-    eventIdColumn = header.findColumn(EventCsvReader.EVENT_ID);
-    labelColumn = header.findColumn(EventCsvReader.LABEL);
-    sampleWeightColumn = header.findColumn(EventCsvReader.SAMPLE_WEIGHT);
-    featureColumns =
-        header.getColumns(
-            job.getFeaturesList().stream().map(JobDescription.Feature::getName).toList());
+    this.layout = layout;
+    featureColumns = header.getColumns(InputFeatures.listNames(job));
+    servedPredictionColumn =
+        Ints.contains(featureColumns, layout.servedPrediction()) ? -1 : layout.servedPrediction();
+    timeColumn =
+        options.timeColumn == null ? -1 : header.getColumns(List.of(options.timeColumn))[0];
   }
 
   int[] getNumberColumns() {
     return IntStream.concat(
-            Arrays.stream(featureColumns), IntStream.of(labelColumn, sampleWeightColumn))
+            Arrays.stream(featureColumns),
+            IntStream.of(layout.label(), layout.sampleWeight(), servedPredictionColumn))
         .filter(column -> column >= 0)
         .toArray();
   }
@@ -66,6 +73,7 @@ final class EventParser {
     }
     return new ParsedBlock(
         collector.events.takeColumns(),
+        collector.epochSeconds.build().toArray(),
         failure,
         collector.minusOneLine,
         collector.lastLine == block.getUnterminatedLine() ? collector.lastLine : 0);
@@ -74,33 +82,42 @@ final class EventParser {
   private final class EventCollector {
     private final EventColumnsBuilder events = new EventColumnsBuilder();
     private final double[] features = new double[featureColumns.length];
+    private final DoubleStream.Builder epochSeconds = DoubleStream.builder();
     private long minusOneLine;
     private long lastLine;
 
     void addRow(CsvRow row) {
-      String stream = row.getDecodedText(streamColumn);
-      long eventId = row.getInteger(eventIdColumn);
+      String stream = layout.stream() < 0 ? DEFAULT_STREAM : row.getDecodedText(layout.stream());
+      String textId = layout.eventId() < 0 ? null : IdParser.findTextId(row, layout.eventId());
+      long eventId = layout.eventId() < 0 || textId != null ? 0 : row.getInteger(layout.eventId());
+      double servedPrediction =
+          servedPredictionColumn < 0 ? Double.NaN : row.getNumber(servedPredictionColumn);
       double label = parseLabel(row);
       double sampleWeight = parseSampleWeight(row);
       for (int index = 0; index < features.length; index++) {
         features[index] = row.getNumber(featureColumns[index]);
       }
+      Event event =
+          new Event(stream, eventId, label, sampleWeight, features, textId, servedPrediction);
       try {
-        validator.validateEvent(stream, eventId, label, sampleWeight, features);
+        event.validateValues(validator);
       } catch (InvalidEventException e) {
         throw new CsvException(inputName, row.getLine(), e.getReason());
       }
-      events.addEvent(new Event(stream, eventId, label, sampleWeight, features));
+      if (timeColumn >= 0) {
+        epochSeconds.add(TimeParser.parseEpochSeconds(row, timeColumn));
+      }
+      events.addEvent(event);
       lastLine = row.getLine();
     }
 
     private double parseSampleWeight(CsvRow row) {
-      double weight = sampleWeightColumn < 0 ? 1 : row.getNumber(sampleWeightColumn);
+      double weight = layout.sampleWeight() < 0 ? 1 : row.getNumber(layout.sampleWeight());
       return Double.isNaN(weight) ? 1 : weight;
     }
 
     private double parseLabel(CsvRow row) {
-      double label = options.readLabel(row, labelColumn);
+      double label = options.readLabel(row, layout.label());
       if (!hasBinaryLabels || (label != 0 && label != -1)) {
         return label;
       }

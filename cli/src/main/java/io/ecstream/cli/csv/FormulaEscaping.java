@@ -2,7 +2,9 @@ package io.ecstream.cli.csv;
 
 import java.util.regex.Pattern;
 
-/** Keeps a spreadsheet from evaluating a stream name of the result CSV as a formula. */
+/**
+ * Keeps a spreadsheet from evaluating a stream name or a text id of the result CSV as a formula.
+ */
 public final class FormulaEscaping {
   public static final char ESCAPE_CHARACTER = '\'';
 
@@ -13,7 +15,16 @@ public final class FormulaEscaping {
   private static final Pattern FORMULA_START =
       Pattern.compile("'*\\s*(?![+-]\\d+(\\.\\d+)?\\z)[=+@-].", Pattern.DOTALL);
 
+  /** A Base64 id, which can start with an operator but cannot call a function or a program. */
+  private static final Pattern SIGNED_TOKEN = Pattern.compile("[+-][\\w+/=-]*");
+
   private FormulaEscaping() {}
+
+  static String escapeId(String textId) {
+    return isFormula(textId) && !SIGNED_TOKEN.matcher(textId).matches()
+        ? ESCAPE_CHARACTER + textId
+        : textId;
+  }
 
   static String escapeName(String name) {
     return isFormula(name) ? ESCAPE_CHARACTER + name : name;

@@ -66,8 +66,8 @@ record NumberParser(@Nullable DecimalMark mark, boolean allowsGroupedIntegers) {
   private double parseWord(String text) throws InvalidNumberException {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "?", "\\n" -> Double.NaN;
-      case "true", "yes", "y" -> 1;
-      case "false", "no", "n" -> 0;
+      case "true", "t", "yes", "y" -> 1;
+      case "false", "f", "no", "n" -> 0;
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
       default -> parseFormattedNumber(text.replace('\u2212', '-'));

@@ -46,10 +46,11 @@ final class RecordSplitter {
   private boolean isExhausted;
   private @Nullable CsvException failure;
 
-  RecordSplitter(TextInput input, CsvHeader header, int maxRowCount) {
+  RecordSplitter(
+      TextInput input, CsvHeader header, EventLineMatcher eventLineMatcher, int maxRowCount) {
     this.input = input;
     this.header = header;
-    this.eventLineMatcher = new EventLineMatcher(header);
+    this.eventLineMatcher = eventLineMatcher;
     this.maxRowCount = maxRowCount;
     this.line = header.line() + 1;
     this.blockLine = line;

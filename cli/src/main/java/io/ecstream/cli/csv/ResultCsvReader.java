@@ -1,6 +1,7 @@
 package io.ecstream.cli.csv;
 
 import io.ecstream.client.Result;
+import io.ecstream.core.model.InputColumns;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,10 +20,17 @@ public final class ResultCsvReader implements Closeable {
   private Iterator<Result> rows = Collections.emptyIterator();
 
   public ResultCsvReader(Path file) throws IOException {
-    input = CsvInput.open(file, new CsvOptions(), ResultCsvWriter.COLUMNS);
-    int[] columns = input.getHeader().getColumns(ResultCsvWriter.COLUMNS);
+    List<String> names = ResultFormat.DEFAULT.getColumns();
+    input = CsvInput.open(file, new CsvOptions(), _ -> names);
+    int[] columns = input.getHeader().getColumns(names);
+    EventLayout layout = EventLayout.findColumns(input.getHeader(), InputColumns.DEFAULTS);
     int[] numberColumns = {columns[5], columns[6]};
-    blocks = input.parseBlocks(BLOCK_ROW_COUNT, numberColumns, block -> parseRows(block, columns));
+    blocks =
+        input.parseBlocks(
+            BLOCK_ROW_COUNT,
+            layout,
+            numberColumns,
+            block -> parseRows(block, columns, layout.servedPrediction()));
   }
 
   /** Returns the next row, or null at the end. */
@@ -37,19 +45,23 @@ public final class ResultCsvReader implements Closeable {
     return rows.next();
   }
 
-  private static List<Result> parseRows(RowBlock block, int[] columns) {
+  private static List<Result> parseRows(RowBlock block, int[] columns, int servedColumn) {
     List<Result> parsedRows = new ArrayList<>(block.getMaxRowCount());
     block.forEachRow(
-        row ->
-            parsedRows.add(
-                new Result(
-                    row.getInteger(columns[0]),
-                    row.getInteger(columns[1]),
-                    row.getInteger(columns[2]),
-                    FormulaEscaping.unescapeName(row.getText(columns[3])),
-                    row.getInteger(columns[4]),
-                    row.getNumber(columns[5]),
-                    row.getNumber(columns[6]))));
+        row -> {
+          String textId = IdParser.findTextId(row, columns[4]);
+          parsedRows.add(
+              new Result(
+                  row.getInteger(columns[0]),
+                  row.getInteger(columns[1]),
+                  row.getInteger(columns[2]),
+                  FormulaEscaping.unescapeName(row.getText(columns[3])),
+                  textId == null ? row.getInteger(columns[4]) : 0,
+                  row.getNumber(columns[5]),
+                  row.getNumber(columns[6]),
+                  textId == null ? null : FormulaEscaping.unescapeName(textId),
+                  servedColumn < 0 ? Double.NaN : row.getNumber(servedColumn)));
+        });
     return parsedRows;
   }
 

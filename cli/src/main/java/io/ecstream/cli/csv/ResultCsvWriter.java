@@ -4,58 +4,72 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import io.ecstream.client.ResultColumns;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventView;
+import io.ecstream.protocol.v1.ResultBatch;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 
 /** Formats results as CSV. The same result always gives the same bytes. */
 public final class ResultCsvWriter {
-  public static final List<String> COLUMNS =
-      List.of("offset", "batch", "model_version", "stream", "event_id", "label", "probability");
-  public static final String HEADER_LINE = String.join(",", COLUMNS) + "\n";
-
-  private static final int STREAM_COLUMN = COLUMNS.indexOf("stream");
-
-  /** Quotes a stream name that a reader could take for a number, or trim. */
-  private static final QuoteStrategy STREAM_QUOTING =
-      new QuoteStrategy() {
-        @Override
-        public boolean quoteValue(int line, int column, String value) {
-          return column == STREAM_COLUMN
-              && (!Character.isLetter(value.charAt(0))
-                  || Character.isWhitespace(value.charAt(value.length() - 1)));
-        }
-      };
-
+  private final ResultFormat format;
   private final CsvWriter writer;
 
-  public ResultCsvWriter(OutputStream output) {
+  /** Whether the field that is being written is a stream name or a text id. */
+  private boolean isTextField;
+
+  public ResultCsvWriter(OutputStream output, ResultFormat format) {
+    this.format = format;
+    // Quotes text that a reader could take for a number, or trim.
+    QuoteStrategy quoting =
+        new QuoteStrategy() {
+          @Override
+          public boolean quoteValue(int line, int column, String value) {
+            return isTextField
+                && (!Character.isLetter(value.charAt(0))
+                    || Character.isWhitespace(value.charAt(value.length() - 1)));
+          }
+        };
     writer =
         CsvWriter.builder()
             .lineDelimiter(LineDelimiter.LF)
-            .quoteStrategy(STREAM_QUOTING)
+            .quoteStrategy(quoting)
             .build(output, StandardCharsets.UTF_8);
   }
 
   public void writeHeader() {
-    writer.writeRecord(COLUMNS);
+    writer.writeRecord(format.getColumns());
   }
 
   /** Writes the first {@code rowCount} results of {@code batch}. */
   public void writeResults(ResultColumns batch, int rowCount) {
+    writeResults(batch.getMessage(), new EventView(batch.getMessage().getEvents()), 0, rowCount);
+  }
+
+  /** Writes the first {@code rowCount} results of {@code batch}, whose events start at firstRow. */
+  public void writeResults(ResultBatch batch, EventView events, int firstRow, int rowCount) {
+    ByteBuffer predictions = Columns.viewColumn(batch.getPredictions());
     String batchNumber = Long.toString(batch.getBatch());
     String modelVersion = Long.toString(batch.getModelVersion());
-    for (int row = 0; row < rowCount; row++) {
-      writer.writeRecord(
-          Long.toString(batch.getFirstOffset() + row),
-          batchNumber,
-          modelVersion,
-          FormulaEscaping.escapeName(batch.getStream(row)),
-          Long.toString(batch.getEventId(row)),
-          formatLabel(batch.getLabel(row)),
-          // Since Java 19, this is the shortest decimal that parses to the same bits.
-          Double.toString(batch.getPrediction(row)));
+    for (int row = firstRow; row < firstRow + rowCount; row++) {
+      CsvWriter.CsvWriterRecord record = writer.writeRecord();
+      record.writeField(Long.toString(batch.getFirstOffset() + row - firstRow));
+      record.writeField(batchNumber).writeField(modelVersion);
+      writeText(record, FormulaEscaping.escapeName(events.getStream(row)));
+      if (events.hasTextId(row)) {
+        writeText(record, FormulaEscaping.escapeId(events.formatId(row)));
+      } else {
+        record.writeField(events.formatId(row));
+      }
+      record.writeField(formatOptionalNumber(events.getLabel(row)));
+      // Since Java 19, this is the shortest decimal that parses to the same bits.
+      record.writeField(Double.toString(predictions.getDouble()));
+      if (format == ResultFormat.WITH_SERVED_PREDICTION) {
+        record.writeField(formatOptionalNumber(events.getServedPrediction(row)));
+      }
+      record.endRecord();
     }
   }
 
@@ -63,10 +77,16 @@ public final class ResultCsvWriter {
     writer.flush();
   }
 
-  private static String formatLabel(double label) {
-    if (Double.isNaN(label)) {
+  private void writeText(CsvWriter.CsvWriterRecord record, String text) {
+    isTextField = true;
+    record.writeField(text);
+    isTextField = false;
+  }
+
+  private static String formatOptionalNumber(double value) {
+    if (Double.isNaN(value)) {
       return "";
     }
-    return label == (int) label ? Integer.toString((int) label) : Double.toString(label);
+    return value == (int) value ? Integer.toString((int) value) : Double.toString(value);
   }
 }

@@ -19,15 +19,21 @@ final class SignedLabelCheck {
   private SignedLabelCheck() {}
 
   /** Reads the labels of the regular file {@code file}, whose first -1 is on minusOneLine. */
-  static void checkFile(Path file, CsvOptions options, long minusOneLine, int[] numberColumns)
+  static void checkFile(
+      Path file,
+      CsvOptions options,
+      CsvHeader header,
+      EventLayout layout,
+      long minusOneLine,
+      int[] numberColumns)
       throws InterruptedException {
-    try (CsvInput input = CsvInput.open(file, options, EventCsvReader.REQUIRED_COLUMNS)) {
+    try (CsvInput input = CsvInput.open(file, options, _ -> header.names())) {
       String inputName = input.getHeader().inputName();
-      int labelColumn = input.getHeader().findColumn(EventCsvReader.LABEL);
+
       boolean hasPositiveLabel = false;
       try (BlockPipeline<BlockLabels> blocks =
           input.parseBlocks(
-              BLOCK_ROW_COUNT, numberColumns, rows -> readLabels(rows, labelColumn))) {
+              BLOCK_ROW_COUNT, layout, numberColumns, rows -> readLabels(rows, layout.label()))) {
         for (BlockLabels block = blocks.takeBlock(); block != null; block = blocks.takeBlock()) {
           if (block.firstZeroLine > 0) {
             throw createException(
@@ -51,7 +57,7 @@ final class SignedLabelCheck {
     return new CsvException(
         inputName,
         minusOneLine,
-        "column 'label' is ambiguous: %s; pass --minus-one-label negative if -1 is class 0, or --minus-one-label missing if it is no label"
+        "the label column is ambiguous: %s; pass --minus-one-label negative if -1 is class 0, or --minus-one-label missing if it is no label"
             .formatted(reason));
   }
 

@@ -13,17 +13,24 @@ import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
+import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
+import org.tukaani.xz.XZInputStream;
 
 /**
- * The characters of a plain or gzip-compressed file, or of standard input.
+ * The characters of a plain or compressed file, or of standard input.
  *
- * @param isRegularFile whether reads never wait for a writer, and the input can be read again
+ * @param file null for a pipe
  */
-record TextInput(String name, BufferedReader reader, boolean isRegularFile) implements Closeable {
+record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
+    implements Closeable {
   /**
    * Replaces undecodable bytes. No valid input decodes to a lone surrogate, so the fault can be
    * reported with its line and column, and only if the field is used.
@@ -31,7 +38,9 @@ record TextInput(String name, BufferedReader reader, boolean isRegularFile) impl
   private static final String MALFORMED_INPUT_MARKER = "\udfff";
 
   private static final int BUFFER_BYTES = 1 << 16;
-  private static final int SIGNATURE_BYTES = 4;
+  private static final int SIGNATURE_BYTES = 6;
+  private static final String PARQUET_SIGNATURE = "PAR1\u0015";
+  private static final String XLS_SIGNATURE = "\u00d0\u00cf\u0011\u00e0";
 
   static TextInput open(Path file, Charset encoding) throws IOException {
     boolean isStandardInput = CsvInput.isStandardInput(file);
@@ -41,7 +50,9 @@ record TextInput(String name, BufferedReader reader, boolean isRegularFile) impl
       return new TextInput(
           name,
           decodeBytes(decompressBytes(name, bytes), encoding),
-          !isStandardInput && Files.isRegularFile(file));
+          !isStandardInput && Files.isRegularFile(file)
+              ? new RegularFile(file, ((FileInputStream) bytes).getChannel())
+              : null);
     } catch (IOException e) {
       bytes.close();
       throw new IOException("%s is truncated or damaged (%s)".formatted(name, e), e);
@@ -49,6 +60,11 @@ record TextInput(String name, BufferedReader reader, boolean isRegularFile) impl
       bytes.close();
       throw e;
     }
+  }
+
+  /** Returns whether reads never wait for a writer, and the input can be read again. */
+  boolean isRegularFile() {
+    return file != null;
   }
 
   static boolean hasUndecodableBytes(String text) {
@@ -59,10 +75,23 @@ record TextInput(String name, BufferedReader reader, boolean isRegularFile) impl
 
   private static InputStream decompressBytes(String name, InputStream bytes) throws IOException {
     BufferedInputStream buffered = new BufferedInputStream(bytes, BUFFER_BYTES);
-    buffered.mark(SIGNATURE_BYTES);
-    byte[] signature = buffered.readNBytes(SIGNATURE_BYTES);
-    buffered.reset();
-    if (ZipArchiveInputStream.matches(signature, signature.length)) {
+    byte[] signature = peekSignature(buffered);
+    String signatureText = new String(signature, StandardCharsets.ISO_8859_1);
+    if (signatureText.startsWith(PARQUET_SIGNATURE)) {
+      throw new CsvException(name + " is a Parquet file; export it as CSV");
+    }
+    if (ZstdUtils.matches(signature, signature.length)) {
+      throw new CsvException(
+          name + " is compressed with zstd; decompress it, or use gzip, bzip2 or xz");
+    }
+    if (BZip2CompressorInputStream.matches(signature, signature.length)) {
+      return new BZip2CompressorInputStream(buffered, true);
+    }
+    if (XZCompressorInputStream.matches(signature, signature.length)) {
+      return new XZInputStream(buffered);
+    }
+    if (ZipArchiveInputStream.matches(signature, signature.length)
+        || signatureText.startsWith(XLS_SIGNATURE)) {
       throw new CsvException(
           name + " is a zip archive or a spreadsheet; extract the CSV, or save the sheet as CSV");
     }
@@ -76,15 +105,37 @@ record TextInput(String name, BufferedReader reader, boolean isRegularFile) impl
         : buffered;
   }
 
+  private static byte[] peekSignature(BufferedInputStream bytes) throws IOException {
+    bytes.mark(SIGNATURE_BYTES);
+    byte[] signature = bytes.readNBytes(SIGNATURE_BYTES);
+    bytes.reset();
+    return signature;
+  }
+
+  /** In UTF-16, every second byte of Latin characters is 0. No other text starts that way. */
+  private static Charset detectUtf16(byte[] signature, Charset defaultEncoding) {
+    return Stream.of(StandardCharsets.UTF_16LE, StandardCharsets.UTF_16BE)
+        .filter(charset -> new String(signature, charset).matches("[\\x01-\\xff]+"))
+        .findFirst()
+        .orElse(defaultEncoding);
+  }
+
   private static BufferedReader decodeBytes(InputStream bytes, Charset encoding)
       throws IOException {
+    BufferedInputStream buffered = new BufferedInputStream(bytes);
+    Charset unmarkedEncoding = detectUtf16(peekSignature(buffered), encoding);
     BOMInputStream content =
         BOMInputStream.builder()
-            .setInputStream(bytes)
-            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .setInputStream(buffered)
+            .setByteOrderMarks(
+                ByteOrderMark.UTF_8,
+                ByteOrderMark.UTF_16LE,
+                ByteOrderMark.UTF_16BE,
+                ByteOrderMark.UTF_32LE,
+                ByteOrderMark.UTF_32BE)
             .get();
     CharsetDecoder decoder =
-        (content.hasBOM() ? Charset.forName(content.getBOMCharsetName()) : encoding)
+        (content.hasBOM() ? Charset.forName(content.getBOMCharsetName()) : unmarkedEncoding)
             .newDecoder()
             .onMalformedInput(CodingErrorAction.REPLACE)
             .onUnmappableCharacter(CodingErrorAction.REPLACE)
@@ -95,7 +146,7 @@ record TextInput(String name, BufferedReader reader, boolean isRegularFile) impl
   /** Closes a regular file. A pipe stays open, since closing would wait for a blocked read. */
   @Override
   public void close() throws IOException {
-    if (isRegularFile) {
+    if (isRegularFile()) {
       reader.close();
     }
   }

@@ -3,37 +3,51 @@ package io.ecstream.cli.job;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvRow;
 import io.ecstream.cli.csv.InvalidNumberException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a column of a CSV contains.
  *
  * @param booleanCount how many of the numbers are words such as "yes"
+ * @param abbreviationCount how many of those have 1 or 2 capitals, such as "NO" or "F"
+ * @param zeroPaddedCount how many of the numbers have a form such as 01067
  * @param textCount the number of values that are neither numbers nor missing
  * @param firstTextFault identifies the first of those
  */
 record ColumnProfile(
     ColumnStatistics numbers,
     long booleanCount,
+    long abbreviationCount,
+    long zeroPaddedCount,
     long textCount,
     @Nullable CsvException firstTextFault) {
-  static final ColumnProfile EMPTY = new ColumnProfile(ColumnStatistics.EMPTY, 0, 0, null);
+  static final ColumnProfile EMPTY = new ColumnProfile(ColumnStatistics.EMPTY, 0, 0, 0, 0, null);
 
   /** Returns the profile of these rows followed by those of {@code later}. */
   ColumnProfile mergeProfile(ColumnProfile later) {
     return new ColumnProfile(
         numbers.mergeStatistics(later.numbers),
         booleanCount + later.booleanCount,
+        abbreviationCount + later.abbreviationCount,
+        zeroPaddedCount + later.zeroPaddedCount,
         textCount + later.textCount,
         firstTextFault != null ? firstTextFault : later.firstTextFault);
   }
 
   /** Collects one column of one block of rows. */
   static final class Collector {
+    private static final Pattern ABBREVIATION = Pattern.compile("\\s*[A-Z]{1,2}\\s*");
+
+    /** Shorter ones are months, days, hours or degrees. */
+    private static final Pattern ZERO_PADDED_INTEGER = Pattern.compile("0\\d{3,}");
+
     private final int column;
     private final double[] values;
     private int valueCount;
     private int booleanCount;
+    private int abbreviationCount;
+    private int zeroPaddedCount;
     private int textCount;
     private @Nullable CsvException firstTextFault;
 
@@ -50,7 +64,7 @@ record ColumnProfile(
         }
         if (!Double.isNaN(value)) {
           values[valueCount++] = value;
-          booleanCount += row.hasDigit(column) ? 0 : 1;
+          countSpelling(row, value);
         }
       } catch (InvalidNumberException e) {
         if (e.isAmbiguous()) {
@@ -62,10 +76,21 @@ record ColumnProfile(
       }
     }
 
+    private void countSpelling(CsvRow row, double value) {
+      if (!row.hasDigit(column)) {
+        booleanCount++;
+        abbreviationCount += ABBREVIATION.matcher(row.getText(column)).matches() ? 1 : 0;
+      } else if (value >= 1 && row.startsWithZero(column)) {
+        zeroPaddedCount += ZERO_PADDED_INTEGER.matcher(row.getText(column)).matches() ? 1 : 0;
+      }
+    }
+
     ColumnProfile toProfile() {
       return new ColumnProfile(
           ColumnStatistics.computeStatistics(values, valueCount),
           booleanCount,
+          abbreviationCount,
+          zeroPaddedCount,
           textCount,
           firstTextFault);
     }

@@ -1,5 +1,6 @@
 package io.ecstream.cli.job;
 
+import com.google.common.primitives.Ints;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvHeader;
 import io.ecstream.core.model.Feature;
@@ -18,6 +19,13 @@ final class FeatureInference {
   /** The names that pandas' reset_index gives to the row numbers. A feature can have them too. */
   private static final Pattern RESET_INDEX_NAME = Pattern.compile("index|level_0");
 
+  /** Matches names such as id, customer_id, PassengerId, zip and dest_postcode. */
+  private static final Pattern CODE_NAME =
+      Pattern.compile("(?i:(.*[ _.-])?(id|plz|zip|(zip|post|postal)[ _.-]?code))|.*[a-z](Id|ID)");
+
+  /** A time of day such as 0515 is zero-padded, but is a quantity. */
+  private static final Pattern TIME_NAME = Pattern.compile("(?i)time|hhmm");
+
   private static final double MAX_RELATIVE_ROUNDING_ERROR = 1e-12;
 
   /** Ten years of later timestamps then standardize to 41, below the default gradient_clip. */
@@ -29,9 +37,12 @@ final class FeatureInference {
       Instant.parse("2060-01-01T00:00:00Z").getEpochSecond();
 
   private final CsvHeader header;
+  private final int[] includedColumns;
   private final PrintWriter errors;
 
-  FeatureInference(CsvHeader header, PrintWriter errors) {
+  /** {@code includedColumns} are features even if they look like row indexes or codes. */
+  FeatureInference(CsvHeader header, int[] includedColumns, PrintWriter errors) {
+    this.includedColumns = includedColumns;
     this.header = header;
     this.errors = errors;
   }
@@ -48,13 +59,20 @@ final class FeatureInference {
       }
       return Optional.empty();
     }
-    if (isRowIndex(name, numbers)) {
+    boolean isIncluded = Ints.contains(includedColumns, column);
+    if (!isIncluded && isRowIndex(name, numbers)) {
       errors.printf("note: column '%s' is a saved row index and is not a feature%n", name);
       return Optional.empty();
     }
     CsvException textFault = profile.firstTextFault();
-    if (profile.textCount() > numbers.count() - profile.booleanCount()) {
+    if (!isIncluded && profile.textCount() > numbers.count() - profile.booleanCount()) {
       errors.printf("note: column '%s' holds text and is not a feature%n", name);
+      return Optional.empty();
+    }
+    if (!isIncluded && holdsCodes(name, profile)) {
+      errors.printf(
+          "note: column '%s' holds identifiers or codes and is not a feature; --include overrides this%n",
+          name);
       return Optional.empty();
     }
     if (textFault != null) {
@@ -65,6 +83,13 @@ final class FeatureInference {
     header.checkEncoding(column);
     header.findColumn(name); // Fails for a repeated name.
     return Optional.of(new Feature(name, numbers.mean(), selectScale(name, numbers)));
+  }
+
+  /** A column of only NO or only F is more likely a country or a category than a flag. */
+  private static boolean holdsCodes(String name, ColumnProfile profile) {
+    return CODE_NAME.matcher(name).matches()
+        || (profile.zeroPaddedCount() > 0 && !TIME_NAME.matcher(name).find())
+        || (profile.abbreviationCount() > 0 && profile.numbers().deviation() == 0);
   }
 
   private static boolean isRowIndex(String name, ColumnStatistics numbers) {

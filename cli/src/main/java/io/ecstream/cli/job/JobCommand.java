@@ -34,7 +34,9 @@ public final class JobCommand {
             + " deviation as the scale. The optimizer is AdaGrad."
       })
   void printJob(
-      @Parameters(paramLabel = "FILE", description = "A CSV, plain or gzip; - is standard input.")
+      @Parameters(
+              paramLabel = "FILE",
+              description = "A CSV, plain or compressed; - is standard input.")
           Path file,
       @Mixin JobInferenceOptions inferenceOptions,
       @Mixin CsvOptions csvOptions)

@@ -7,9 +7,12 @@ import io.ecstream.cli.csv.CsvHeader;
 import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.CsvRow;
-import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.EventLayout;
+import io.ecstream.cli.csv.IdParser;
+import io.ecstream.cli.csv.MissingColumnsException;
 import io.ecstream.cli.csv.RowBlock;
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
@@ -44,26 +47,27 @@ final class JobInference {
   private final CsvOptions options;
   private final Loss loss;
   private final PrintWriter errors;
-  private final int eventIdColumn;
-  private final int labelColumn;
+  private final InputColumns columnNames;
+  private final EventLayout layout;
+  private final int[] includedColumns;
   private final int[] candidateColumns;
 
   private JobInference(
-      CsvHeader header,
-      CsvOptions options,
-      Loss loss,
-      List<String> excludedNames,
-      PrintWriter errors) {
+      CsvHeader header, CsvOptions options, JobInferenceOptions choices, PrintWriter errors) {
     this.header = header;
     this.options = options;
-    this.loss = loss;
+    this.loss = choices.loss;
     this.errors = errors;
-    this.eventIdColumn = header.findColumn(EventCsvReader.EVENT_ID);
-    this.labelColumn = header.findColumn(EventCsvReader.LABEL);
+    this.columnNames = choices.getColumns();
+    this.layout = EventLayout.findColumns(header, columnNames);
+    this.includedColumns = header.getColumns(choices.includedNames);
     Set<Integer> excludedColumns = new HashSet<>();
-    Arrays.stream(header.getColumns(EventCsvReader.REQUIRED_COLUMNS)).forEach(excludedColumns::add);
-    Arrays.stream(header.getColumns(excludedNames)).forEach(excludedColumns::add);
-    excludedColumns.add(header.findColumn(EventCsvReader.SAMPLE_WEIGHT));
+    layout.listIndexes().forEach(excludedColumns::add);
+    // The default names are reserved even if other columns have their roles.
+    EventLayout.findColumns(header, InputColumns.DEFAULTS)
+        .listIndexes()
+        .forEach(excludedColumns::add);
+    Arrays.stream(header.getColumns(choices.excludedNames)).forEach(excludedColumns::add);
     this.candidateColumns =
         IntStream.range(0, header.names().size())
             .filter(column -> !excludedColumns.contains(column))
@@ -72,14 +76,41 @@ final class JobInference {
 
   /** Reads all of {@code file}, and prints progress and notes on unusual columns to errors. */
   static InferredJob inferJob(
-      Path file, CsvOptions options, Loss loss, List<String> excludedNames, PrintWriter errors)
+      Path file, CsvOptions options, JobInferenceOptions choices, PrintWriter errors)
       throws IOException, InterruptedException {
-    try (CsvInput input = CsvInput.open(file, options, EventCsvReader.REQUIRED_COLUMNS)) {
-      JobInference inference =
-          new JobInference(input.getHeader(), options, loss, excludedNames, errors);
+    try (CsvInput input = openInput(file, options, choices.getColumns())) {
+      JobInference inference = new JobInference(input.getHeader(), options, choices, errors);
       BlockProfile profile = inference.profileColumns(input);
+      if (inference.layout.label() < 0) {
+        errors.println(
+            "note: there is no column 'label'; if another column is the label, pass --label-column");
+      }
       return new InferredJob(inference.createJob(profile), profile.rowCount());
     }
+  }
+
+  private static CsvInput openInput(Path file, CsvOptions options, InputColumns names)
+      throws IOException {
+    try {
+      return CsvInput.open(file, options, header -> listRequiredNames(header, names));
+    } catch (MissingColumnsException e) {
+      throw new CsvException(
+          e.getMessage()
+              + ". Name the column to predict with --label-column; --id-column and --stream-column are optional");
+    }
+  }
+
+  /** Returns the names that the user gave, and the label unless the header has an event_id. */
+  private static List<String> listRequiredNames(CsvHeader header, InputColumns names) {
+    InputColumns defaults = InputColumns.DEFAULTS;
+    List<String> requiredNames =
+        new ArrayList<>(List.of(names.stream(), names.eventId(), names.label()));
+    requiredNames.remove(defaults.stream());
+    requiredNames.remove(defaults.eventId());
+    if (header.findColumn(defaults.eventId()) >= 0) {
+      requiredNames.remove(defaults.label());
+    }
+    return requiredNames;
   }
 
   private BlockProfile profileColumns(CsvInput input) throws InterruptedException {
@@ -89,10 +120,12 @@ final class JobInference {
             ColumnStatistics.EMPTY,
             Collections.nCopies(candidateColumns.length, ColumnProfile.EMPTY));
     int[] numberColumns =
-        IntStream.concat(Arrays.stream(candidateColumns), IntStream.of(labelColumn)).toArray();
+        IntStream.concat(Arrays.stream(candidateColumns), IntStream.of(layout.label()))
+            .filter(column -> column >= 0)
+            .toArray();
     try (ProgressReporter progress = new ProgressReporter(errors, "rows read");
         BlockPipeline<BlockProfile> blocks =
-            input.parseBlocks(BLOCK_ROW_COUNT, numberColumns, this::profileBlock)) {
+            input.parseBlocks(BLOCK_ROW_COUNT, layout, numberColumns, this::profileBlock)) {
       for (BlockProfile block = blocks.takeBlock(); block != null; block = blocks.takeBlock()) {
         total = total.mergeProfile(block);
         progress.addCount(block.rowCount());
@@ -126,20 +159,18 @@ final class JobInference {
         collectors.stream().map(ColumnProfile.Collector::toProfile).toList());
   }
 
+  /** Fails for an id that {@code produce} would refuse. */
   private void checkEventId(CsvRow row) {
-    if (row.getText(eventIdColumn).isBlank()) {
-      throw new CsvException(
-          header.inputName(),
-          row.getLine(),
-          "the row is not an event, since it has no event_id; add one, or remove a row of totals or units");
+    if (layout.eventId() >= 0) {
+      IdParser.findTextId(row, layout.eventId());
     }
   }
 
   private double readLabel(CsvRow row) {
-    double label = options.readLabel(row, labelColumn);
+    double label = options.readLabel(row, layout.label());
     if (loss == Loss.LOGISTIC && !Double.isNaN(label) && label != 0 && Math.abs(label) != 1) {
       throw row.createException(
-          labelColumn, "is not 0, 1 or empty; to predict a quantity, pass --loss squared");
+          layout.label(), "is not 0, 1 or empty; to predict a quantity, pass --loss squared");
     }
     return label;
   }
@@ -166,11 +197,12 @@ final class JobInference {
             0,
             0,
             defaults.optimizer().gradientClip()),
-        defaults.maxBatchEvents());
+        defaults.maxBatchEvents(),
+        columnNames);
   }
 
   private List<Feature> createFeatures(List<ColumnProfile> profiles) {
-    FeatureInference inference = new FeatureInference(header, errors);
+    FeatureInference inference = new FeatureInference(header, includedColumns, errors);
     List<Feature> features = new ArrayList<>();
     for (int index = 0; index < profiles.size(); index++) {
       inference

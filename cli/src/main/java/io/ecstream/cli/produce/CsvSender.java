@@ -1,17 +1,22 @@
 package io.ecstream.cli.produce;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.cli.ProgressReporter;
+import io.ecstream.cli.csv.BlockPipeline;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.job.ScalingCheck;
 import io.ecstream.client.ClientConfig;
+import io.ecstream.client.PreparedRequest;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.client.ProducerInspector.CommittedState;
 import io.ecstream.client.ProducerOptions;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.JobDescriptions;
 import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
@@ -19,16 +24,22 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the events of a CSV that its producer id has not yet committed. */
 public final class CsvSender {
+  private record Request(EventColumns events, ByteString cursor) {}
+
+  private record PackedRequest(Request content, PreparedRequest prepared) {}
+
   private final ClientConfig clientConfig;
 
   private final CsvOptions csvOptions;
   private final SendOptions sendOptions;
   private final double eventsPerSecond;
   private final PrintWriter errors;
+  private Consumer<EventColumns> eventListener = _ -> {};
 
   /** Creates a sender of complete inputs. An infinite {@code eventsPerSecond} imposes no limit. */
   public CsvSender(
@@ -48,6 +59,11 @@ public final class CsvSender {
     this.sendOptions = sendOptions;
     this.eventsPerSecond = eventsPerSecond;
     this.errors = errors;
+  }
+
+  /** {@code listener} receives the events in order, before they are sent. */
+  public void setEventListener(Consumer<EventColumns> listener) {
+    eventListener = listener;
   }
 
   /**
@@ -74,6 +90,11 @@ public final class CsvSender {
       if (leadingEvents.isEmpty()) {
         errors.println(reader.getInputName() + " has no events.");
         return 0;
+      }
+      if (reader.getLayout().label() < 0) {
+        errors.printf(
+            "note: %s has no column '%s', so its events are only scored%n",
+            reader.getInputName(), JobDescriptions.getColumns(layout.parsedJob).label());
       }
       PrefixMatcher matcher =
           new PrefixMatcher(
@@ -138,15 +159,20 @@ public final class CsvSender {
     ScalingCheck scalingCheck = new ScalingCheck(layout.sentJob, errors);
     try (ProgressReporter progress = new ProgressReporter(errors, "events acknowledged")) {
       progress.setProblemSupplier(() -> producer.getStatus().problem());
-      try {
-        int loadedCount;
-        while ((loadedCount = loadSendableEvents(position)) > 0) {
-          int eventCount = (int) Math.min(loadedCount, limiter.getMaxRequestEvents());
-          EventColumns events = layout.selectSentColumns(position.takeEvents(eventCount));
+      try (BlockPipeline<PackedRequest> requests =
+          new BlockPipeline<>(
+              () -> readRequest(position, layout, limiter.getMaxRequestEvents()),
+              request -> new PackedRequest(request, producer.prepareRequest(request.events())))) {
+        for (PackedRequest request = requests.takeBlock();
+            request != null;
+            request = requests.takeBlock()) {
+          EventColumns events = request.content().events();
+          int eventCount = Columns.countEvents(events);
           scalingCheck.addEvents(events);
+          eventListener.accept(events);
           limiter.awaitPermit(eventCount);
           producer
-              .send(events, position.createCursor())
+              .send(request.prepared(), request.content().cursor())
               .thenRun(() -> progress.addCount(eventCount));
         }
       } catch (CsvException e) {
@@ -157,6 +183,15 @@ public final class CsvSender {
       producer.flush();
       progress.printSummary();
     }
+  }
+
+  private @Nullable Request readRequest(
+      InputPosition position, InputLayout layout, long maxEventCount) throws InterruptedException {
+    int eventCount = (int) Math.min(loadSendableEvents(position), maxEventCount);
+    return eventCount == 0
+        ? null
+        : new Request(
+            layout.selectSentColumns(position.takeEvents(eventCount)), position.createCursor());
   }
 
   private int loadSendableEvents(InputPosition position) throws InterruptedException {

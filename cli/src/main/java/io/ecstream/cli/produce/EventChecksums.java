@@ -23,6 +23,8 @@ record EventChecksums(long sum, long weightedSum) {
     ByteBuffer streamLengths = Columns.viewColumn(events.getStreamLengths());
     ByteBuffer streamNames = Columns.viewColumn(events.getStreamNames());
     ByteBuffer eventIds = Columns.viewColumn(events.getEventIds());
+    ByteBuffer textIdLengths = Columns.viewColumn(events.getTextIdLengths());
+    ByteBuffer textIds = Columns.viewColumn(events.getTextIds());
     ByteBuffer labels = Columns.viewColumn(events.getLabels());
     ByteBuffer weights = Columns.viewColumn(events.getSampleWeights());
     ByteBuffer features = Columns.viewColumn(events.getFeatures());
@@ -35,6 +37,10 @@ record EventChecksums(long sum, long weightedSum) {
         state = mixValue(state, streamNames.get());
       }
       state = mixValue(state, eventIds.getLong());
+      int textIdLength = textIdLengths.hasRemaining() ? textIdLengths.getChar() : 0;
+      for (int index = 0; index < textIdLength; index++) {
+        state = mixValue(state, textIds.get());
+      }
       state = mixValue(state, labels.getLong());
       state =
           mixValue(state, weights.hasRemaining() ? weights.getLong() : Double.doubleToLongBits(1));

@@ -1,12 +1,17 @@
 package io.ecstream.cli.produce;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.cli.csv.CsvHeader;
+import io.ecstream.cli.csv.IdParser;
 import io.ecstream.cli.csv.InputFeatures;
 import io.ecstream.core.model.FeatureMapping;
+import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 
@@ -47,7 +52,31 @@ final class InputLayout {
   }
 
   EventColumns selectHashedColumns(EventColumns events) {
-    return mapFeatures(events, hashedMapping);
+    EventColumns mapped = mapFeatures(events, hashedMapping);
+    return mapped.getTextIds().isEmpty() ? mapped : convertIntegerIds(mapped);
+  }
+
+  /**
+   * Replaces each text id such as 007 with its integer, which the cursors of release 0.2.0 hash.
+   */
+  private static EventColumns convertIntegerIds(EventColumns events) {
+    EventView view = new EventView(events);
+    ByteBuffer eventIds = LittleEndian.allocateBytes(events.getEventIds().size());
+    ByteBuffer lengths = LittleEndian.allocateBytes(events.getTextIdLengths().size());
+    ByteBuffer textIds = ByteBuffer.allocate(events.getTextIds().size());
+    for (int row = 0; eventIds.hasRemaining(); row++) {
+      String id = view.formatId(row);
+      Long integer = IdParser.findIntegerValue(id);
+      byte[] text = integer == null ? id.getBytes(StandardCharsets.UTF_8) : new byte[0];
+      eventIds.putLong(integer == null ? 0 : integer);
+      lengths.putChar((char) text.length);
+      textIds.put(text);
+    }
+    return events.toBuilder()
+        .setEventIds(ByteString.copyFrom(eventIds.flip()))
+        .setTextIdLengths(ByteString.copyFrom(lengths.flip()))
+        .setTextIds(ByteString.copyFrom(textIds.flip()))
+        .build();
   }
 
   private static EventColumns mapFeatures(EventColumns events, FeatureMapping mapping) {

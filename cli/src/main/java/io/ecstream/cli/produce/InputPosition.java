@@ -19,6 +19,7 @@ final class InputPosition {
   private EventChecksums checksums = EventChecksums.EMPTY;
   private ByteString firstEventHash = ByteString.EMPTY;
   private @Nullable EventColumns untakenEvents;
+  private @Nullable Boolean mayInputGrow;
 
   InputPosition(EventCsvReader reader, InputLayout layout) {
     this.layout = layout;
@@ -37,7 +38,15 @@ final class InputPosition {
     return IntStream.range(0, Math.min(maxEventCount, loadEvents()))
         .mapToObj(row -> Columns.sliceEvents(Objects.requireNonNull(untakenEvents), row, 1))
         .map(layout::selectHashedColumns)
+        .map(this::clearRowIndex)
         .toList();
+  }
+
+  /** A generated event id changes when a row is inserted, so it must not identify the input. */
+  private EventColumns clearRowIndex(EventColumns event) {
+    return reader.getLayout().eventId() >= 0
+        ? event
+        : event.toBuilder().setEventIds(ByteString.copyFrom(new byte[Long.BYTES])).build();
   }
 
   /** Reads events unless some are untaken, and returns how many are; 0 at the end of the input. */
@@ -49,7 +58,7 @@ final class InputPosition {
   }
 
   /**
-   * Like {@link #loadEvents}, but does not count a last row without a line break.
+   * Like {@link #loadEvents}, but does not count a last row that may be partly written.
    *
    * @throws CsvException if that row is the next one
    */
@@ -58,11 +67,17 @@ final class InputPosition {
     if (eventCount == 0 || reader.getUnterminatedLine() == 0) {
       return eventCount;
     }
+    if (mayInputGrow == null) {
+      mayInputGrow = reader.mayGrow();
+    }
+    if (!mayInputGrow) {
+      return eventCount;
+    }
     if (eventCount == 1) {
       throw new CsvException(
           reader.getInputName(),
           reader.getUnterminatedLine(),
-          "the last line has no line break, so it may be partly written; if it is complete, add the line break or pass --accept-unterminated-line");
+          "the last line has no line break, and the file is still being written; wait for the writer, or pass --accept-unterminated-line");
     }
     return eventCount - 1;
   }

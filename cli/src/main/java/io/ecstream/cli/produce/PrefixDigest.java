@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * A running SHA-256 hash of events. Each column has its own digest, so the hash depends neither on
- * request boundaries nor on the spelling of the CSV.
+ * request boundaries nor on the spelling of the CSV. Served predictions are not hashed: they affect
+ * no prediction, and release 0.2.0 ignored their column.
  */
 final class PrefixDigest {
   static final int HASH_BYTES = 16;
@@ -21,6 +22,8 @@ final class PrefixDigest {
 
   private final List<MessageDigest> columnDigests =
       Stream.generate(PrefixDigest::createDigest).limit(COLUMN_COUNT).toList();
+  private final MessageDigest textIdDigest = createDigest();
+  private boolean hasTextIds;
   private long eventCount;
 
   static ByteString hashEvents(EventColumns events) {
@@ -41,6 +44,7 @@ final class PrefixDigest {
     for (int index = 0; index < COLUMN_COUNT; index++) {
       columnDigests.get(index).update(columns.get(index));
     }
+    addTextIds(events);
     eventCount += Columns.countEvents(events);
   }
 
@@ -54,10 +58,33 @@ final class PrefixDigest {
       for (MessageDigest digest : columnDigests) {
         combined.update(((MessageDigest) digest.clone()).digest());
       }
+      if (hasTextIds) {
+        combined.update(((MessageDigest) textIdDigest.clone()).digest());
+      }
     } catch (CloneNotSupportedException e) {
       throw new AssertionError("the JDK's SHA-256 is cloneable", e);
     }
     return ByteString.copyFrom(Arrays.copyOf(combined.digest(), HASH_BYTES));
+  }
+
+  /** Hashes index, length and bytes of each text id. */
+  private void addTextIds(EventColumns events) {
+    ByteBuffer lengths = Columns.viewColumn(events.getTextIdLengths());
+    byte[] textIds = events.getTextIds().toByteArray();
+    ByteBuffer entries =
+        ByteBuffer.allocate(
+            lengths.remaining() / Character.BYTES * (Long.BYTES + Character.BYTES)
+                + textIds.length);
+    int offset = 0;
+    for (long eventIndex = eventCount; lengths.hasRemaining(); eventIndex++) {
+      char length = lengths.getChar();
+      if (length > 0) {
+        entries.putLong(eventIndex).putChar(length).put(textIds, offset, length);
+        offset += length;
+        hasTextIds = true;
+      }
+    }
+    textIdDigest.update(entries.flip());
   }
 
   /** Returns index and value of each weight other than 1, since a column of ones can be absent. */

@@ -2,7 +2,7 @@ package io.ecstream.cli.produce;
 
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.client.ProducerInspector.CommittedState;
-import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
 import java.util.Comparator;
@@ -87,11 +87,9 @@ final class PrefixMatcher {
         return description;
       }
       EventColumns event = position.takeEvents(1);
-      return "%s (stream '%s', event_id %d)"
+      return "%s (stream '%s', event_id %s)"
           .formatted(
-              description,
-              event.getStreamNames().toStringUtf8(),
-              Columns.viewColumn(event.getEventIds()).getLong());
+              description, event.getStreamNames().toStringUtf8(), new EventView(event).formatId(0));
     }
   }
 }

@@ -36,7 +36,9 @@ public final class ProduceCommand implements Callable<Integer> {
       description = "The name of this input in the cluster. Default: derived from its content.")
   private @Nullable String producerId;
 
-  @Parameters(paramLabel = "INPUT", description = "A CSV, plain or gzip; - is standard input.")
+  @Parameters(
+      paramLabel = "INPUT",
+      description = "A CSV, plain or compressed; - is standard input.")
   private Path inputFile;
 
   @Override

@@ -12,7 +12,8 @@ final class SendOptions {
 
   @Option(
       names = "--accept-unterminated-line",
-      description = "Send a last line that has no line break. Only for a complete input.")
+      description =
+          "Send a last line that has no line break, even if the file is still open for writing.")
   boolean acceptsUnterminatedLine;
 
   static SendOptions createForCompleteInput() {

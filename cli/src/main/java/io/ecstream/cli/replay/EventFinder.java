@@ -1,14 +1,16 @@
 package io.ecstream.cli.replay;
 
 import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.IdParser;
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +20,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventFinder {
   /** What a result repeats of its event. Events with equal keys are found in input order. */
-  record Key(String stream, long eventId, double label) {
+  record Key(String stream, String eventId, double label) {
     Key {
+      // Release 0.2.0 wrote the id 007 as 7.
+      eventId = Objects.toString(IdParser.findIntegerValue(eventId), eventId);
       label += 0.0; // A result prints the label -0 as 0.
     }
 
     @Override
     public String toString() {
-      return "stream '%s', event_id %d, label %s"
+      return "stream '%s', event_id %s, label %s"
           .formatted(stream, eventId, Double.isNaN(label) ? "none" : label);
     }
   }
@@ -78,19 +82,13 @@ final class EventFinder {
 
   private void addEvents(EventCsvReader reader, EventColumns events) {
     int eventCount = Columns.countEvents(events);
-    ByteBuffer streamLengths = Columns.viewColumn(events.getStreamLengths());
-    byte[] streamNames = events.getStreamNames().toByteArray();
-    ByteBuffer eventIds = Columns.viewColumn(events.getEventIds());
-    ByteBuffer labels = Columns.viewColumn(events.getLabels());
+    EventView view = new EventView(events);
     ByteBuffer sampleWeights = Columns.viewColumn(events.getSampleWeights());
     ByteBuffer features = Columns.viewColumn(events.getFeatures());
     int rowBytes = features.remaining() / eventCount;
-    int namePosition = 0;
+
     for (int row = 0; row < eventCount; row++) {
-      int nameLength = streamLengths.getChar();
-      String stream = new String(streamNames, namePosition, nameLength, StandardCharsets.UTF_8);
-      namePosition += nameLength;
-      Key key = new Key(stream, eventIds.getLong(), labels.getDouble());
+      Key key = new Key(view.getStream(row), view.formatId(row), view.getLabel(row));
       double sampleWeight = sampleWeights.hasRemaining() ? sampleWeights.getDouble() : 1;
       pendingEvents
           .computeIfAbsent(key, _ -> new ArrayDeque<>(1))

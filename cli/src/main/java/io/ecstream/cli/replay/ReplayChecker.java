@@ -59,7 +59,7 @@ final class ReplayChecker {
       throw createMismatch(
           result, "batch %d has more than %d events".formatted(result.batch(), results.size()));
     }
-    EventFinder.Key key = new EventFinder.Key(result.stream(), result.eventId(), result.label());
+    EventFinder.Key key = new EventFinder.Key(result.stream(), result.formatId(), result.label());
     EventFinder.Event event = finder.takeEvent(key);
     if (event == null) {
       throw createMismatch(result, "the result is a duplicate or has no input event (" + key + ")");

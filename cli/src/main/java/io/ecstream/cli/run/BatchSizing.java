@@ -12,12 +12,7 @@ final class BatchSizing {
   /** Returns the job with batch.max_events reduced until its rows fill enough micro-batches. */
   static Job fitBatchSize(InferredJob inferred) {
     Job job = inferred.job();
-    return new Job(
-        job.features(),
-        job.initialWeights(),
-        job.initialIntercept(),
-        job.loss(),
-        job.optimizer(),
+    return job.withMaxBatchEvents(
         Math.clamp(inferred.rowCount() / MIN_BATCH_COUNT, 1, job.maxBatchEvents()));
   }
 

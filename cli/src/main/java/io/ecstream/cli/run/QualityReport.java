@@ -1,70 +1,119 @@
 package io.ecstream.cli.run;
 
 import com.google.errorprone.annotations.FormatMethod;
-import io.ecstream.client.ResultColumns;
+import io.ecstream.config.EnumNames;
 import io.ecstream.core.model.Loss;
+import io.ecstream.core.model.OptimizerSettings;
+import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
-import java.util.stream.DoubleStream;
+import java.util.function.ToDoubleBiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Compares the predictions of labelled events with those of the best constant. Unweighted. */
 final class QualityReport {
-  /** The table of figures, and whether the model's error exceeds that of the best constant. */
-  record Summary(String text, boolean isWorseThanConstant) {}
+  private record Metric(String name, ToDoubleBiFunction<double[], double[]> function) {}
 
-  private static final String ROW_FORMAT = "%-10s%12.4f%12.4f%n";
+  private final LabelCollector.Labels labels;
+  private final List<JobOutcome> outcomes;
 
-  private final DoubleStream.Builder labelBuilder = DoubleStream.builder();
-  private final DoubleStream.Builder predictionBuilder = DoubleStream.builder();
-  private long eventCount;
+  private final List<Metric> metrics;
+  private final String constantName;
+  private final double[] constantFigures;
 
-  void addResults(ResultColumns batch) {
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      if (!Double.isNaN(batch.getLabel(row))) {
-        labelBuilder.add(batch.getLabel(row));
-        predictionBuilder.add(batch.getPrediction(row));
-      }
-    }
-    eventCount += batch.getRowCount();
+  /** The value of each metric for each outcome. The first metric is the error. */
+  private final List<double[]> figures;
+
+  QualityReport(LabelCollector.Labels labels, List<JobOutcome> outcomes) {
+    this.labels = labels;
+    this.outcomes = outcomes;
+    Loss loss = outcomes.getFirst().job().loss();
+    metrics =
+        loss == Loss.LOGISTIC
+            ? List.of(
+                new Metric("log loss", QualityReport::computeLogLoss),
+                new Metric("AUC", QualityReport::computeAuc))
+            : List.of(new Metric("RMSE", QualityReport::computeRmse));
+    constantName = loss == Loss.LOGISTIC ? "base rate" : "label mean";
+    double[] constant = new double[labels.values().length];
+    Arrays.fill(constant, Arrays.stream(labels.values()).average().orElse(0));
+    constantFigures = computeFigures(constant);
+    figures =
+        outcomes.parallelStream()
+            .map(outcome -> computeFigures(labels.selectPredictions(outcome.predictions())))
+            .toList();
   }
 
-  long getEventCount() {
-    return eventCount;
+  /** Returns whether the error of every job exceeds that of the best constant. */
+  boolean isWorseThanConstant() {
+    return findLowestError() > constantFigures[0];
   }
 
-  /** Call this once, after the last result. */
-  Summary createSummary(Loss loss) {
-    double[] labels = labelBuilder.build().toArray();
-    double[] predictions = predictionBuilder.build().toArray();
-    String counts = formatText("%,d events, %,d labelled%n", eventCount, labels.length);
-    if (labels.length == 0) {
-      return new Summary(counts, false);
+  String formatReport() {
+    StringBuilder text =
+        new StringBuilder(
+            formatText(
+                "%,d events, %,d labelled%n",
+                outcomes.getFirst().predictions().length, labels.values().length));
+    if (labels.countServedPredictions() > 0) {
+      text.append(
+          formatText(
+              "%,d labels are evaluated by their served_prediction%n",
+              labels.countServedPredictions()));
     }
-    double[] constant = new double[labels.length];
-    Arrays.fill(constant, Arrays.stream(labels).average().orElseThrow());
-    String text =
-        counts
-            + switch (loss) {
-              case LOGISTIC ->
-                  formatText("%22s%12s%n", "model", "base rate")
-                      + formatText(
-                          ROW_FORMAT,
-                          "log loss",
-                          computeLogLoss(labels, predictions),
-                          computeLogLoss(labels, constant))
-                      + formatText(ROW_FORMAT, "AUC", computeAuc(labels, predictions), 0.5);
-              case SQUARED ->
-                  formatText("%22s%12s%n", "model", "label mean")
-                      + formatText(
-                          ROW_FORMAT,
-                          "RMSE",
-                          computeRmse(labels, predictions),
-                          computeRmse(labels, constant));
-            };
-    return new Summary(
-        text,
-        computeMeanError(loss, labels, predictions) > computeMeanError(loss, labels, constant));
+    if (labels.repeatedCount() > 0) {
+      text.append(
+          formatText(
+              "%,d labels are evaluated by the prediction for their earlier, unlabelled event%n",
+              labels.repeatedCount()));
+    }
+    if (labels.values().length > 0) {
+      text.append(outcomes.size() == 1 ? formatSingleJob() : formatComparison());
+    }
+    return text.toString();
+  }
+
+  private String formatSingleJob() {
+    StringBuilder text = new StringBuilder(formatText("%22s%12s%n", "model", constantName));
+    for (int index = 0; index < metrics.size(); index++) {
+      text.append(
+          formatText(
+              "%-10s %11.4f %11.4f%n",
+              metrics.get(index).name(), figures.getFirst()[index], constantFigures[index]));
+    }
+    return text.toString();
+  }
+
+  private String formatComparison() {
+    StringBuilder text = new StringBuilder("optimizer  learning_rate");
+    metrics.forEach(metric -> text.append(formatText("%12s", metric.name())));
+    for (int index = 0; index < outcomes.size(); index++) {
+      OptimizerSettings optimizer = outcomes.get(index).job().optimizer();
+      String rate =
+          BigDecimal.valueOf(optimizer.learningRate()).stripTrailingZeros().toPlainString();
+      text.append(formatText("%n%-9s %14s", EnumNames.format(optimizer.type()), rate))
+          .append(formatFigures(figures.get(index)))
+          .append(figures.get(index)[0] == findLowestError() ? "  best" : "");
+    }
+    return text + formatText("%n%-24s%s%n", constantName, formatFigures(constantFigures));
+  }
+
+  private static String formatFigures(double[] values) {
+    return Arrays.stream(values)
+        .mapToObj(value -> formatText(" %11.4f", value))
+        .collect(Collectors.joining());
+  }
+
+  private double findLowestError() {
+    return figures.stream().mapToDouble(values -> values[0]).min().orElseThrow();
+  }
+
+  private double[] computeFigures(double[] predictions) {
+    return metrics.stream()
+        .mapToDouble(metric -> metric.function().applyAsDouble(labels.values(), predictions))
+        .toArray();
   }
 
   static double computeLogLoss(double[] labels, double[] predictions) {
@@ -79,7 +128,7 @@ final class QualityReport {
     return IntStream.range(0, labels.length)
         .mapToDouble(row -> loss.computeError(labels[row], predictions[row]))
         .average()
-        .orElseThrow();
+        .orElse(Double.NaN);
   }
 
   /**

@@ -6,31 +6,24 @@ import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.cli.job.JobInferenceOptions;
 import io.ecstream.cli.model.ModelFile;
-import io.ecstream.cli.produce.CsvSender;
-import io.ecstream.client.AdminClient;
-import io.ecstream.client.ResultColumns;
-import io.ecstream.client.Subscriber;
-import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
-import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
-import io.ecstream.launcher.TemporaryCluster;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,14 +37,13 @@ import picocli.CommandLine.Spec;
     name = "run",
     description = {
       "Score and train on a CSV with no set-up, and print the model's quality.",
-      "Derives a job as 'job init' does, and runs it on a temporary local cluster. Each event is"
-          + " scored before the model trains on it."
+      "Derives a job as 'job init' does, and runs it in this process. Each event is scored before the model trains on it."
     })
 public final class RunCommand implements Callable<Integer> {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
 
   @Spec private CommandSpec spec;
   @Mixin private JobInferenceOptions inferenceOptions;
+  @Mixin private EvaluationOptions evaluationOptions;
   @Mixin private CsvOptions csvOptions;
 
   @Option(names = "--job", paramLabel = "FILE", description = "Use this job, not a derived one.")
@@ -63,13 +55,21 @@ public final class RunCommand implements Callable<Integer> {
   @Option(names = "--model", paramLabel = "FILE", description = "Write the final model as JSON.")
   private @Nullable Path modelFile;
 
-  @Option(names = "--processors", paramLabel = "N", description = "Default: one group.")
+  @Option(
+      names = "--processors",
+      paramLabel = "N",
+      description =
+          "Run on a temporary local cluster of N processors. Default with --code: one group.")
   private @Nullable Integer processorCount;
 
-  @Option(names = "--code", paramLabel = "K+R", description = "The erasure code. Default: 8+2.")
-  private CodeParameters code = CodeParameters.DEFAULT;
+  @Option(
+      names = "--code",
+      paramLabel = "K+R",
+      description =
+          "Run on a temporary local cluster with this code. Default with --processors: 8+2.")
+  private @Nullable CodeParameters code;
 
-  @Parameters(paramLabel = "FILE", description = "A CSV, plain or gzip.")
+  @Parameters(paramLabel = "FILE", description = "A CSV, plain or compressed.")
   private Path inputFile;
 
   @Override
@@ -80,45 +80,77 @@ public final class RunCommand implements Callable<Integer> {
         jobFile != null
             ? JobFile.read(jobFile)
             : BatchSizing.fitBatchSize(inferenceOptions.inferJob(inputFile, csvOptions, errors));
-    ClusterSpec clusterSpec =
-        new ClusterSpec(job, Objects.requireNonNullElse(processorCount, code.getGroupSize()), code);
-    Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+    List<Job> jobs = evaluationOptions.listJobs(job);
+    csvOptions.setTimeColumn(evaluationOptions.timeColumn);
+    // The input's served predictions are not those of another optimizer or label delay.
+    LabelCollector labels = new LabelCollector(evaluationOptions.isDefault());
+    List<JobOutcome> outcomes;
     try (OutputStream output = openOutput(outputFile);
-        OutputStream modelOutput = openOutput(modelFile);
-        TemporaryCluster temporary =
-            new TemporaryCluster(parentDirectory, clusterSpec, errors::println)) {
-      temporary.startNodes();
-      temporary.discardLogs();
-      ClusterConfig config = temporary.getCluster().getConfig();
-      QualityReport report = processEvents(config, new ResultCsvWriter(output));
-      try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {
-        modelOutput.write(ModelFile.formatModel(job, admin.exportModel()).getBytes(UTF_8));
+        OutputStream modelOutput = openOutput(modelFile)) {
+      ResultCsvWriter writer = new ResultCsvWriter(output, ResultFormat.DEFAULT);
+      writer.writeHeader();
+      outcomes =
+          usesCluster()
+              ? List.of(
+                  new ClusterRun(createClusterSpec(job), csvOptions, errors)
+                      .processFile(inputFile, labels, writer))
+              : new InProcessRun(jobs, evaluationOptions.labelDelay, csvOptions, errors)
+                  .processFile(inputFile, labels, outputFile == null ? null : writer);
+      writer.flush();
+      if (modelFile != null) {
+        modelOutput.write(ModelFile.formatModel(job, outcomes.getFirst().model()).getBytes(UTF_8));
       }
-      QualityReport.Summary summary = report.createSummary(job.loss());
-      StandardOutput.writeText(summary.text());
-      if (summary.isWorseThanConstant()
-          && BatchSizing.hasTooFewBatches(job, report.getEventCount())) {
-        errors.printf(
-            "note: the file may be too short for this job, which updates the model once per micro-batch; use more events, or pass --job with a lower batch.max_events (%d) or another optimizer.learning_rate (%s)%n",
-            job.maxBatchEvents(), job.optimizer().learningRate());
-      }
+    }
+    QualityReport report = new QualityReport(labels.joinLabels(), outcomes);
+    StandardOutput.writeText(report.formatReport());
+    if (report.isWorseThanConstant()) {
+      errors.println(
+          BatchSizing.hasTooFewBatches(job, outcomes.getFirst().predictions().length)
+              ? "note: the file may be too short for this job, which updates the model once per micro-batch; use more events, or pass --job with a lower batch.max_events (%d) or another optimizer.learning_rate"
+                  .formatted(job.maxBatchEvents())
+              : "note: the model is worse than a constant; compare other rates, as with --learning-rate 0.001,0.01,0.1,1");
     }
     return 0;
   }
 
-  private void checkArguments() throws IOException {
-    if (jobFile != null && !inferenceOptions.isDefault()) {
-      throw new ParameterException(
-          spec.commandLine(), "--loss and --exclude do not apply with --job; edit the job file");
+  private boolean usesCluster() {
+    return processorCount != null || code != null;
+  }
+
+  private ClusterSpec createClusterSpec(Job job) {
+    CodeParameters effectiveCode = Objects.requireNonNullElse(code, CodeParameters.DEFAULT);
+    return new ClusterSpec(
+        job,
+        Objects.requireNonNullElse(processorCount, effectiveCode.getGroupSize()),
+        effectiveCode);
+  }
+
+  private void checkUsage(boolean isValid, String message) {
+    if (!isValid) {
+      throw new ParameterException(spec.commandLine(), message);
     }
+  }
+
+  private void checkArguments() throws IOException {
+    checkUsage(
+        jobFile == null || inferenceOptions.isDefault(),
+        "--loss, --exclude, --include and the options that name the label, id and stream columns do not apply with --job; edit the job file");
+    checkUsage(
+        !usesCluster() || evaluationOptions.isDefault(),
+        "--optimizer, --learning-rate and --label-delay apply in one process; omit --processors and --code");
+    checkUsage(
+        evaluationOptions.labelDelay.isDuration() == (evaluationOptions.timeColumn != null),
+        "--time-column and a --label-delay with a unit, such as 3h, need each other; without a unit, the delay is a number of events");
+    checkUsage(
+        evaluationOptions.countJobs() == 1 || (outputFile == null && modelFile == null),
+        "--output and --model need a single --optimizer and --learning-rate");
     boolean isReadOnce =
         CsvInput.isStandardInput(inputFile)
             || (Files.exists(inputFile)
                 && Files.readAttributes(inputFile, BasicFileAttributes.class).isOther());
-    if (jobFile == null && isReadOnce) {
-      throw new ParameterException(
-          spec.commandLine(), "a pipe cannot be read twice; save it to a file, or pass --job");
-    }
+    checkUsage(
+        jobFile != null || !isReadOnce,
+        "a pipe cannot be read twice; save it to a file, or pass --job");
     for (Path file : Arrays.asList(outputFile, modelFile)) {
       if (file != null && !isReadOnce && Files.exists(file) && Files.isSameFile(file, inputFile)) {
         throw new ParameterException(
@@ -129,29 +161,5 @@ public final class RunCommand implements Callable<Integer> {
 
   private static OutputStream openOutput(@Nullable Path file) throws IOException {
     return file == null ? OutputStream.nullOutputStream() : Files.newOutputStream(file);
-  }
-
-  // The cluster is deleted afterwards, so a commit matters only to release backlog.
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private QualityReport processEvents(ClusterConfig config, ResultCsvWriter writer)
-      throws IOException, InterruptedException, ExecutionException {
-    CsvSender sender =
-        new CsvSender(config, csvOptions, Double.POSITIVE_INFINITY, spec.commandLine().getErr());
-    FutureTask<Long> eventCount = new FutureTask<>(() -> sender.sendFile(inputFile, null));
-    Thread.ofPlatform().daemon().name("csv-sender").start(eventCount);
-    QualityReport report = new QualityReport();
-    writer.writeHeader();
-    try (Subscriber subscriber =
-        Subscriber.open(ClientConfigs.create(config), config.subscriptions().getFirst())) {
-      while (!eventCount.isDone() || subscriber.getNextOffset() < eventCount.get()) {
-        for (ResultColumns batch : subscriber.poll(POLL_TIMEOUT)) {
-          report.addResults(batch);
-          writer.writeResults(batch, batch.getRowCount());
-        }
-        subscriber.commitAsync(subscriber.getNextOffset());
-      }
-    }
-    writer.flush();
-    return report;
   }
 }

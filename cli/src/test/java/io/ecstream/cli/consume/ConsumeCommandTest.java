@@ -9,7 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.Main;
 import io.ecstream.cli.SmallCluster;
-import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.cli.csv.ResultFormat;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -95,7 +95,7 @@ class ConsumeCommandTest {
       try (InputStream pipe = openPipe(consume, output)) {
         await()
             .atMost(TIMEOUT)
-            .until(() -> pipe.available() > ResultCsvWriter.HEADER_LINE.length());
+            .until(() -> pipe.available() > ResultFormat.DEFAULT.getHeaderLine().length());
       }
       assertThat(consume.process().waitFor()).isOne();
     }
@@ -147,7 +147,7 @@ class ConsumeCommandTest {
   }
 
   private static void assertRows(String content, long startOffset) {
-    assertThat(content).startsWith(ResultCsvWriter.HEADER_LINE);
+    assertThat(content).startsWith(ResultFormat.DEFAULT.getHeaderLine());
     assertThat(content.lines().skip(1).map(line -> Long.valueOf(line.split(",", -1)[0])))
         .isEqualTo(LongStream.range(startOffset, startOffset + ROW_COUNT).boxed().toList());
   }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,7 +91,7 @@ class ResultFileTest {
             .setPosition(position)
             .setLag(ROWS.size() - position)
             .build();
-    try (ResultFile output = ResultFile.open(file, subscription)) {
+    try (ResultFile output = ResultFile.open(file, subscription, ResultFormat.DEFAULT)) {
       byte[] rows = String.join("", ROWS.subList(position, ROWS.size())).getBytes(UTF_8);
       assertThat(output.tryWriteRows(rows, ROWS.size())).isTrue();
     }
@@ -99,6 +99,6 @@ class ResultFileTest {
   }
 
   private static String joinRows(int rowCount) {
-    return ResultCsvWriter.HEADER_LINE + String.join("", ROWS.subList(0, rowCount));
+    return ResultFormat.DEFAULT.getHeaderLine() + String.join("", ROWS.subList(0, rowCount));
   }
 }

@@ -1,7 +1,6 @@
 package io.ecstream.cli.csv;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,8 +13,10 @@ import io.ecstream.protocol.v1.JobDescription;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class EventCsvReaderTest {
@@ -72,9 +75,10 @@ class EventCsvReaderTest {
             "y,note,label,x,event_id,stream\n1234.5,-,1,.5,1,Köln\n,\"a\nb\",0,-1.125,2,b\n0,,,1,3,b"),
         argumentSet(
             "words", HEADER + "Köln,1,TRUE,5e-1,1234.5\nb,2,false,-1.125,NA\nb,3,n/a,True,False"),
+        argumentSet("t and f", HEADER + "Köln,1,t,.5,1234.5\nb,2,f,-1.125,\nb,3,,T,F"),
         argumentSet("letters", HEADER + "Köln,1,Y,.5,1234.5\nb,2,N,-1.125,?\nb,3,?,y,n"),
         argumentSet(
-            "signed labels", HEADER + "Köln,1.0,+1,.5,1234.5\nb,+2,-1,-1.125,NaN\nb,3,,1.,0"));
+            "signed labels", HEADER + "Köln,1.0,+1,.5,1234.5\nb,2,-1,-1.125,NaN\nb,3,,1.,0"));
   }
 
   @ParameterizedTest
@@ -83,9 +87,39 @@ class EventCsvReaderTest {
     assertThat(readEvents(content)).isEqualTo(CLEAN_EVENTS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"UTF-16LE,true", "UTF-16LE,false", "UTF-16BE,false", "UTF-32LE,true"})
+  void detectsWideEncodings(Charset encoding, boolean hasByteOrderMark) throws Exception {
+    assertThat(readEvents(((hasByteOrderMark ? "\ufeff" : "") + CLEAN).getBytes(encoding)))
+        .isEqualTo(CLEAN_EVENTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bzip2", "xz"})
+  void readsEveryCompressedMemberAndRefusesATruncatedOne(String format) throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (String member : List.of(HEADER, CLEAN.substring(HEADER.length()))) {
+      try (OutputStream compressor =
+          new CompressorStreamFactory().createCompressorOutputStream(format, bytes)) {
+        compressor.write(member.getBytes(UTF_8));
+      }
+    }
+    assertThat(readEvents(bytes.toByteArray())).isEqualTo(CLEAN_EVENTS);
+    assertThatThrownBy(() -> readEvents(Arrays.copyOf(bytes.toByteArray(), bytes.size() - 9)))
+        .hasMessageContaining("truncated or damaged");
+  }
+
   @Test
-  void readsUtf16WithByteOrderMark() throws Exception {
-    assertThat(readEvents(("\ufeff" + CLEAN).getBytes(UTF_16LE))).isEqualTo(CLEAN_EVENTS);
+  void findsColumnsUnderTheJobsNamesOrTheDefaultNames() throws Exception {
+    job.setStreamColumn("Depot").setIdColumn("Shipment").setLabelColumn("Late");
+    for (String header : List.of("depot,Shipment,LATE,x,y\n", HEADER)) {
+      blocks.clear();
+      assertThat(readEvents(CLEAN.replace(HEADER, header))).isEqualTo(CLEAN_EVENTS);
+    }
+    assertThatThrownBy(() -> readEvents("Depot,Late,x,y\n"))
+        .hasMessageContaining("lacks the column Shipment");
+    assertThatThrownBy(() -> readEvents("a,S-1,No,1,2\nDepot,Shipment,Late,x,y\n"))
+        .hasMessageContaining("line 1 looks like an event");
   }
 
   @Test
@@ -121,8 +155,8 @@ class EventCsvReaderTest {
           b,4,0,1,1.7e308 | feature 'y' is 1.7E308
           b,4,0,-inf,2 | feature 'x' is -Infinity
           b,4,0,"1,5",2 | column 'x': '1,5' is not a number under the file's decimal mark
-          b,1.23E+17,0,1,2 | column 'event_id': '1.23E+17' is not a 64-bit integer
-          b,9223372036854775808,0,1,2 | is not a 64-bit integer
+          b,1.23E+17,0,1,2 | column 'event_id': '1.23E+17' is an id that a spreadsheet has rounded
+          b,,0,1,2 | has no event_id
           b,4,0,1 | the row has 4 fields
           b,4,0,1,234, | the row has 6 fields
           "b,4,0,1,2 | a quote is not closed
@@ -171,8 +205,9 @@ class EventCsvReaderTest {
 
   @Test
   void namesMissingAndRepeatedColumns() {
-    assertThatThrownBy(() -> readEvents("title\nstream,id,label,x,y\n"))
-        .hasMessageContaining("line 2: the header lacks the column event_id");
+    assertThatThrownBy(() -> readEvents("title\nstream,id,label,u,v\n"))
+        .hasMessageContaining(
+            "line 2: the header lacks the columns x, y; it has stream, id, label, u, v");
     assertThatThrownBy(() -> readEvents("stream,event_id,label,x\n"))
         .hasMessageContaining("lacks the column y");
     assertThatThrownBy(() -> readEvents("stream,event_id,label,x,y,x\n"))

@@ -83,7 +83,7 @@ class ResultCsvTest {
   private Path writeRows(List<Result> rows) throws IOException {
     Path file = directory.resolve("results.csv");
     try (OutputStream output = Files.newOutputStream(file)) {
-      ResultCsvWriter writer = new ResultCsvWriter(output);
+      ResultCsvWriter writer = new ResultCsvWriter(output, ResultFormat.DEFAULT);
       writer.writeHeader();
       rows.forEach(row -> writer.writeResults(new ResultColumns(createBatch(row)), 1));
       writer.flush();

@@ -132,6 +132,46 @@ class JobCommandTest {
   }
 
   @Test
+  void recordsTheFilesOwnColumnsForRunAndReplay() throws IOException {
+    Path file =
+        writeCsv(
+            "Shipment,Depot,km,Late,label\nS-1,Kiel,120,No,5\n=1+1,Ulm,840,Yes,6\n-a_b,Ulm,9,No,7\n007,Ulm,5,,8\n");
+    assertThat(runForFailure("job", "init", file, "--label-column=Delayed"))
+        .contains("it has Shipment, Depot, km, Late", "--label-column");
+
+    Job job =
+        parseJob(
+            runSuccessfully(
+                "job",
+                "init",
+                file,
+                "--label-column=Late",
+                "--id-column=Shipment",
+                "--stream-column=Depot"));
+    assertThat(job.features()).extracting(Feature::name).containsExactly("km");
+    Path jobFile = directory.resolve("job.yaml");
+    Path results = directory.resolve("results.csv");
+    runSuccessfully("run", file, "--job", jobFile, "--output", results);
+    assertThat(results)
+        .content()
+        .contains("Kiel,S-1,0,", "Ulm,\"'=1+1\",1,", "Ulm,\"-a_b\",0,", "Ulm,\"007\",,");
+    runSuccessfully("replay", "--job", jobFile, "--input", file, "--results", results);
+  }
+
+  @Test
+  void excludesCodesUnlessTheyAreIncluded() throws IOException {
+    Path file =
+        writeCsv(
+            "label,area,dest_zip,CustomerId,country,origin,month,dep_time,paid\nt,01067,10115,1,NO,NO,01,0515,NO\nf,80331,80331,2,SE,NO,11,1200,YES\n");
+    assertThat(parseJob(runSuccessfully("job", "init", file)).features())
+        .extracting(Feature::name)
+        .containsExactly("month", "dep_time", "paid");
+    assertThat(parseJob(runSuccessfully("job", "init", file, "--include=area")).features())
+        .extracting(Feature::name)
+        .contains("area");
+  }
+
+  @Test
   void namesATotalsRow() throws IOException {
     assertThat(
             runForFailure(

@@ -16,9 +16,11 @@ import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -56,11 +58,14 @@ class ProduceCommandTest {
   }
 
   @Test
-  void withholdsALastLineUntilItIsTerminated() throws IOException {
+  void withholdsAnUnterminatedLineWhileTheFileIsOpenForWriting() throws IOException {
     String rows = "growing,1,0,1,5\ngrowing,2,1,1,5\ngrowing,3,1,1,7";
-
-    assertThat(runForFailure("produce", config, writeInput(rows)))
-        .contains("line 4: the last line has no line break", "The first 2 events are committed");
+    Path input = writeInput("");
+    try (OutputStream writer = Files.newOutputStream(input, StandardOpenOption.APPEND)) {
+      writer.write(rows.getBytes(UTF_8));
+      assertThat(runForFailure("produce", config, input))
+          .contains("line 4: the last line has no line break", "The first 2 events are committed");
+    }
     assertThat(consumeEventIds()).containsExactly(1L, 2L);
 
     runSuccessfully("produce", config, writeInput(rows + ".5\ngrowing,4,0,1,5\n"));
@@ -68,14 +73,59 @@ class ProduceCommandTest {
   }
 
   @Test
-  void sendsAnUnterminatedLineOnceOnRequest() throws IOException {
-    Path input = writeInput("complete,1,0,1,5");
-
-    assertThat(runForFailure("produce", config, input)).contains("--accept-unterminated-line");
-    runSuccessfully("produce", config, "--accept-unterminated-line", input);
-    runSuccessfully("produce", config, input);
-
+  void sendsTheUnterminatedLineOfAnOpenFileOnRequest() throws IOException {
+    Path input = writeInput("");
+    try (OutputStream writer = Files.newOutputStream(input, StandardOpenOption.APPEND)) {
+      writer.write("open,1,0,1,5".getBytes(UTF_8));
+      runSuccessfully("produce", config, "--accept-unterminated-line", input);
+      runSuccessfully("produce", config, input);
+    }
     assertThat(consumeEventIds()).containsExactly(1L);
+  }
+
+  @Test
+  void sendsTheUnterminatedLineOfAClosedFile() throws IOException {
+    runSuccessfully("produce", config, writeInput("closed,1,0,1,5\nclosed,2,0,1,5"));
+    assertThat(consumeEventIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void returnsTextIdsAndServedPredictionsAndDetectsAChangedId() throws IOException {
+    String content =
+        "event_id,label,served_prediction,x,y\nS-1,1,0.25,1,5\n007,,,2,5\n1e+05,0,,3,5\n8,,,4,5\n";
+    Path input = Files.writeString(directory.resolve("events.csv"), content);
+    Path results = directory.resolve("results.csv");
+    runSuccessfully("produce", config, "--rate=100", input);
+    runSuccessfully("consume", config, "--until-end", "--served-predictions", "--output", results);
+    runSuccessfully("produce", config, Files.writeString(input, content + "S-2,,,5,5\n"));
+    assertThat(runForFailure("consume", config, "--until-end", "--output", results))
+        .contains("--served-predictions");
+    runSuccessfully("consume", config, "--until-end", "--served-predictions", "--output", results);
+
+    assertThat(
+            Files.readAllLines(results).stream()
+                .map(line -> line.split(",", -1))
+                .map(fields -> fields[4] + " " + fields[7]))
+        .containsExactly(
+            "event_id served_prediction", "S-1 0.25", "\"007\" ", "\"1e+05\" ", "8 ", "S-2 ");
+    assertThat(runForFailure("produce", config, Files.writeString(input, content + "S-3,,,5,5\n")))
+        .contains("event number 5 (stream 'default', event_id S-3) differs");
+  }
+
+  @Test
+  void resumesACursorThatHashedZeroPaddedIdsAsIntegers() throws IOException {
+    runSuccessfully("produce", config, writeInput("padded,7,0,1,5\npadded,8,0,1,5\n"));
+    runSuccessfully(
+        "produce", config, writeInput("padded,007,0,1,5\npadded,+8,0,1,5\npadded,9,0,1,5\n"));
+    assertThat(consumeEventIds()).containsExactly(7L, 8L, 9L);
+  }
+
+  @Test
+  void numbersTheRowsOfAFileWithOnlyFeaturesAndRecognizesAnInsertedRow() throws IOException {
+    Path input = Files.writeString(directory.resolve("events.csv"), "x,y\n71,1\n\n72,1\n");
+    assertThat(runSuccessfully("produce", config, input).errors()).contains("only scored");
+    runForFailure("produce", config, Files.writeString(input, "x,y\n70,1\n71,1\n72,1\n"));
+    assertThat(consumeEventIds()).containsExactly(0L, 1L);
   }
 
   @Test
@@ -128,7 +178,7 @@ class ProduceCommandTest {
 
         runForFailure("produce", config, writeInput("running,1,0,1,5\nrunning,8,0,1,5\n"));
         runSuccessfully("produce", config, writeInput(rows));
-        input.write("running,3,0,1,5\n");
+        input.write("running,3,0,1,5");
       }
       assertThat(produce.process().waitFor()).isZero();
     }

@@ -3,7 +3,7 @@ package io.ecstream.cli.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.CommandResult;
-import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.cli.csv.ResultFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +94,8 @@ class ReplayCommandTest {
                 "--job=" + writeFile("job.yaml", JOB),
                 "--input=" + writeFile("a.csv", HEADER + "a,1,,7\na,2,,3\n"),
                 "--input=" + writeFile("b.csv", HEADER + "b,1,2,5\nb,2,,\n"),
-                "--results=" + writeFile("results.csv", ResultCsvWriter.HEADER_LINE + results)));
+                "--results="
+                    + writeFile("results.csv", ResultFormat.DEFAULT.getHeaderLine() + results)));
     arguments.addAll(List.of(extraArguments));
     return CommandResult.runCommand(arguments.toArray());
   }

@@ -7,10 +7,16 @@ import io.ecstream.cli.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class RunCommandTest {
@@ -39,7 +45,7 @@ class RunCommandTest {
 
   @Test
   void learnsFromAFileShorterThanOneDefaultMicroBatch() throws IOException {
-    CommandResult result = runSuccessfully("run", writeSeparableEvents(480), "--code=1+0");
+    CommandResult result = runSuccessfully("run", writeSeparableEvents(480));
 
     assertThat(result.output()).containsPattern("log loss +0\\.[23]\\d+ +0\\.69");
     assertThat(result.errors()).doesNotContain("too short");
@@ -52,9 +58,96 @@ class RunCommandTest {
             directory.resolve("job.yaml"),
             "features: [{name: distance, offset: 2000, scale: 600}]");
 
-    assertThat(
-            runSuccessfully("run", writeSeparableEvents(480), "--code=1+0", "--job", job).errors())
+    assertThat(runSuccessfully("run", writeSeparableEvents(480), "--job", job).errors())
         .contains("too short", "batch.max_events (500)", "optimizer.learning_rate");
+  }
+
+  @Test
+  void writesResultsInOneProcessThatReplayAccepts() throws IOException {
+    Path input = writeSeparableEvents(100_003);
+    Path job =
+        Files.writeString(
+            directory.resolve("job.yaml"), runSuccessfully("job", "init", input).output());
+    Path results = directory.resolve("results.csv");
+    Path model = directory.resolve("model.json");
+    runSuccessfully("run", input, "--job", job, "--output", results, "--model", model);
+    assertThat(
+            runSuccessfully("replay", "--job", job, "--input", input, "--results", results)
+                .output())
+        .contains("100,003 results in 201 micro-batches");
+    assertThat(model).content().contains("\"version\" : 201");
+  }
+
+  @Test
+  void comparesOptimizersWithTheFiguresOfSeparateRuns() throws IOException {
+    Path input = writeSeparableEvents(2000);
+    String table =
+        runSuccessfully(
+                "run",
+                input,
+                "--optimizer=sgd,ftrl",
+                "--learning-rate=0.0001,0.5",
+                "--label-delay=50")
+            .output();
+    assertThat(table).hasLineCount(7).containsOnlyOnce("best");
+    for (String optimizer : List.of("sgd", "ftrl")) {
+      double logLoss =
+          measureLogLoss(
+              "run", input, "--optimizer", optimizer, "--learning-rate=0.5", "--label-delay=50");
+      assertThat(table).containsPattern(optimizer + " +0.5 +" + logLoss);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,", "150s,iso", "2.5m,ms"})
+  void trainsOnALabelOnlyAfterItsDelay(String delay, @Nullable String timeColumn)
+      throws IOException {
+    StringBuilder content = new StringBuilder("label,x,iso,ms\n");
+    for (int minute = 0; minute < 6; minute++) {
+      content.append(
+          "1,1,2024-05-31 14:0%d:00,%d\n".formatted(minute, 1_717_164_000_000L + 60_000L * minute));
+    }
+    Path results = directory.resolve("results.csv");
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of("run", writeInput(content), "--label-delay", delay, "--output", results));
+    if (timeColumn != null) {
+      arguments.add("--time-column=" + timeColumn);
+    }
+    runSuccessfully(arguments.toArray());
+    assertThat(Files.readAllLines(results).stream().skip(1).map(line -> line.split(",", -1)[2]))
+        .containsExactly("0", "0", "0", "1", "2", "3");
+  }
+
+  @Test
+  void refusesRowsThatAreNotInTimeOrder() throws IOException {
+    Path input = writeInput("label,x,day\n1,1,2024-05-31\n0,2,2024-05-30T02:00:00+02:00\n");
+    assertThat(CommandResult.runForFailure("run", input, "--label-delay=1h", "--time-column=day"))
+        .contains("event number 2 is 86400 s older");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--loss=logistic", "--code=1+0"})
+  void evaluatesALateLabelByThePredictionForItsUnlabelledEvent(String option) throws IOException {
+    String labelled = Files.readString(writeSeparableEvents(500));
+    Path input = writeInput(labelled.replaceAll("true|false", "") + labelled);
+    assertThat(measureLogLoss("run", input, option)).isEqualTo(0.6931);
+  }
+
+  @Test
+  void evaluatesByServedPredictionsUnlessAnotherOptimizerIsGiven() throws IOException {
+    Path input = writeInput("label,served_prediction,x\n" + "1,0.1,1\n0,0.9,2\n".repeat(100));
+    assertThat(measureLogLoss("run", input)).isEqualTo(2.3026);
+    assertThat(measureLogLoss("run", input, "--learning-rate=0.1")).isLessThan(0.5);
+  }
+
+  private static double measureLogLoss(Object... arguments) {
+    return Double.parseDouble(
+        runSuccessfully(arguments).output().replaceFirst("(?s).*log loss +(\\S+).*", "$1"));
+  }
+
+  private Path writeInput(CharSequence content) throws IOException {
+    return Files.writeString(directory.resolve("events.csv"), content);
   }
 
   @Test
@@ -73,6 +166,6 @@ class RunCommandTest {
       int distance = 1000 + random.nextInt(2000);
       content.append("a,%s,%s,%s\n".formatted(id, distance >= 2000, distance));
     }
-    return Files.writeString(directory.resolve("events.csv"), content);
+    return writeInput(content);
   }
 }

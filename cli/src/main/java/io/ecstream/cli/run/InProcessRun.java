@@ -1,0 +1,76 @@
+package io.ecstream.cli.run;
+
+import io.ecstream.cli.ProgressReporter;
+import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.ResultCsvWriter;
+import io.ecstream.cli.job.ScalingCheck;
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventView;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.protocol.v1.ResultBatch;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs jobs that differ only in their optimizers, in one pass over a CSV and with no cluster. */
+record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, PrintWriter errors) {
+  private static final int TARGET_BLOCK_VALUES = 80_000;
+
+  /**
+   * Adds each event to {@code labels}, and writes the results of the first job to {@code writer}.
+   */
+  List<JobOutcome> processFile(Path file, LabelCollector labels, @Nullable ResultCsvWriter writer)
+      throws IOException, InterruptedException {
+    JobDescription description = describeBlocks(jobs.getFirst());
+    Learner learner = new Learner(jobs.getFirst());
+    ScalingCheck scalingCheck = new ScalingCheck(description, errors);
+    List<DelayedLabelRun> runs = jobs.stream().map(job -> new DelayedLabelRun(job, delay)).toList();
+    try (EventCsvReader reader = EventCsvReader.open(file, csvOptions, description);
+        ProgressReporter progress = new ProgressReporter(errors, "events scored")) {
+      for (EventColumns next = reader.readEvents(); next != null; next = reader.readEvents()) {
+        EventColumns events = next;
+        scalingCheck.addEvents(events);
+        labels.addEvents(events);
+        ByteBuffer rows = ByteBuffer.wrap(events.getFeatures().toByteArray());
+        learner.standardizeRows(rows);
+        List<List<ResultBatch>> results =
+            runs.parallelStream()
+                .map(run -> run.processEvents(events, rows, reader.getEpochSeconds()))
+                .toList();
+        if (writer != null) {
+          writeResults(writer, events, results.getFirst());
+        }
+        progress.addCount(Columns.countEvents(events));
+      }
+    }
+    scalingCheck.finishCheck();
+    return runs.stream().map(DelayedLabelRun::finishRun).toList();
+  }
+
+  /** Makes the reader return blocks of whole micro-batches. */
+  private static JobDescription describeBlocks(Job job) {
+    int batchCount =
+        Math.ceilDiv(TARGET_BLOCK_VALUES, job.getBatchEventLimit() * job.getFeatureCount());
+    return JobDescriptions.describeJob(job).toBuilder()
+        .setMaxRequestEvents(batchCount * job.getBatchEventLimit())
+        .build();
+  }
+
+  private static void writeResults(
+      ResultCsvWriter writer, EventColumns events, List<ResultBatch> batches) {
+    EventView view = new EventView(events);
+    int row = 0;
+    for (ResultBatch batch : batches) {
+      writer.writeResults(batch, view, row, Columns.countResults(batch));
+      row += Columns.countResults(batch);
+    }
+  }
+}
