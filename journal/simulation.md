@@ -90,9 +90,9 @@ Each is a patch in `experiments/planted-bugs`, so production code has no switch 
 | Score with a stale version | P4 | 36 of 40 |
 | Wait for reply k+1 | P5 | 5 of 220 |
 | Drop partial gradients | P6 | 10 of 40 |
-| Standardize twice | P6 | 27 of 40 |
+| Standardize twice | P6 | 13 of 40 |
 | Hand off a stale model | P6 | 13 of 40 |
-| Drop the exceptions of a parity piece | P6 | 23 of 40 |
+| Drop the exceptions of a parity piece | P6 | 24 of 40 |
 | Pack a column without its signs | P6 | 25 of 40 |
 | Ignore the backlog bound at the commit | P7 | 32 of 220 |
 | Take over from a failed sink after 2 s | P8 | 12 of 220 |

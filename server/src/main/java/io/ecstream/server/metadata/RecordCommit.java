@@ -46,6 +46,7 @@ final class RecordCommit {
         batch
             .setEventCount(batch.getEventCount() + range.getEventCount())
             .setLabelledCount(batch.getLabelledCount() + range.getLabelledCount())
+            .setResultBytes(resultBytes)
             .addAcceptedRows(
                 RowRange.newBuilder().setFirstRow(firstRow).setRowCount(range.getEventCount()));
       }

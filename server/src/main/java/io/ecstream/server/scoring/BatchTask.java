@@ -34,7 +34,10 @@ final class BatchTask {
 
   final OrderedBatch entry;
 
-  /** The larger of the packed and the unpacked size, which bounds the size of the pieces. */
+  /**
+   * The largest of payload, unpacked results and unpacked features, which bounds the manifest and
+   * the pieces.
+   */
   final long memoryBytes;
 
   private final @Nullable PieceReply[] replies;
@@ -56,7 +59,7 @@ final class BatchTask {
     this.entry = entry;
     memoryBytes =
         Math.max(
-            entry.getRecord().getPayloadBytes(),
+            Math.max(entry.getRecord().getPayloadBytes(), entry.getResultBytes()),
             (long) entry.getEventCount() * featureCount * Double.BYTES);
     holderIds = entry.getRecord().getHolderIdsList();
     replies = new PieceReply[pieceCount];

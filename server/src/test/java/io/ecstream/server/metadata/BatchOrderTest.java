@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ecstream.server.wire.AddHolder;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import java.util.List;
@@ -34,6 +35,18 @@ class BatchOrderTest {
     assertThat(order.findRetainedRecord(record.getId())).isEqualTo(record);
     assertThat(order.getChargedBytes()).isEqualTo(chargedBytes);
     assertThat(new BatchOrder(snapshot.build()).getHolderAdditionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void entryHasTheResultBytesOfItsAcceptedRanges() {
+    MetadataDriver driver = new MetadataDriver();
+    driver.openProducer("producer", 0);
+    ProducerRange range =
+        MetadataDriver.createRange("producer", 1, 0, 0).toBuilder().setResultBytes(100).build();
+
+    driver.commitRanges(range, range);
+
+    assertThat(driver.state.getOrder().getBatch(0).getResultBytes()).isEqualTo(100);
   }
 
   private void appendRecord(String... holderIds) {

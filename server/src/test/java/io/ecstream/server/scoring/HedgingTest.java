@@ -103,6 +103,16 @@ class HedgingTest {
         .isEqualTo(listBatches(dispatch));
   }
 
+  /** Text with a shared prefix packs into a small payload, but may not in a manifest. */
+  @Test
+  void countsTheUnpackedResultsAgainstTheWindow() {
+    for (int batch = 0; batch < 32; batch++) {
+      sink.commitBatch(FIRST_HOLDER).setResultBytes(12 << 20);
+    }
+
+    assertThat(listBatches(sink.awaitDispatch(FIRST_HOLDER, 1))).containsExactly(0L);
+  }
+
   @Test
   void backsOffWhileNoHedgeIsAnswered() {
     dispatchOneBatch();

@@ -9,7 +9,6 @@ import io.ecstream.config.Settings;
 import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
-import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.ReferenceRun;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.core.plan.Plan;
@@ -63,7 +62,6 @@ final class ScriptedPipeline {
 
   final RecordingNetwork network = new RecordingNetwork();
   private final Job job = Job.withDefaults(List.of(new Feature("x", 0, 1)));
-  private final Learner learner = new Learner(job);
   private final Scheduler scheduler = new Scheduler();
   private final PeerMonitor peers = new PeerMonitor(network);
   private final MetadataSnapshot.Builder metadata = MetadataSnapshot.newBuilder();

@@ -182,6 +182,13 @@ final class ExpectedResults {
         () -> "entry " + batch + " is not the import that its response names");
   }
 
+  void verifyRefusedImport(Coefficients coefficients) {
+    double[] values = toArray(coefficients);
+    Invariant.REFUSALS_SAVE_NOTHING.requireCondition(
+        models.stream().noneMatch(model -> Arrays.equals(values, model.getCoefficients())),
+        () -> "a refused import is ordered");
+  }
+
   private static double[] toArray(Coefficients coefficients) {
     return DoubleStream.concat(
             coefficients.getWeightsList().stream().mapToDouble(Double::doubleValue),

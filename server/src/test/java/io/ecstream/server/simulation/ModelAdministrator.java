@@ -1,13 +1,17 @@
 package io.ecstream.server.simulation;
 
 import io.ecstream.config.NodeRole;
+import io.ecstream.config.Settings;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.server.sink.SinkRole;
+import io.ecstream.verify.check.Invariant;
 import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Imports and exports models on either sink, and checks the answers. */
@@ -19,6 +23,7 @@ final class ModelAdministrator implements Administrator {
 
   private final SimulatedCluster cluster;
   private @Nullable ImportModelRequest unansweredImport;
+  private final List<Coefficients> refusedImports = new ArrayList<>();
   private int importCount;
   private boolean isStopped;
 
@@ -58,6 +63,7 @@ final class ModelAdministrator implements Administrator {
       importModel(unansweredImport);
     }
     exportModel();
+    refusedImports.forEach(cluster.history.getExpectedResults()::verifyRefusedImport);
     cluster.scheduler.schedule(cluster.random.nextLong(MAX_CALL_GAP_NANOS), this::makeCalls);
   }
 
@@ -79,6 +85,11 @@ final class ModelAdministrator implements Administrator {
               // The token of a refused import stays refused.
               if (status.getCode() == Status.Code.OUT_OF_RANGE
                   && request.equals(unansweredImport)) {
+                Invariant.CLIENTS_SEE_NO_ERROR.requireCondition(
+                    cluster.config.settings().maxBacklogBytes()
+                        < Settings.DEFAULTS.maxBacklogBytes(),
+                    () -> "an import is refused although no run reaches the default backlog bound");
+                refusedImports.add(request.getCoefficients());
                 unansweredImport = null;
               }
             });
