@@ -97,5 +97,6 @@ Each is a patch in `experiments/planted-bugs`, so production code has no switch 
 | Ignore the backlog bound at the commit | P7 | 32 of 220 |
 | Take over from a failed sink after 2 s | P8 | 12 of 220 |
 
-The 40 seeds are `-Dsimulation.seeds=0..19` of both tests. At first no seed reported the unverified copy
+The 40 seeds are 0 to 19 of the general and the storage faults.
+At first no seed reported the unverified copy
 under P1, because the checker counted a record by its key. It now verifies every stored payload.
