@@ -33,6 +33,11 @@ public final class EventValidator {
             .orElse(0);
   }
 
+  /** Returns a magnitude up to which every value is valid in every feature. */
+  public double getSafeMagnitude() {
+    return safeMagnitude;
+  }
+
   /**
    * Checks the events of one request.
    *

@@ -162,7 +162,7 @@ public final class ChangeRequests {
             JobEntry.newBuilder()
                 .setJobFile(parsed.normalizedFile())
                 .setFeaturesEpoch(keepsNames ? jobs.getFeaturesEpoch(epoch) : epoch + 1)
-                .setAcceptsBoundedValues(BoundedValues.areAcceptedBy(job)));
+                .setSafeMagnitude(BoundedValues.computeSafeMagnitude(job)));
   }
 
   private ChangeModel.Builder createImport(ImportModelRequest request) {

@@ -1,6 +1,7 @@
 package io.ecstream.server.metadata;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.ecstream.server.payload.BoundedValues;
 import io.ecstream.server.wire.JobEntry;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.ProducerRange;
@@ -51,11 +52,15 @@ final class JobTable {
 
   /** Returns whether the source's validation of {@code range} holds for the latest job. */
   boolean isValidationCurrent(ProducerRange range) {
-    if (range.hasValidatedJobEpoch()) {
-      return range.getValidatedJobEpoch() == getLatestEpoch();
-    }
     Map.Entry<Long, JobEntry> latest = entries.lastEntry();
-    return latest == null || latest.getValue().getAcceptsBoundedValues();
+    if (latest == null || range.getValidation().getJobEpoch() == latest.getKey()) {
+      return true;
+    }
+    double maxMagnitude =
+        range.hasValidation()
+            ? range.getValidation().getMaxMagnitude()
+            : BoundedValues.DEFAULT_MAGNITUDE;
+    return maxMagnitude <= latest.getValue().getSafeMagnitude();
   }
 
   /** Adds the job of the next epoch, or returns false and changes nothing if it does not fit. */

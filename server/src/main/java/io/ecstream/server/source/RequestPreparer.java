@@ -17,6 +17,7 @@ import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.payload.BoundedValues;
 import io.ecstream.server.payload.PayloadFormat;
 import io.ecstream.server.wire.ProducerRange;
 
@@ -27,6 +28,8 @@ public final class RequestPreparer {
   private static final int RESULT_BYTES_PER_EVENT = 2 + 8 + 8 + 8;
 
   private static final int MAX_CACHED_VALIDATORS = 64;
+
+  private record ValidEvents(ProducerRange.Builder range, PackedEvents packed) {}
 
   private record ValidatorKey(long featuresEpoch, long latestEpoch) {}
 
@@ -78,16 +81,20 @@ public final class RequestPreparer {
     EventValidator boundedValidator = validators.bounded();
     if (boundedValidator != null) {
       try {
-        return prepareEvents(request, boundedValidator, createRange(request));
+        return createPreparedRequest(request, validateEvents(request, boundedValidator));
       } catch (InvalidEventException _) {
         // The exact validator decides whether the request is invalid or only has large values.
       }
     }
     try {
-      return prepareEvents(
-          request,
-          validators.exact(),
-          createRange(request).setValidatedJobEpoch(key.latestEpoch()));
+      ValidEvents valid = validateEvents(request, validators.exact());
+      valid
+          .range()
+          .getValidationBuilder()
+          .setJobEpoch(key.latestEpoch())
+          .setMaxMagnitude(
+              BoundedValues.findMaxMagnitude(valid.packed(), validators.featureCount()));
+      return createPreparedRequest(request, valid);
     } catch (InvalidEventException exception) {
       return createRejection(
           request, ProduceResponse.Status.STATUS_INVALID, String.valueOf(exception.getMessage()));
@@ -118,8 +125,14 @@ public final class RequestPreparer {
             .build());
   }
 
-  private static PreparedRequest prepareEvents(
-      ProduceRequest request, EventValidator validator, ProducerRange.Builder range) {
+  private static PreparedRequest createPreparedRequest(ProduceRequest request, ValidEvents valid) {
+    return new PreparedRequest(
+        valid.range().build(),
+        PayloadFormat.writePayload(valid.packed(), request.getJobEpoch()),
+        null);
+  }
+
+  private static ValidEvents validateEvents(ProduceRequest request, EventValidator validator) {
     EventColumns events = request.getEvents();
     PackedEvents packed;
     if (request.hasPackedEvents()) {
@@ -137,12 +150,12 @@ public final class RequestPreparer {
       packed = EventPacker.packEvents(events);
     }
 
-    range
-        .setEventCount(Columns.countEvents(events))
-        .setLabelledCount(Columns.countLabelled(events))
-        .setResultBytes(countResultBytes(events));
-    return new PreparedRequest(
-        range.build(), PayloadFormat.writePayload(packed, request.getJobEpoch()), null);
+    ProducerRange.Builder range =
+        createRange(request)
+            .setEventCount(Columns.countEvents(events))
+            .setLabelledCount(Columns.countLabelled(events))
+            .setResultBytes(countResultBytes(events));
+    return new ValidEvents(range, packed);
   }
 
   private static int countResultBytes(EventColumns events) {

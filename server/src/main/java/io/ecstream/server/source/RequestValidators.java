@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Validates requests that have the feature columns of one job, for scoring by the latest job.
  *
- * @param bounded accepts only {@link BoundedValues}; null unless the latest job accepts them all
+ * @param bounded accepts only values below {@link BoundedValues#DEFAULT_MAGNITUDE}; null unless the
+ *     latest job accepts them all
  * @param exact accepts exactly the values that the latest job accepts
  */
-record RequestValidators(@Nullable EventValidator bounded, EventValidator exact) {
+record RequestValidators(int featureCount, @Nullable EventValidator bounded, EventValidator exact) {
   static RequestValidators create(JobCatalog jobs, long featuresEpoch, long latestEpoch) {
     Job requestJob = jobs.getLearner(featuresEpoch).getJob();
     Job latestJob = jobs.getLearner(latestEpoch).getJob();
@@ -34,7 +35,10 @@ record RequestValidators(@Nullable EventValidator bounded, EventValidator exact)
       }
     }
     return new RequestValidators(
-        BoundedValues.areAcceptedBy(latestJob) ? new EventValidator(bounded.build()) : null,
+        requestJob.getFeatureCount(),
+        BoundedValues.computeSafeMagnitude(latestJob) >= BoundedValues.DEFAULT_MAGNITUDE
+            ? new EventValidator(bounded.build())
+            : null,
         new EventValidator(exact.build()));
   }
 }

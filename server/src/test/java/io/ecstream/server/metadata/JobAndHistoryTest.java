@@ -25,8 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class JobAndHistoryTest {
-  private static final JobEntry BOUNDED_JOB =
-      JobEntry.newBuilder().setAcceptsBoundedValues(true).build();
+  private static final JobEntry BOUNDED_JOB = JobEntry.newBuilder().setSafeMagnitude(1e300).build();
 
   private final MetadataDriver driver = new MetadataDriver();
   private long nextToken = 1;
@@ -51,20 +50,19 @@ class JobAndHistoryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "true, , STATUS_COMMITTED",
-    "true, 0, STATUS_REFUSED",
-    "false, , STATUS_REFUSED",
-    "false, 1, STATUS_COMMITTED"
+    "1e160, , STATUS_COMMITTED",
+    "1e150, , STATUS_REFUSED",
+    "1e200, 0, STATUS_COMMITTED",
+    "1e199, 0, STATUS_REFUSED",
+    "1e199, 1, STATUS_COMMITTED"
   })
   void ordersOnlyRangesThatAreValidUnderTheLatestJob(
-      boolean acceptsBoundedValues,
-      @Nullable Long validatedEpoch,
-      ProduceResponse.Status expected) {
+      double safeMagnitude, @Nullable Long validatedEpoch, ProduceResponse.Status expected) {
     driver.openProducer("p", 0);
-    updateJob(JobEntry.newBuilder().setAcceptsBoundedValues(acceptsBoundedValues).build());
+    updateJob(JobEntry.newBuilder().setSafeMagnitude(safeMagnitude).build());
     ProducerRange.Builder range = createRange("p", 1, 0, 0).toBuilder();
     if (validatedEpoch != null) {
-      range.setValidatedJobEpoch(validatedEpoch);
+      range.getValidationBuilder().setJobEpoch(validatedEpoch).setMaxMagnitude(1e200);
     }
     assertThat(driver.commitRanges(range.build()).getStatus()).isEqualTo(expected);
   }
