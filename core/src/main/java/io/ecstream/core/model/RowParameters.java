@@ -2,6 +2,7 @@ package io.ecstream.core.model;
 
 import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.List;
  * The part of a job that standardizing rows and computing their gradient need. Little-endian:
  *
  * <pre>
- * int8      ordinal of the loss
+ * int8      1 for the squared loss, 0 for the logistic
  * float64   gradient_clip
  * float64[] offset and scale of each feature
  * </pre>
@@ -21,7 +22,7 @@ public final class RowParameters {
   /** Returns a learner that standardizes and computes gradients like that of the encoded job. */
   public static Learner createLearner(ByteBuffer parameters) {
     ByteBuffer source = LittleEndian.viewBytes(parameters);
-    Loss loss = Loss.values()[source.get()];
+    Loss loss = source.get() == 1 ? Loss.SQUARED : Loss.LOGISTIC;
     OptimizerSettings optimizer =
         new OptimizerSettings(OptimizerSettings.Type.SGD, 0, 0, 0, source.getDouble());
     List<Feature> features = new ArrayList<>();
@@ -33,12 +34,12 @@ public final class RowParameters {
         new Job(features, Collections.nCopies(features.size(), 0.0), 0, loss, optimizer, 1));
   }
 
-  // The encoding is never stored, and nodes connect only within one protocol version.
-  @SuppressWarnings("EnumOrdinal")
   static byte[] encodeJob(Job job) {
-    ByteBuffer target =
-        LittleEndian.allocateBytes(1 + (1 + 2 * job.getFeatureCount()) * Double.BYTES);
-    target.put((byte) job.loss().ordinal()).putDouble(job.optimizer().gradientClip());
+    ByteBuffer target = ByteBuffer.allocate(1 + (1 + 2 * job.getFeatureCount()) * Double.BYTES);
+    target.order(ByteOrder.LITTLE_ENDIAN);
+    target
+        .put((byte) (job.loss() == Loss.SQUARED ? 1 : 0))
+        .putDouble(job.optimizer().gradientClip());
     job.features()
         .forEach(feature -> target.putDouble(feature.offset()).putDouble(feature.scale()));
     return target.array();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import io.ecstream.core.model.OptimizerSettings.Type;
 import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -21,7 +20,7 @@ class ModelConverterTest {
 
   @ParameterizedTest
   @EnumSource
-  void anUnchangedJobChangesOnlyTheVersion(Type type) {
+  void anUnchangedJobChangesOnlyTheVersion(OptimizerSettings.Type type) {
     ReferenceRun run = trainRun(createJob(type, 0.1, X, Y));
     Model before = run.getModel();
     run.updateJob(createJob(type, 0.1, X, Y));
@@ -30,7 +29,7 @@ class ModelConverterTest {
 
   @ParameterizedTest
   @EnumSource
-  void rescalingReorderingAndAppendingKeepThePredictions(Type type) {
+  void rescalingReorderingAndAppendingKeepThePredictions(OptimizerSettings.Type type) {
     ReferenceRun run = trainRun(createJob(type, 0.1, X, Y));
     double expected = processRow(run, Double.NaN, 1, 2.5, -2);
     run.updateJob(
@@ -41,17 +40,17 @@ class ModelConverterTest {
 
   @Test
   void aRemovedFeatureCountsAsMissing() {
-    ReferenceRun run = trainRun(createJob(Type.SGD, 0.1, X, Y));
+    ReferenceRun run = trainRun(createJob(OptimizerSettings.Type.SGD, 0.1, X, Y));
     double expected = processRow(run, Double.NaN, 1, Double.NaN, -2);
-    run.updateJob(createJob(Type.SGD, 0.1, Y));
+    run.updateJob(createJob(OptimizerSettings.Type.SGD, 0.1, Y));
     assertThat(processRow(run, Double.NaN, 1, -2)).isEqualTo(expected);
   }
 
   @ParameterizedTest
   @EnumSource
-  void ftrlContinuesFromTheConvertedWeights(Type sourceType) {
+  void ftrlContinuesFromTheConvertedWeights(OptimizerSettings.Type sourceType) {
     ReferenceRun run = trainRun(createJob(sourceType, 0.1, X, Y));
-    run.updateJob(createJob(Type.FTRL, 0.7, new Feature("x", 5, 9), Y));
+    run.updateJob(createJob(OptimizerSettings.Type.FTRL, 0.7, new Feature("x", 5, 9), Y));
     double[] expected = run.getModel().getCoefficients();
     processRow(run, 1, 0, 1, 1);
     assertThat(run.getModel().getCoefficients()).containsExactly(expected, within(1e-13));
@@ -59,9 +58,11 @@ class ModelConverterTest {
 
   @Test
   void sumsOfSquaresFollowTheScaleAndTheOptimizer() {
-    ReferenceRun run = trainRun(createJob(Type.FTRL, 0.1, X, Y));
+    ReferenceRun run = trainRun(createJob(OptimizerSettings.Type.FTRL, 0.1, X, Y));
     double[] state = run.getModel().getOptimizerState();
-    run.updateJob(createJob(Type.ADAGRAD, 0.2, new Feature("x", 1, 4), new Feature("z", 0, 1)));
+    run.updateJob(
+        createJob(
+            OptimizerSettings.Type.ADAGRAD, 0.2, new Feature("x", 1, 4), new Feature("z", 0, 1)));
     assertThat(run.getModel().getOptimizerState()).containsExactly(state[3] / 4, 0, state[5]);
   }
 
@@ -69,11 +70,15 @@ class ModelConverterTest {
   void extremeScalingsLeaveEveryValueFinite() {
     double[] extremes = {Double.MIN_VALUE, 1e-200, 1, -1e200, Double.MAX_VALUE, -Double.MAX_VALUE};
     SplittableRandom random = new SplittableRandom(1);
-    ReferenceRun run = trainRun(createJob(Type.SGD, 0.1, X, Y));
+    ReferenceRun run = trainRun(createJob(OptimizerSettings.Type.SGD, 0.1, X, Y));
     for (int round = 0; round < 2000; round++) {
       Feature x = new Feature("x", extremes[random.nextInt(6)], extremes[random.nextInt(6)]);
       run.updateJob(
-          createJob(Type.values()[random.nextInt(3)], random.nextBoolean() ? 1e-20 : 1e20, x, Y));
+          createJob(
+              List.of(OptimizerSettings.Type.values()).get(random.nextInt(3)),
+              random.nextBoolean() ? 1e-20 : 1e20,
+              x,
+              Y));
       assertThat(processRow(run, round % 2, 1, x.offset() == 1 ? 1 + x.scale() : x.offset(), 1))
           .isBetween(0.0, 1.0);
       assertThat(Arrays.stream(run.getModel().getCoefficients())).allMatch(Double::isFinite);
@@ -83,7 +88,7 @@ class ModelConverterTest {
 
   @Test
   void refusesAnFtrlStateThatWouldUndoAnEditedWeight() {
-    ReferenceRun run = trainRun(createJob(Type.FTRL, 0.1, X, Y));
+    ReferenceRun run = trainRun(createJob(OptimizerSettings.Type.FTRL, 0.1, X, Y));
     Model model = run.getModel();
     assertThat(
             run.getLearner()
@@ -96,8 +101,9 @@ class ModelConverterTest {
         .hasMessageContaining("remove the state");
   }
 
-  private static Job createJob(Type type, double learningRate, Feature... features) {
-    double penalty = type == Type.FTRL ? 0.01 : 0;
+  private static Job createJob(
+      OptimizerSettings.Type type, double learningRate, Feature... features) {
+    double penalty = type == OptimizerSettings.Type.FTRL ? 0.01 : 0;
     return new Job(
         List.of(features),
         Collections.nCopies(features.length, 0.0),
