@@ -100,7 +100,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
 
   @Override
   public void onError(Throwable cause) {
-    // The cancel handler has closed the response stream; accepted requests still commit.
+    // The cancel handler has closed the response stream; accepted requests may still commit.
   }
 
   @Override

@@ -69,6 +69,14 @@ final class FloodThrottle {
 
   private boolean tryReleaseRequest(String producerId, long endOffset, long nowNanos) {
     ProducerQueue queue = Objects.requireNonNull(queuesByProducer.get(producerId));
+    // A producer that has failed over resends these, so they would fill the window with duplicates.
+    while (!queue.requests().isEmpty() && queue.requests().element().request().call().isClosed()) {
+      shares.removeRequest(queue.requests().remove().request());
+    }
+    if (queue.requests().isEmpty()) {
+      queuesByProducer.remove(producerId);
+      return false;
+    }
     if (shares.isFlooding(producerId)
         && !window.hasCapacity(endOffset, nowNanos)
         && nowNanos - queue.lastReleaseNanos() < THROTTLE_TIMEOUT_NANOS) {

@@ -62,8 +62,18 @@ final class ProducerShares {
     share.lastCommitNanos = nowNanos;
   }
 
-  /** Counts a request that this source has accepted, or with negative amounts, answered. */
-  void addUncommitted(String producerId, long eventCount, long byteCount) {
+  /** Counts a request that this source has accepted, until {@link #removeRequest}. */
+  void addRequest(PendingRequest request) {
+    ProducerRange range = request.range();
+    addUncommitted(range.getProducerId(), range.getEventCount(), request.chargedBytes());
+  }
+
+  void removeRequest(PendingRequest request) {
+    ProducerRange range = request.range();
+    addUncommitted(range.getProducerId(), -range.getEventCount(), -request.chargedBytes());
+  }
+
+  private void addUncommitted(String producerId, long eventCount, long byteCount) {
     Share share = getShare(producerId);
     share.uncommittedEventCount += eventCount;
     share.uncommittedBytes += byteCount;

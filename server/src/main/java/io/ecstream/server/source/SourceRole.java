@@ -143,10 +143,10 @@ public final class SourceRole implements Role {
       call.refuseRequest(range, refusalReason.get());
       return;
     }
-    shares.addUncommitted(range.getProducerId(), range.getEventCount(), chargedBytes);
-    throttle.addRequest(
-        new PendingRequest(call, range, chargedBytes, environment.getNanoTime()),
-        request.payload());
+    PendingRequest pending =
+        new PendingRequest(call, range, chargedBytes, environment.getNanoTime());
+    shares.addRequest(pending);
+    throttle.addRequest(pending, request.payload());
   }
 
   @Override
@@ -252,8 +252,7 @@ public final class SourceRole implements Role {
   }
 
   private void releaseRequest(PendingRequest request) {
-    ProducerRange range = request.range();
-    shares.addUncommitted(range.getProducerId(), -range.getEventCount(), -request.chargedBytes());
+    shares.removeRequest(request);
     throttle.recordAnswer(request, replica.getState().getOrder());
   }
 

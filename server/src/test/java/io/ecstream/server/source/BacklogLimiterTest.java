@@ -50,7 +50,10 @@ class BacklogLimiterTest {
 
   @Test
   void reservesUncommittedBytesForAQuietProducer() {
-    shares.addUncommitted("flood", 150_000, 150_000);
+    ProducerRange range = ProducerRange.newBuilder().setProducerId("flood").build();
+    shares.addRequest(
+        new PendingRequest(
+            new ProduceCall(new FloodThrottleTest.DiscardingStream()), range, 150_000, 0));
 
     assertThat(findRefusalReason("flood", 10_000))
         .hasValueSatisfying(reason -> assertThat(reason).contains("overloaded"));
