@@ -24,6 +24,7 @@ final class FloodWindow {
   private double localEventsPerNano;
   private long scoredOffset;
   private long localUncommittedCount;
+  private long localAnsweredCount;
   private long lastPollNanos;
   private long lastProgressNanos;
   private @Nullable Sample sample;
@@ -46,7 +47,7 @@ final class FloodWindow {
   /** Here and below, {@code endOffset} is the offset after the last committed event. */
   void recordAnswer(PendingRequest request, long endOffset) {
     localUncommittedCount -= request.range().getEventCount();
-    localEventsPerNano += request.range().getEventCount() / RATE_TIME_CONSTANT_NANOS;
+    localAnsweredCount += request.range().getEventCount();
     if (sample != null && sample.request().equals(request)) {
       sample = new Sample(request, sample.releaseNanos(), OptionalLong.of(endOffset));
     }
@@ -56,17 +57,22 @@ final class FloodWindow {
     // The first offset after a start covers the cluster's whole history.
     long scoredCount = scoredOffset == 0 ? 0 : newScoredOffset - scoredOffset;
     scoredOffset = newScoredOffset;
-    double decayFactor =
-        StrictMath.exp((double) (lastPollNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
-    scoredEventsPerNano =
-        scoredEventsPerNano * decayFactor + (double) scoredCount / RATE_TIME_CONSTANT_NANOS;
-    localEventsPerNano *= decayFactor;
+    // A probe lowers the rates, but not what the cluster can score.
+    if (!target.isProbing()) {
+      double decayFactor =
+          StrictMath.exp((double) (lastPollNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
+      scoredEventsPerNano =
+          scoredEventsPerNano * decayFactor + (double) scoredCount / RATE_TIME_CONSTANT_NANOS;
+      localEventsPerNano =
+          localEventsPerNano * decayFactor + (double) localAnsweredCount / RATE_TIME_CONSTANT_NANOS;
+    }
+    localAnsweredCount = 0;
     lastPollNanos = nowNanos;
     if (scoredCount > 0 || scoredOffset == endOffset) {
       lastProgressNanos = nowNanos;
     }
     if (sample != null && scoredOffset >= sample.endOffset().orElse(Long.MAX_VALUE)) {
-      target.recordLatency(nowNanos - sample.releaseNanos(), nowNanos);
+      target.recordResults(sample.releaseNanos(), nowNanos);
       sample = null;
     }
   }
@@ -77,7 +83,7 @@ final class FloodWindow {
     double unscoredCount =
         (double) (endOffset - scoredOffset)
             + (double) localUncommittedCount * Math.clamp(rateRatio, 1, sourceCount);
-    double eventLimit = scoredEventsPerNano * (double) target.getTargetNanos(nowNanos);
+    double eventLimit = scoredEventsPerNano * (double) target.getTargetNanos();
     return unscoredCount < Math.max(minEventCount, eventLimit)
         || nowNanos - lastProgressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
   }
