@@ -1,5 +1,6 @@
 package io.ecstream.cli.run;
 
+import io.ecstream.cli.csv.BlockPipeline;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, PrintWriter errors) {
   private static final int TARGET_BLOCK_VALUES = 80_000;
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record TimedEvents(EventColumns events, double[] epochSeconds) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Block(TimedEvents input, ByteBuffer standardizedRows, long[] eventHashes) {}
+
   /**
    * Adds each event to {@code labels}, and writes the results of the first job to {@code writer}.
    */
@@ -34,16 +41,16 @@ record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, Pri
     ScalingCheck scalingCheck = new ScalingCheck(description, errors);
     List<DelayedLabelRun> runs = jobs.stream().map(job -> new DelayedLabelRun(job, delay)).toList();
     try (EventCsvReader reader = EventCsvReader.open(file, csvOptions, description);
-        ProgressReporter progress = new ProgressReporter(errors, "events scored")) {
-      for (EventColumns next = reader.readEvents(); next != null; next = reader.readEvents()) {
-        EventColumns events = next;
+        BlockPipeline<Block> blocks = new BlockPipeline<>(() -> readEvents(reader), input -> prepareBlock(input, learner));
+ ProgressReporter progress = new ProgressReporter(errors, "events scored")) {
+      for (Block next = blocks.takeBlock(); next != null; next = blocks.takeBlock()) {
+        Block block = next;
+        EventColumns events = block.input().events();
         scalingCheck.addEvents(events);
-        labels.addEvents(events);
-        ByteBuffer rows = ByteBuffer.wrap(events.getFeatures().toByteArray());
-        learner.standardizeRows(rows);
+        labels.addEvents(events, block.eventHashes());
         List<List<ResultBatch>> results =
             runs.parallelStream()
-                .map(run -> run.processEvents(events, rows, reader.getEpochSeconds()))
+                .map(run -> run.processEvents(events, block.standardizedRows(), block.input().epochSeconds()))
                 .toList();
         if (writer != null) {
           writeResults(writer, events, results.getFirst());
@@ -53,6 +60,17 @@ record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, Pri
     }
     scalingCheck.finishCheck();
     return runs.stream().map(DelayedLabelRun::finishRun).toList();
+  }
+
+  private static @Nullable TimedEvents readEvents(EventCsvReader reader) throws InterruptedException {
+    EventColumns events = reader.readEvents();
+    return events == null ? null : new TimedEvents(events, reader.getEpochSeconds());
+  }
+
+  private static Block prepareBlock(TimedEvents input, Learner learner) {
+    ByteBuffer rows = ByteBuffer.wrap(input.events().getFeatures().toByteArray());
+    learner.standardizeRows(rows);
+    return new Block(input, rows, LabelCollector.hashEvents(input.events()));
   }
 
   /** Makes the reader return blocks of whole micro-batches. */

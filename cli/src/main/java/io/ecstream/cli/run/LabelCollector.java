@@ -59,18 +59,27 @@ final class LabelCollector {
     this.usesServedPredictions = usesServedPredictions;
   }
 
-  void addEvents(EventColumns events) {
+  /** Returns a hash of each event without its label. */
+ static long[] hashEvents(EventColumns events) {
     EventView view = new EventView(events);
     byte[] features = events.getFeatures().toByteArray();
     int rowCount = Columns.countEvents(events);
     int rowBytes = features.length / rowCount;
-    for (int row = 0; row < rowCount; row++) {
+    long[] hashes = new long[rowCount];
+ for (int row = 0; row < rowCount; row++) {
       // The features distinguish unrelated events that share an id.
       byte[] key =
           (view.getStream(row) + "\n" + view.formatId(row)).getBytes(StandardCharsets.UTF_8);
-      eventHashes.add(
-          HASH.hashBytes(key).asLong()
-              + HASH.hashBytes(features, row * rowBytes, rowBytes).asLong());
+      hashes[row] = HASH.hashBytes(key).asLong() + HASH.hashBytes(features, row * rowBytes, rowBytes).asLong();
+    }
+    return hashes;
+  }
+
+  /** {@code hashes} are those of {@link #hashEvents}. */
+  void addEvents(EventColumns events, long[] hashes) {
+    EventView view = new EventView(events);
+    for (int row = 0; row < hashes.length; row++) {
+      eventHashes.add(hashes[row]);
       if (!Double.isNaN(view.getLabel(row))) {
         labelledEvents.set(eventCount);
         values.add(view.getLabel(row));
