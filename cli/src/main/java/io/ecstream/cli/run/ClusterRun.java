@@ -34,7 +34,8 @@ record ClusterRun(ClusterSpec clusterSpec, CsvOptions csvOptions, PrintWriter er
       temporary.discardLogs();
       ClusterConfig config = temporary.getCluster().getConfig();
       CsvSender sender = new CsvSender(config, csvOptions, Double.POSITIVE_INFINITY, errors);
-      sender.setEventListener(events -> labels.addEvents(events, LabelCollector.hashEvents(events)));
+      sender.setEventListener(
+          events -> labels.addEvents(events, LabelCollector.hashEvents(events)));
       FutureTask<Long> eventCount = new FutureTask<>(() -> sender.sendFile(file, null));
       Thread.ofPlatform().daemon().name("csv-sender").start(eventCount);
       double[] predictions = consumeResults(config, eventCount, writer);

@@ -1,7 +1,7 @@
 package io.ecstream.cli.run;
 
-import io.ecstream.cli.csv.BlockPipeline;
 import io.ecstream.cli.ProgressReporter;
+import io.ecstream.cli.csv.BlockPipeline;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.ResultCsvWriter;
@@ -41,8 +41,9 @@ record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, Pri
     ScalingCheck scalingCheck = new ScalingCheck(description, errors);
     List<DelayedLabelRun> runs = jobs.stream().map(job -> new DelayedLabelRun(job, delay)).toList();
     try (EventCsvReader reader = EventCsvReader.open(file, csvOptions, description);
-        BlockPipeline<Block> blocks = new BlockPipeline<>(() -> readEvents(reader), input -> prepareBlock(input, learner));
- ProgressReporter progress = new ProgressReporter(errors, "events scored")) {
+        BlockPipeline<Block> blocks =
+            new BlockPipeline<>(() -> readEvents(reader), input -> prepareBlock(input, learner));
+        ProgressReporter progress = new ProgressReporter(errors, "events scored")) {
       for (Block next = blocks.takeBlock(); next != null; next = blocks.takeBlock()) {
         Block block = next;
         EventColumns events = block.input().events();
@@ -50,7 +51,10 @@ record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, Pri
         labels.addEvents(events, block.eventHashes());
         List<List<ResultBatch>> results =
             runs.parallelStream()
-                .map(run -> run.processEvents(events, block.standardizedRows(), block.input().epochSeconds()))
+                .map(
+                    run ->
+                        run.processEvents(
+                            events, block.standardizedRows(), block.input().epochSeconds()))
                 .toList();
         if (writer != null) {
           writeResults(writer, events, results.getFirst());
@@ -62,7 +66,8 @@ record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, Pri
     return runs.stream().map(DelayedLabelRun::finishRun).toList();
   }
 
-  private static @Nullable TimedEvents readEvents(EventCsvReader reader) throws InterruptedException {
+  private static @Nullable TimedEvents readEvents(EventCsvReader reader)
+      throws InterruptedException {
     EventColumns events = reader.readEvents();
     return events == null ? null : new TimedEvents(events, reader.getEpochSeconds());
   }

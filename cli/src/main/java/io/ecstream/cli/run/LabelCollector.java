@@ -60,17 +60,19 @@ final class LabelCollector {
   }
 
   /** Returns a hash of each event without its label. */
- static long[] hashEvents(EventColumns events) {
+  static long[] hashEvents(EventColumns events) {
     EventView view = new EventView(events);
     byte[] features = events.getFeatures().toByteArray();
     int rowCount = Columns.countEvents(events);
     int rowBytes = features.length / rowCount;
     long[] hashes = new long[rowCount];
- for (int row = 0; row < rowCount; row++) {
+    for (int row = 0; row < rowCount; row++) {
       // The features distinguish unrelated events that share an id.
       byte[] key =
           (view.getStream(row) + "\n" + view.formatId(row)).getBytes(StandardCharsets.UTF_8);
-      hashes[row] = HASH.hashBytes(key).asLong() + HASH.hashBytes(features, row * rowBytes, rowBytes).asLong();
+      hashes[row] =
+          HASH.hashBytes(key).asLong()
+              + HASH.hashBytes(features, row * rowBytes, rowBytes).asLong();
     }
     return hashes;
   }
