@@ -27,7 +27,13 @@ bound several changes, but only to a range, and would enlarge the cursor of ever
 
 RFC 4180 allows it, but its bytes equal those of a partly written line. Waiting for the file to grow
 misses a slow writer and a copy. Withholding the line with exit code 0 silently drops the last event of
-a complete file. So `produce` withholds it and exits 1: a committed cut value cannot be undone.
+a complete file. The first version therefore always withheld it and exited 1, which refused files that
+editors and spreadsheets save, and that 0.2.0 accepted.
+
+Now the line is sent if a pipe has ended, or if the file has been unchanged for 2 s and /proc shows no
+descriptor open for writing, which covers the slow writer. What remains is a copy that was cut, or a
+writer that died, within the last value. The cursor's hash then makes the next run on the complete file
+fail and name that event, so nothing is duplicated.
 
 ## Output
 
