@@ -1,15 +1,16 @@
-"""Times the client on generated events: measure_throughput.py CLUSTER_YAML [EVENT_COUNT].
+"""Times the client: measure_throughput.py CLUSTER_YAML [EVENT_COUNT [freight|gaussian]].
 
 The events train the cluster's model, so use a fresh scratch cluster.
 """
 
-import sys
+import argparse
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import numpy as np
 import pandas as pd
+from numpy.typing import NDArray
 
 from ecstream import ClientConfig, Events, Producer, Subscriber
 
@@ -21,10 +22,31 @@ def report_rate(description: str, event_count: int) -> Iterator[None]:
     print(f"{description}: {event_count / (time.perf_counter() - start):,.0f} events/s")
 
 
-def measure_throughput(config: ClientConfig, event_count: int) -> None:
+def generate_features(data: str, event_count: int, feature_count: int) -> NDArray[np.float64]:
+    """Returns full-precision values, or for `freight` also timestamps, decimals and flags."""
+    generator = np.random.default_rng(0)
+    features = generator.normal(size=(feature_count, event_count))
+    if data == "freight":
+        for index, column in enumerate(features):
+            match index % 10:
+                case 0:
+                    column[:] = np.round(1.79e9 + 1e5 * column)
+                case 1 | 4 | 7:
+                    column[:] = column > 0.8
+                case 5:
+                    column[:] = np.exp(0.5 * column)
+                case 9:
+                    column[:] = np.round(5 * column, 1 + index // 10 % 4)
+                    column[generator.random(event_count) < 0.3] = np.nan
+                case _:
+                    column[:] = np.round(np.exp(3 + 1.2 * column), index % 4)
+    return np.ascontiguousarray(features.T)
+
+
+def measure_throughput(config: ClientConfig, event_count: int, data: str) -> None:
     with Producer(config, "throughput") as producer, Subscriber(config) as subscriber:
         generator = np.random.default_rng()
-        features = generator.normal(size=(event_count, len(producer.feature_names)))
+        features = generate_features(data, event_count, len(producer.feature_names))
         streams = [f"stream-{index}" for index in generator.zipf(1.2, event_count) % 10_000]
         event_ids = np.arange(event_count)
         labels = generator.choice([0, 1, np.nan], event_count, p=[0.01, 0.01, 0.98])
@@ -44,6 +66,11 @@ def measure_throughput(config: ClientConfig, event_count: int) -> None:
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cluster_yaml")
+    parser.add_argument("event_count", nargs="?", type=int, default=2_000_000)
+    parser.add_argument("data", nargs="?", choices=["freight", "gaussian"], default="freight")
+    arguments = parser.parse_args()
     measure_throughput(
-        ClientConfig.read_file(sys.argv[1]), int(sys.argv[2]) if len(sys.argv) > 2 else 2_000_000
+        ClientConfig.read_file(arguments.cluster_yaml), arguments.event_count, arguments.data
     )

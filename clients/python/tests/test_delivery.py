@@ -60,11 +60,51 @@ def test_frames_and_arrays_arrive_in_order(cluster: LocalCluster, subscriber: Su
         assert producer.send(frame.iloc[:0]) == 0
         with pytest.raises(InvalidEventError):
             producer.send(frame.assign(label=2))
+        with pytest.raises(TypeError, match=r"found dict\. Pass pandas\.DataFrame\(events\)"):
+            producer.send({"stream": ["a"]})  # type: ignore[arg-type]
         assert producer.send(frame.iloc[:1_234]) == 1_234
         events = Events(tail["stream"], tail["event_id"], tail[FEATURE_NAMES], tail["label"])
         assert producer.send(events) == 5_000
 
     assert_delivered_once(subscriber, frame)
+
+
+@pytest.mark.parametrize("row_count", [30, 20_100], ids=["plain", "packed"])
+def test_text_ids_and_served_predictions_return(
+    cluster: LocalCluster, subscriber: Subscriber, row_count: int
+) -> None:
+    frame = generate_frame(row_count, seed=5)
+    frame["event_id"] = [f"Sendung-ö{row}" if row % 3 else row for row in range(row_count)]
+    frame["served_prediction"] = frame["label"] * np.linspace(0, 1, row_count)
+    with Producer(cluster.read_config(), f"text-{row_count}") as producer:
+        producer.send(frame)
+
+    results = subscriber.poll(TIMEOUT_SECONDS, min_count=row_count)
+    subscriber.commit(results.next_offset)
+    assert results.event_ids.tolist() == frame["event_id"].tolist()
+    np.testing.assert_array_equal(results.served_predictions, frame["served_prediction"])
+
+
+def test_producer_ids_are_listed_and_deleted(cluster: LocalCluster) -> None:
+    config = cluster.read_config()
+    for producer_id in ("scanner-b", "scanner-a"):
+        Producer(config, producer_id).close()
+    with AdminClient(cluster.read_config("admin")) as admin:
+        first, second = admin.list_producers("scanner-")
+        assert (first, second.producer_id) == (
+            ("scanner-a", "existing", first.epoch, 0, 0),
+            "scanner-b",
+        )
+
+        Producer(config, "scanner-b").close()
+        with pytest.raises(ClientError, match="'scanner-b' changed since its description"):
+            admin.delete_producer(second)
+        admin.delete_producer(first)
+        admin.delete_producer(admin.describe_producer("scanner-b"), allow_reuse=True)
+
+        assert admin.list_producers("scanner-") == []
+        assert admin.describe_producer("scanner-a").state == "deleted"
+        assert admin.describe_producer("scanner-b").state == "unused"
 
 
 def test_a_successor_resumes_and_fences(cluster: LocalCluster, subscriber: Subscriber) -> None:

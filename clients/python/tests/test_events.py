@@ -22,7 +22,7 @@ def test_frame_columns_are_matched_by_name_and_encoded_by_row() -> None:
     events.encode_rows(1, 2, columns)
 
     assert (columns.stream_lengths, columns.stream_names.decode()) == (b"\2\0", "ö")
-    np.testing.assert_array_equal(np.frombuffer(columns.features), [np.nan, 2])
+    np.testing.assert_array_equal(np.frombuffer(events.view_features(1, 2)), [np.nan, 2])
     assert np.frombuffer(columns.labels).tolist() == [0]
     assert columns.sample_weights == b""
 
@@ -42,6 +42,12 @@ def test_large_values_are_checked_against_their_own_feature() -> None:
         ({"stream": ["a", "b" * 1025]}, "stream is 1025"),
         ({"stream": ["a", None]}, "every stream must be a str"),
         ({"event_id": [1.5, 2]}, "event_ids must be .* int64"),
+        ({"event_id": ["a", None]}, "event 1: event_id is (nan|None), expected an int64 or"),
+        ({"event_id": ["a", ""]}, "event 1: event_id is '', expected"),
+        ({"event_id": ["a", 2**63]}, "event 1: event_id is 9223372036854775808"),
+        ({"event_id": ["a", "b" * 1023]}, "event 1 .*stream plus event_id is 1025"),
+        ({"event_id": ["a", "b"], "label": [0, 2]}, r"event_id b\): label is 2"),
+        ({"served_prediction": [None, 1.5]}, "event 1 .*served_prediction is 1.5"),
     ],
 )
 def test_invalid_input_is_named(overrides: dict[str, object], message: str) -> None:
@@ -56,3 +62,14 @@ def test_shapes_must_agree() -> None:
         Events("s", [1, 2], np.zeros((2, 2)), labels=[1])
     with pytest.raises(InvalidEventError, match="3 columns, expected 2"):
         Events("s", [1, 2], np.zeros((2, 3))).validate_values(JOB)
+
+
+def test_a_feature_named_served_prediction_is_only_a_feature() -> None:
+    frame = pd.DataFrame({**COLUMNS, "served_prediction": [5.0, 6.0]})
+    columns = EventColumns()
+
+    events = Events.convert_frame(frame, ["served_prediction"])
+    events.encode_rows(0, 2, columns)
+
+    assert np.frombuffer(events.view_features(0, 2)).tolist() == [5, 6]
+    assert columns.served_predictions == b""

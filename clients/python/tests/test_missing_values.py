@@ -34,6 +34,7 @@ COLUMNS: dict[str, Any] = {
 def encode_events(events: Events) -> EventColumns:
     columns = EventColumns()
     events.encode_rows(0, len(events), columns)
+    columns.features = bytes(events.view_features(0, len(events)))
     return columns
 
 

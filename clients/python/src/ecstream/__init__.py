@@ -1,6 +1,6 @@
 """Client of ecstream: events in, predictions out, exactly once."""
 
-from ecstream.admin import AdminClient, Model, Subscription
+from ecstream.admin import AdminClient, Model, ProducerDescription, Subscription
 from ecstream.config import ClientConfig, TlsFiles
 from ecstream.errors import (
     ClientError,
@@ -24,6 +24,7 @@ __all__ = [
     "Model",
     "OffsetReleasedError",
     "Producer",
+    "ProducerDescription",
     "ProducerFencedError",
     "Results",
     "Subscriber",

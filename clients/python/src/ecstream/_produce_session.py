@@ -6,9 +6,10 @@ from collections import deque
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from ecstream._bundles import RequestFactory
 from ecstream._nodes import Nodes
 from ecstream._source_selector import SourceSelector
-from ecstream._source_stream import RequestFactory, SourceStream
+from ecstream._source_stream import SourceStream
 from ecstream._streaming import TICK_SECONDS, Clock
 from ecstream.errors import ClientError, ProducerFencedError, UnknownOutcomeError
 from ecstream.v1.ecstream_pb2 import OpenProducerResponse, ProduceResponse
@@ -70,7 +71,7 @@ class ProduceSession:
             self._fail_over_if_needed()
             self._send_requests()
             previous_sequence = self.committed_sequence
-            for response in self._stream.reader.take_responses(TICK_SECONDS):
+            for response in self._stream.take_responses(TICK_SECONDS):
                 self._handle_response(response)
             self._clock.advance_time()
             now = time.monotonic()

@@ -1,8 +1,9 @@
 """A Produce call to one source."""
 
 import queue
-from collections.abc import Callable
+from collections.abc import Iterator
 
+from ecstream._bundles import RequestFactory, bundle_requests
 from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status
 from ecstream._streaming import (
     CONNECTION_TIMEOUT_SECONDS,
@@ -10,9 +11,7 @@ from ecstream._streaming import (
     Clock,
     ResponseReader,
 )
-from ecstream.v1.ecstream_pb2 import ProduceRequest, ProduceResponse
-
-RequestFactory = Callable[[], ProduceRequest]
+from ecstream.v1.ecstream_pb2 import ProduceResponse
 
 
 class SourceStream:
@@ -58,6 +57,12 @@ class SourceStream:
         """Queues a request, which gRPC's thread builds when the connection can take it."""
         self._requests.put(create_request)
 
+    def take_responses(self, timeout_seconds: float) -> Iterator[ProduceResponse]:
+        """Waits up to `timeout_seconds` for a response, and yields all that have arrived."""
+        for response in self.reader.take_responses(timeout_seconds):
+            yield response
+            yield from response.bundled_responses
+
     def repair_call(self) -> bool:
         """Reopens a call that has ended or is long silent, and returns whether it did."""
         if self.reader.is_exhausted() and self.reader.get_age_seconds() >= RETRY_DELAY_SECONDS:
@@ -89,13 +94,12 @@ class SourceStream:
         self._requests: queue.SimpleQueue[RequestFactory | None] = queue.SimpleQueue()
         produce = self._nodes.get_channel(self._index).stream_stream(
             "/ecstream.v1.Ingest/Produce",
-            ProduceRequest.SerializeToString,
-            ProduceResponse.FromString,
+            response_deserializer=ProduceResponse.FromString,
         )
         # The queue is unbounded, but holds at most one response per request in flight.
         self.reader: ResponseReader[ProduceResponse] = ResponseReader(
             produce(
-                (create_request() for create_request in iter(self._requests.get, None)),
+                bundle_requests(self._requests),
                 metadata=self._nodes.call_metadata,
             ),
             self._clock,

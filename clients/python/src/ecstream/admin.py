@@ -1,4 +1,4 @@
-"""Managing subscriptions and the model."""
+"""Managing subscriptions, producer ids and the model."""
 
 from typing import NamedTuple, Self
 
@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from ecstream._nodes import Nodes, RejectionError, create_token
 from ecstream._numbers import convert_to_float64
 from ecstream.config import ClientConfig
-from ecstream.errors import UnknownSubscriptionError
+from ecstream.errors import ClientError, UnknownSubscriptionError
 from ecstream.v1 import ecstream_pb2 as messages
 
 
@@ -19,6 +19,16 @@ class Subscription(NamedTuple):
     name: str
     position: int
     lag: int
+
+
+class ProducerDescription(NamedTuple):
+    """`state` is "existing", "deleted", or "unused" for an id that can be opened at sequence 0."""
+
+    producer_id: str
+    state: str
+    epoch: int
+    committed_sequence: int
+    cursor_bytes: int
 
 
 class Model(NamedTuple):
@@ -61,6 +71,50 @@ class AdminClient:
             if error.code != grpc.StatusCode.NOT_FOUND:
                 raise
 
+    def list_producers(self, prefix: str = "") -> list[ProducerDescription]:
+        """Returns the existing producer ids that start with `prefix`, in ascending order."""
+        request = messages.ListProducersRequest(prefix=prefix)
+        producers: list[ProducerDescription] = []
+        while page := self._nodes.call_method(
+            "Admin/ListProducers", request, messages.ListProducersResponse
+        ).producers:
+            producers += map(_convert_producer, page)
+            request.after_id = page[-1].producer_id
+        return producers
+
+    def describe_producer(self, producer_id: str) -> ProducerDescription:
+        """Describes `producer_id`, which need not exist, without fencing its instance."""
+        request = messages.DescribeProducerRequest(producer_id=producer_id)
+        return _convert_producer(
+            self._nodes.call_method("Admin/DescribeProducer", request, messages.ProducerDescription)
+        )
+
+    def delete_producer(self, producer: ProducerDescription, allow_reuse: bool = False) -> None:
+        """Deletes a producer id with its committed sequence and cursor, and fences its instances.
+
+        Args:
+            producer: from `list_producers` or `describe_producer`.
+            allow_reuse: the id can be opened again, at sequence 0. Input that is then sent again is
+                committed again.
+
+        Raises:
+            ClientError: the id was opened, or has committed events, since its description.
+        """
+        request = messages.DeleteProducerRequest(
+            producer_id=producer.producer_id,
+            expected_epoch=producer.epoch,
+            expected_sequence=producer.committed_sequence,
+            allow_reuse=allow_reuse,
+        )
+        response = self._nodes.call_method(
+            "Admin/DeleteProducer", request, messages.DeleteProducerResponse
+        )
+        if not response.is_deleted:
+            raise ClientError(
+                f"producer id {producer.producer_id!r} changed since its description and was not "
+                "deleted; stop its producer, describe it again and repeat the deletion"
+            )
+
     def export_model(self) -> Model:
         """Returns the model after everything that was committed before the call."""
         response = self._nodes.call_method(
@@ -93,3 +147,13 @@ class AdminClient:
 
 def _convert_subscription(message: messages.Subscription) -> Subscription:
     return Subscription(message.name, message.position, message.lag)
+
+
+def _convert_producer(message: messages.ProducerDescription) -> ProducerDescription:
+    return ProducerDescription(
+        message.producer_id,
+        messages.ProducerDescription.State.Name(message.state).removeprefix("STATE_").lower(),
+        message.epoch,
+        message.committed_sequence,
+        message.cursor_bytes,
+    )

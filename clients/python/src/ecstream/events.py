@@ -1,5 +1,6 @@
 """Events in columns, and their conversion from numpy arrays and pandas frames."""
 
+import math
 from collections.abc import Iterable, Sequence
 from typing import Self
 
@@ -7,11 +8,14 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
+from ecstream._identifiers import EventIds, convert_event_ids, convert_streams
 from ecstream._numbers import convert_to_float64
+from ecstream._packing.floats import pack_matrices
+from ecstream._packing.integers import pack_integers
 from ecstream.errors import InvalidEventError
-from ecstream.v1.ecstream_pb2 import EventColumns, JobDescription
+from ecstream.v1.ecstream_pb2 import EventColumns, JobDescription, PackedEvents
 
-_MAX_STREAM_BYTES = 1024
+_MAX_TEXT_BYTES = 1024
 _MAX_SAMPLE_WEIGHT = 1e6
 
 
@@ -22,38 +26,39 @@ class Events:
 
     Args:
         streams: the stream name of each event, or one name for all.
-        event_ids: an int64 for each event.
+        event_ids: an int64 or a nonempty str for each event.
         features: a row for each event, in the job's feature order.
         labels: missing means no label. Default: none is labelled.
         sample_weights: 0 to 1e6; missing means 1. Default: 1.
+        served_predictions: the prediction that was served before the label was known. It does not
+            affect training, and returns with the result. Default: missing.
     """
 
     def __init__(
         self,
         streams: str | Iterable[str],
-        event_ids: ArrayLike,
+        event_ids: EventIds,
         features: ArrayLike,
         labels: ArrayLike | None = None,
         sample_weights: ArrayLike | None = None,
+        served_predictions: ArrayLike | None = None,
     ) -> None:
-        self._event_ids = _convert_event_ids(event_ids)
+        self._event_ids, self._text_ids = convert_event_ids(event_ids)
         self._features = _convert_numbers("features", features, len(self), dimension_count=2)
         self._labels = _convert_numbers(
             "labels", np.full(len(self), np.nan) if labels is None else labels, len(self)
         )
-        self._sample_weights = (
-            np.empty(0)
-            if sample_weights is None
-            else _convert_numbers("sample_weights", sample_weights, len(self))
-        )
+        self._sample_weights = _convert_optional("sample_weights", sample_weights, len(self))
         if (is_missing := np.isnan(self._sample_weights)).any():
             self._sample_weights = np.where(is_missing, 1.0, self._sample_weights)
-        self._stream_names, self._stream_lengths = _encode_streams(streams, len(self))
-        self._stream_positions = np.concatenate(([0], np.cumsum(self._stream_lengths)))
+        self._served_predictions = _convert_optional(
+            "served_predictions", served_predictions, len(self)
+        )
+        self._streams = convert_streams(streams, len(self))
 
     @classmethod
     def convert_frame(cls, frame: pd.DataFrame, feature_names: Sequence[str]) -> Self:
-        """Takes stream, event_id, the features and, if present, label and sample_weight by name."""
+        """Takes stream, event_id, the features, and any label, sample_weight, served_prediction."""
         missing_names = [
             name for name in ("stream", "event_id", *feature_names) if name not in frame.columns
         ]
@@ -72,8 +77,10 @@ class Events:
             frame["event_id"].to_numpy(),
             frame[list(feature_names)].assign(**converted_columns).to_numpy(),
             *(
-                _convert_column(frame, name) if name in frame.columns else None
-                for name in ("label", "sample_weight")
+                _convert_column(frame, name)
+                if name in frame.columns and name not in feature_names
+                else None
+                for name in ("label", "sample_weight", "served_prediction")
             ),
         )
 
@@ -86,10 +93,13 @@ class Events:
             raise InvalidEventError(
                 f"features has {self._features.shape[1]} columns, expected {len(job.features)}"
             )
-        lengths, labels, weights = self._stream_lengths, self._labels, self._sample_weights
+        lengths, text_fields = self._streams.lengths, "stream"
+        if self._text_ids is not None:
+            lengths, text_fields = lengths + self._text_ids.lengths, "stream plus event_id"
         self._check_rows(
-            lengths <= _MAX_STREAM_BYTES, "the byte length of stream", lengths, "at most 1024"
+            lengths <= _MAX_TEXT_BYTES, f"the byte length of {text_fields}", lengths, "at most 1024"
         )
+        labels, weights = self._labels, self._sample_weights
         if job.loss == JobDescription.LOSS_LOGISTIC:
             is_valid = (labels == 0) | (labels == 1) | np.isnan(labels)
             self._check_rows(is_valid, "label", labels, "0, 1 or none")
@@ -97,60 +107,85 @@ class Events:
             self._check_rows(~np.isinf(labels), "label", labels, "a finite number or none")
         is_valid = (weights >= 0) & (weights <= _MAX_SAMPLE_WEIGHT)
         self._check_rows(is_valid, "sample_weight", weights, "0 to 1e6")
+        if len(self._served_predictions) > 0:
+            self._validate_served_predictions(job)
         self._validate_features(job)
 
     def encode_rows(self, start: int, end: int, columns: EventColumns) -> None:
-        """Writes the events from `start` up to `end` into `columns`."""
-        positions = self._stream_positions
-        columns.stream_lengths = self._stream_lengths[start:end].astype("<u2").tobytes()
-        columns.stream_names = self._stream_names[positions[start] : positions[end]]
+        """Writes the events from `start` up to `end` into `columns`, except their features."""
+        columns.stream_lengths, columns.stream_names = self._streams.encode_rows(start, end)
+        if self._text_ids is not None:
+            columns.text_id_lengths, columns.text_ids = self._text_ids.encode_rows(start, end)
+        columns.served_predictions = self._served_predictions[start:end].tobytes()
         columns.event_ids = self._event_ids[start:end].tobytes()
         columns.labels = self._labels[start:end].tobytes()
         columns.sample_weights = self._sample_weights[start:end].tobytes()
-        columns.features = self._features[start:end].tobytes()
+
+    def view_features(self, start: int, end: int) -> memoryview:
+        """Returns the features from `start` up to `end`, if possible without a copy."""
+        return np.ascontiguousarray(self._features[start:end]).data.cast("B")
+
+    def pack_rows(self, start: int, end: int, row_count: int) -> list[PackedEvents]:
+        """Packs each `row_count` events from `start` up to `end`, which must leave no remainder."""
+        shape = ((end - start) // row_count, row_count)
+        columns = {
+            "streams": self._streams.pack_rows(start, end, row_count),
+            "event_ids": pack_integers(self._event_ids[start:end].reshape(shape)),
+        }
+        if self._text_ids is not None:
+            columns["text_ids"] = self._text_ids.pack_rows(start, end, row_count)
+        for name, values in (
+            ("labels", self._labels),
+            ("sample_weights", self._sample_weights),
+            ("served_predictions", self._served_predictions),
+            ("features", self._features),
+        ):
+            if len(values) > 0:
+                columns[name] = pack_matrices(values[start:end].reshape(*shape, -1))
+        return [
+            PackedEvents(event_count=row_count, **dict(zip(columns, fields, strict=True)))
+            for fields in zip(*columns.values(), strict=True)
+        ]
+
+    def _validate_served_predictions(self, job: JobDescription) -> None:
+        values = self._served_predictions
+        if job.loss == JobDescription.LOSS_LOGISTIC:
+            is_invalid, expected = (values < 0) | (values > 1), "0 to 1 or none"
+        else:
+            is_invalid, expected = np.isinf(values), "a finite number or none"
+        self._check_rows(~is_invalid, "served_prediction", values, expected)
 
     def _validate_features(self, job: JobDescription) -> None:
         # Standardization is monotonic, so a column is scanned only if the extremes of the whole
         # array overflow in it.
-        extremes = np.array(
-            [
-                bound.reduce(self._features, axis=None, initial=np.nan)
-                for bound in (np.fmin, np.fmax)
-            ]
+        minimum, maximum = (
+            float(bound.reduce(self._features, axis=None, initial=np.nan))
+            for bound in (np.fmin, np.fmax)
         )
-        with np.errstate(over="ignore"):
-            for feature, values in zip(job.features, self._features.T, strict=True):
-                if np.isinf((extremes - feature.offset) / feature.scale).any():
-                    self._check_rows(
-                        ~np.isinf((values - feature.offset) / feature.scale),
-                        f"feature {feature.name!r}",
-                        values,
-                        f"a finite (value - {feature.offset}) / {feature.scale}",
-                    )
+        for index, feature in enumerate(job.features):
+            offset, scale = feature.offset, feature.scale
+            if math.isinf((minimum - offset) / scale) or math.isinf((maximum - offset) / scale):
+                values = self._features[:, index]
+                with np.errstate(over="ignore"):
+                    is_valid = ~np.isinf((values - offset) / scale)
+                expected = f"a finite (value - {offset}) / {scale}"
+                self._check_rows(is_valid, f"feature {feature.name!r}", values, expected)
 
     def _check_rows(
         self, is_valid: NDArray[np.bool], field: str, values: NDArray[np.generic], expected: str
     ) -> None:
         if not is_valid.all():
             row = int(np.argmin(is_valid))
-            start, end = self._stream_positions[row : row + 2]
-            stream = self._stream_names[start:end].decode()[:80]
+            stream = self._streams.get_text(row)[:80]
+            text_id = "" if self._text_ids is None else self._text_ids.get_text(row)[:80]
             raise InvalidEventError(
-                f"event {row} (stream {stream!r}, event_id {self._event_ids[row]}): "
+                f"event {row} (stream {stream!r}, event_id {text_id or self._event_ids[row]}): "
                 f"{field} is {values[row]}, expected {expected}"
             )
 
 
-def _convert_event_ids(event_ids: ArrayLike) -> NDArray[np.int64]:
-    if isinstance(event_ids, np.ma.MaskedArray) and np.ma.is_masked(event_ids):
-        raise InvalidEventError("event_ids has a masked element; every event needs an id")
-    array = np.asarray(event_ids)
-    if array.ndim != 1 or (array.size > 0 and not np.can_cast(array.dtype, np.int64)):
-        raise InvalidEventError(
-            "event_ids must be a one-dimensional array of int64, "
-            f"found dtype {array.dtype} and shape {array.shape}"
-        )
-    return array.astype("<i8", copy=False)
+def _convert_optional(name: str, values: ArrayLike | None, event_count: int) -> NDArray[np.float64]:
+    return np.empty(0) if values is None else _convert_numbers(name, values, event_count)
 
 
 def _convert_numbers(
@@ -174,23 +209,3 @@ def _convert_values(description: str, values: ArrayLike) -> NDArray[np.float64]:
         return convert_to_float64(values)
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidEventError(f"{description} must hold numbers: {error}") from error
-
-
-def _encode_streams(
-    streams: str | Iterable[str], event_count: int
-) -> tuple[bytes, NDArray[np.int64]]:
-    """Returns the concatenated UTF-8 names and their lengths."""
-    try:
-        if isinstance(streams, str):
-            name = streams.encode()
-            return name * event_count, np.full(event_count, len(name))
-        names = list(streams)
-        concatenation = "".join(names).encode()
-    except (TypeError, UnicodeEncodeError) as error:
-        raise InvalidEventError(f"every stream must be a str of valid Unicode: {error}") from error
-    if len(names) != event_count:
-        raise InvalidEventError(
-            f"streams has {len(names)} names, expected {event_count}, as many as event_ids"
-        )
-    lengths = map(len, names) if concatenation.isascii() else map(len, map(str.encode, names))
-    return concatenation, np.fromiter(lengths, np.int64, event_count)

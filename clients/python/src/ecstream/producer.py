@@ -8,8 +8,10 @@ from typing import Self
 
 import pandas as pd
 
+from ecstream._bundles import MessageParts
 from ecstream._nodes import Nodes, create_token
 from ecstream._produce_session import PendingRequest, ProduceSession
+from ecstream._request_encoder import RequestEncoder
 from ecstream.config import ClientConfig
 from ecstream.errors import ClientError
 from ecstream.events import Events
@@ -92,6 +94,12 @@ class Producer:
             raise ClientError(f"producer {self._producer_id!r} is closed; open it again")
         if isinstance(events, pd.DataFrame):
             events = Events.convert_frame(events, self.feature_names)
+        elif not isinstance(events, Events):
+            raise TypeError(
+                f"events must be an ecstream.Events or a pandas.DataFrame, found "
+                f"{type(events).__name__}. Pass pandas.DataFrame(events) for a dict of columns "
+                "or a list of dicts, and pandas.DataFrame([event]) for the dict of one event"
+            )
         events.validate_values(self._job)
         requests = list(self._create_requests(events, cursor))
         try:
@@ -129,16 +137,16 @@ class Producer:
         self, events: Events, cursor: bytes | Callable[[int], bytes] | None
     ) -> Iterator[PendingRequest]:
         first_sequence = self.committed_sequence
+        encoder = RequestEncoder(events, self._job)
 
-        def create_message(start: int, end: int, request_cursor: bytes) -> messages.ProduceRequest:
+        def create_message(start: int, end: int, request_cursor: bytes) -> MessageParts:
             request = messages.ProduceRequest(
                 producer_id=self._producer_id,
                 epoch=self._epoch,
                 first_sequence=first_sequence + start,
                 cursor=request_cursor,
             )
-            events.encode_rows(start, end, request.events)
-            return request
+            return encoder.encode_events(start, end, request)
 
         for start in range(0, len(events), self._job.max_request_events):
             end = min(start + self._job.max_request_events, len(events))

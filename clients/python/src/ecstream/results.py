@@ -1,14 +1,15 @@
 """Results in columns."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import cached_property
-from itertools import pairwise
-from typing import Any
+from itertools import chain, pairwise
+from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
+from ecstream._packing.decoding import unpack_integers, unpack_matrix, unpack_text
 from ecstream.v1.ecstream_pb2 import ResultBatch
 
 
@@ -19,36 +20,39 @@ def count_results(batch: ResultBatch) -> int:
 class Results:
     """Consecutive results, as arrays of equal length.
 
-    A label is NaN if the event had none. A prediction is the probability, or the estimate under the
-    squared loss. `next_offset` is the offset to commit once these results are consumed.
+    `event_ids` has the dtype int64, or object if any id is a str. A label or a served prediction is
+    NaN if the event had none. A prediction is the probability, or the estimate under the squared
+    loss. `next_offset` is the offset to commit once these results are consumed.
     """
 
     def __init__(self, first_offset: int, batches: Sequence[ResultBatch]) -> None:
         row_counts = np.array([count_results(batch) for batch in batches], np.int64)
-        columns = [batch.events for batch in batches]
         self.next_offset = first_offset + int(row_counts.sum())
         self.offsets: NDArray[np.int64] = np.arange(first_offset, self.next_offset)
         self.batches = np.array([batch.batch for batch in batches], np.int64).repeat(row_counts)
         self.model_versions = np.array([batch.model_version for batch in batches], np.int64).repeat(
             row_counts
         )
-        self.event_ids: NDArray[np.int64] = _join_column((c.event_ids for c in columns), "<i8")
-        self.labels: NDArray[np.float64] = _join_column((c.labels for c in columns), "<f8")
-        self.predictions: NDArray[np.float64] = _join_column(
-            (batch.predictions for batch in batches), "<f8"
+        self.predictions: NDArray[np.float64] = np.frombuffer(
+            bytearray().join(batch.predictions for batch in batches), "<f8"
         )
-        self._stream_lengths = _join_column((c.stream_lengths for c in columns), "<u2")
-        self._stream_names = b"".join(c.stream_names for c in columns)
+        self.event_ids: NDArray[Any] = np.empty(len(self), np.int64)
+        self.labels = np.empty(len(self))
+        self.served_predictions = np.full(len(self), np.nan)
+        self._encoded_streams: list[_EncodedText] = []
+        bounds = pairwise([0, *row_counts.cumsum().tolist()])
+        for batch, (start, end) in zip(batches, bounds, strict=True):
+            self._decode_events(batch, start, end)
 
     def __len__(self) -> int:
         return len(self.offsets)
 
     @cached_property
     def streams(self) -> list[str]:
-        positions = [0, *np.cumsum(self._stream_lengths, dtype=np.int64).tolist()]
-        return [self._stream_names[start:end].decode() for start, end in pairwise(positions)]
+        return list(chain.from_iterable(text.decode_rows() for text in self._encoded_streams))
 
     def to_frame(self) -> pd.DataFrame:
+        """Returns every column except `served_predictions`."""
         return pd.DataFrame(
             {
                 "offset": self.offsets,
@@ -61,6 +65,32 @@ class Results:
             }
         )
 
+    def _decode_events(self, batch: ResultBatch, start: int, end: int) -> None:
+        count = end - start
+        # A plain numeric column is also a valid packed one.
+        events = batch.packed_events if batch.HasField("packed_events") else batch.events
+        self.event_ids[start:end] = unpack_integers(events.event_ids, count)
+        self.labels[start:end] = unpack_matrix(events.labels, count, 1)[:, 0]
+        if served_predictions := events.served_predictions:
+            self.served_predictions[start:end] = unpack_matrix(served_predictions, count, 1)[:, 0]
+        streams = batch.packed_events.streams or batch.events.stream_names
+        self._encoded_streams.append(_EncodedText(count, streams, batch.events.stream_lengths))
+        if events.text_ids:
+            encoded_ids = _EncodedText(count, events.text_ids, batch.events.text_id_lengths)
+            text_ids = np.array(encoded_ids.decode_rows(), object)
+            self.event_ids = self.event_ids.astype(object, copy=False)
+            np.copyto(self.event_ids[start:end], text_ids, where=text_ids != "")
 
-def _join_column(parts: Iterable[bytes], dtype: str) -> NDArray[Any]:
-    return np.frombuffer(bytearray().join(parts), dtype)
+
+class _EncodedText(NamedTuple):
+    """`data` is a packed column if `plain_lengths` is empty."""
+
+    row_count: int
+    data: bytes
+    plain_lengths: bytes
+
+    def decode_rows(self) -> list[str]:
+        if not self.plain_lengths:
+            return unpack_text(self.data, self.row_count)
+        offsets = [0, *np.frombuffer(self.plain_lengths, "<u2").cumsum().tolist()]
+        return [self.data[start:end].decode() for start, end in pairwise(offsets)]

@@ -30,7 +30,12 @@ class Subscriber:
     def __init__(
         self, config: ClientConfig, subscription: str = "default", first_offset: int | None = None
     ) -> None:
-        request = messages.SubscribeRequest(subscription=subscription, first_offset=first_offset)
+        request = messages.SubscribeRequest(
+            subscription=subscription,
+            first_offset=first_offset,
+            accepts_packed_events=True,
+            accepts_text_ids=True,
+        )
         self._nodes = Nodes("sink", config.sink_addresses, config)
         self._session = SubscribeSession(self._nodes, request)
         self._batches: list[messages.ResultBatch] = []

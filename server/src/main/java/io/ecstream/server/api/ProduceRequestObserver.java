@@ -10,8 +10,10 @@ import io.ecstream.server.source.SourceRole;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * Prepares the requests of one Produce call on its gRPC thread and passes them to the role thread.
@@ -22,6 +24,7 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   private static final int READ_AHEAD_REQUESTS = 32;
   private static final int RESPONSE_BUFFER_BYTES = 256 << 10;
   private static final int REQUEST_OVERHEAD_BYTES = 512;
+  private static final int MAX_BUNDLED_REQUESTS = 31;
 
   /** The most requests that the client libraries send ahead of the responses. */
   private static final long MAX_PIPELINED_REQUESTS = 4096;
@@ -30,13 +33,18 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
       Status.RESOURCE_EXHAUSTED.withDescription(
           "the source is overloaded: too many requests wait; repeat the unanswered ones");
 
+  private static final Status INVALID_BUNDLE =
+      Status.INVALID_ARGUMENT.withDescription(
+          "bundled_requests must hold at most %d requests, without bundled_requests of their own"
+              .formatted(MAX_BUNDLED_REQUESTS));
+
   private final Environment environment;
   private final SourceRole source;
   private final RequestPreparer preparer;
   private final Semaphore byteBudget;
   private final WindowReservation window;
   private final ServerCallStreamObserver<ProduceResponse> observer;
-  private final GrpcResponseStream<ProduceResponse> responses;
+  private final BundlingResponseStream responses;
   private final ProduceCall call;
 
   /** Requests taken by the role for which no further one was requested. Role thread only. */
@@ -61,8 +69,10 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
     window = new WindowReservation(byteBudget);
     this.observer = observer;
     responses =
-        new GrpcResponseStream<>(
-            observer, RESPONSE_BUFFER_BYTES, () -> environment.execute(this::requestMore));
+        new BundlingResponseStream(
+            new GrpcResponseStream<>(
+                observer, RESPONSE_BUFFER_BYTES, () -> environment.execute(this::requestMore)),
+            environment::execute);
     call = new ProduceCall(responses);
     observer.disableAutoRequest();
     observer.request(READ_AHEAD_REQUESTS);
@@ -74,18 +84,24 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
     if (isDiscarding) {
       return;
     }
-    int requestBytes = request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+    List<ProduceRequest> bundled = request.getBundledRequestsList();
+    if (bundled.size() > MAX_BUNDLED_REQUESTS
+        || bundled.stream().anyMatch(other -> other.getBundledRequestsCount() > 0)) {
+      endCall(INVALID_BUNDLE);
+      return;
+    }
+    int requestBytes = request.getSerializedSize() + (1 + bundled.size()) * REQUEST_OVERHEAD_BYTES;
     if (!byteBudget.tryAcquire(requestBytes)) {
-      endOverloadedCall();
+      endCall(OVERLOADED);
       return;
     }
     boolean beginsStall = requestedCount.decrementAndGet() == 0;
     if (beginsStall && !window.tryBeginStall(estimateWindowBytes(request))) {
       byteBudget.release(requestBytes);
-      endOverloadedCall();
+      endCall(OVERLOADED);
       return;
     }
-    Runnable handler = prepareHandler(request);
+    Runnable handler = bundled.isEmpty() ? prepareHandler(request) : prepareBundleHandler(request);
     environment.execute(
         () -> {
           handler.run();
@@ -109,10 +125,10 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
   }
 
   /** Only the role thread may end the call, and it is behind; until then, nothing is buffered. */
-  private void endOverloadedCall() {
+  private void endCall(Status status) {
     isDiscarding = true;
     observer.request(Integer.MAX_VALUE);
-    environment.execute(() -> responses.close(OVERLOADED));
+    environment.execute(() -> responses.close(status));
   }
 
   private static int estimateWindowBytes(ProduceRequest request) {
@@ -120,6 +136,19 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
         Math.min(
             ApiLimits.FLOW_CONTROL_WINDOW_BYTES,
             request.getSerializedSize() * MAX_PIPELINED_REQUESTS);
+  }
+
+  /** Packing plain requests on the gRPC thread alone would limit the rate of the call. */
+  private Runnable prepareBundleHandler(ProduceRequest first) {
+    List<Runnable> handlers =
+        Stream.concat(Stream.of(first), first.getBundledRequestsList().stream())
+            .parallel()
+            .map(this::prepareHandler)
+            .toList();
+    return () -> {
+      responses.enableBundling();
+      handlers.forEach(Runnable::run);
+    };
   }
 
   private Runnable prepareHandler(ProduceRequest request) {

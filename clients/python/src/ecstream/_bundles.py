@@ -1,0 +1,55 @@
+"""Joins queued requests into messages, each of which costs gRPC about 0.5 ms of CPU time."""
+
+import math
+import queue
+import time
+from collections.abc import Callable, Iterator
+
+from ecstream._packing.elements import encode_varint
+from ecstream.v1.ecstream_pb2 import ProduceRequest
+
+# A serialized message in parts, so that a large column is copied only into the final message.
+MessageParts = list[bytes | memoryview]
+RequestFactory = Callable[[], MessageParts]
+
+_MAX_BUNDLED_REQUESTS = 31
+_MAX_BUNDLE_BYTES = 4 << 20
+# Nothing of a message commits before all of it has arrived, so it must be far below a timeout.
+_MAX_TRANSFER_SECONDS = 0.025
+_RATE_DECAY_SECONDS = 0.1
+_LENGTH_DELIMITED_WIRE_TYPE = 2
+
+
+def count_bytes(parts: MessageParts) -> int:
+    return sum(map(len, parts))
+
+
+def encode_field(field_number: int, value: MessageParts) -> MessageParts:
+    """Returns what to append to a serialized message to set, merge or add a field of it."""
+    tag = encode_varint(field_number << 3 | _LENGTH_DELIMITED_WIRE_TYPE)
+    return [tag + encode_varint(count_bytes(value)), *value]
+
+
+def bundle_requests(factories: queue.SimpleQueue[RequestFactory | None]) -> Iterator[bytes]:
+    """Yields serialized messages until `factories` has None. It never waits to fill a message."""
+    parts: MessageParts = []
+    bundled_count = 0
+    bytes_per_second = 0.0
+    rate_seconds = time.monotonic()
+    for create_request in iter(factories.get, None):
+        request = create_request()
+        now = time.monotonic()
+        bytes_per_second *= math.exp((rate_seconds - now) / _RATE_DECAY_SECONDS)
+        bytes_per_second += count_bytes(request) / _RATE_DECAY_SECONDS
+        rate_seconds = now
+        max_bytes = min(_MAX_BUNDLE_BYTES, bytes_per_second * _MAX_TRANSFER_SECONDS)
+        if parts and count_bytes(parts) + count_bytes(request) <= max_bytes:
+            parts += encode_field(ProduceRequest.BUNDLED_REQUESTS_FIELD_NUMBER, request)
+            bundled_count += 1
+        else:
+            if parts:
+                yield b"".join(parts)
+            parts, bundled_count = request, 0
+        if factories.empty() or bundled_count == _MAX_BUNDLED_REQUESTS:
+            yield b"".join(parts)
+            parts = []
