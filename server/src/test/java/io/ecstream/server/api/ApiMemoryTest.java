@@ -9,6 +9,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.ProduceRequest;
+import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
@@ -46,6 +47,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,7 @@ class ApiMemoryTest {
 
   private final Queue<Runnable> roleTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Status.Code> closeCodes = new ConcurrentLinkedQueue<>();
+  private final Queue<Object> responses = new ConcurrentLinkedQueue<>();
   private final List<Runnable> cleanups = new ArrayList<>();
 
   @AfterEach
@@ -142,6 +145,47 @@ class ApiMemoryTest {
     waitUntil("the fourth call is accepted", () -> acceptedCount.get() == 3);
   }
 
+  @Test
+  void answersBundledRequestsInOrderWithOneMessage() throws IOException {
+    Semaphore budget = new Semaphore(BUDGET_BYTES);
+
+    sendAndAwaitClose(startServer(createIngestService(budget)), createBundle(31).build());
+
+    assertThat(closeCodes).containsExactly(Status.Code.OK);
+    assertThat(responses).hasSize(1);
+    assertThat(((ProduceResponse) responses.remove()).getBundledResponsesList())
+        .map(ProduceResponse::getFirstSequence)
+        .isEqualTo(LongStream.rangeClosed(1, 31).boxed().toList());
+    assertThat(budget.availablePermits()).isEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  void endsACallWithAnOversizedOrNestedBundle() throws IOException {
+    ManagedChannel channel = startServer(createIngestService(new Semaphore(BUDGET_BYTES)));
+
+    sendAndAwaitClose(channel, createBundle(32).build());
+    sendAndAwaitClose(channel, createBundle(1).addBundledRequests(createBundle(1)).build());
+
+    assertThat(closeCodes).containsOnly(Status.Code.INVALID_ARGUMENT);
+    assertThat(responses).isEmpty();
+  }
+
+  private static ProduceRequest.Builder createBundle(int bundledCount) {
+    ProduceRequest.Builder bundle = ProduceRequest.newBuilder();
+    for (int sequence = 1; sequence <= bundledCount; sequence++) {
+      bundle.addBundledRequestsBuilder().setFirstSequence(sequence);
+    }
+    return bundle;
+  }
+
+  private void sendAndAwaitClose(ManagedChannel channel, ProduceRequest request) {
+    int closedCount = closeCodes.size();
+    ClientCall<ProduceRequest, ?> call = startCall(channel, IngestGrpc.getProduceMethod());
+    call.sendMessage(request);
+    call.halfClose();
+    waitUntil("the call has ended", () -> runRoleTasks() && closeCodes.size() > closedCount);
+  }
+
   private boolean runRoleTasks() {
     while (!roleTasks.isEmpty()) {
       roleTasks.remove().run();
@@ -168,6 +212,11 @@ class ApiMemoryTest {
     ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT));
     call.start(
         new ClientCall.Listener<>() {
+          @Override
+          public void onMessage(R response) {
+            responses.add(response);
+          }
+
           @Override
           public void onClose(Status status, Metadata trailers) {
             closeCodes.add(status.getCode());

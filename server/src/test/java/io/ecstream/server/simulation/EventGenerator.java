@@ -64,13 +64,13 @@ class EventGenerator {
     return job.loss() == Loss.LOGISTIC ? random.nextInt(2) : random.nextGaussian();
   }
 
-  private double drawFeature() {
+  double drawFeature() {
     return random.nextInt(100) == 0
         ? Scenario.pickElement(random, SPECIAL_VALUES)
         : random.nextGaussian();
   }
 
-  private static ByteString createColumn(int valueCount, DoubleSupplier values) {
+  static ByteString createColumn(int valueCount, DoubleSupplier values) {
     ByteBuffer column = LittleEndian.allocateBytes(valueCount * Double.BYTES);
     while (column.hasRemaining()) {
       column.putDouble(values.getAsDouble());

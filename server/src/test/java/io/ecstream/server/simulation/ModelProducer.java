@@ -244,7 +244,7 @@ final class ModelProducer {
     private SentRequest prepareRequest(SubmittedRequest request) {
       Attempts attempts = request.new Attempts();
       ProduceRequest message =
-          request.message.toBuilder().setCursor(cluster.history.registerAttempts(attempts)).build();
+          request.encodeMessage().setCursor(cluster.history.registerAttempts(attempts)).build();
       return new SentRequest(attempts, message, cluster.scheduler.getNowNanos());
     }
 

@@ -2,6 +2,7 @@ package io.ecstream.server.simulation;
 
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
@@ -31,6 +32,9 @@ final class ModelSubscriber {
   private long lastMessageNanos;
   private boolean isUnhealthy;
   private boolean isReading = true;
+
+  /** Alternates from call to call. */
+  private boolean acceptsPackedEvents;
 
   ModelSubscriber(SimulatedCluster cluster, String subscription, Runnable outputListener) {
     this.cluster = cluster;
@@ -81,7 +85,12 @@ final class ModelSubscriber {
   private ClientCall<SubscribeResponse> subscribe() {
     isUnhealthy = false;
     lastMessageNanos = cluster.scheduler.getNowNanos();
-    SubscribeRequest.Builder request = SubscribeRequest.newBuilder().setSubscription(subscription);
+    acceptsPackedEvents = !acceptsPackedEvents;
+    SubscribeRequest.Builder request =
+        SubscribeRequest.newBuilder()
+            .setSubscription(subscription)
+            .setAcceptsPackedEvents(acceptsPackedEvents)
+            .setAcceptsTextIds(true);
     if (nextOffset != UNKNOWN_OFFSET) {
       request.setFirstOffset(nextOffset);
     }
@@ -125,8 +134,11 @@ final class ModelSubscriber {
       Invariant.OFFSETS_ARE_CONSECUTIVE.requireCondition(
           batch.getFirstOffset() == nextOffset,
           () -> this + " got offset " + batch.getFirstOffset());
-      cluster.history.getExpectedResults().verifyResults(batch);
-      nextOffset += Columns.countEvents(batch.getEvents());
+      cluster
+          .history
+          .getExpectedResults()
+          .verifyResults(acceptsPackedEvents ? EventPacker.unpackResults(batch) : batch);
+      nextOffset += Columns.countResults(batch);
       outputListener.run();
     }
     Invariant.OFFSETS_ARE_CONSECUTIVE.requireCondition(

@@ -35,26 +35,34 @@ final class Simulation {
   private final List<String> trace = new ArrayList<>();
 
   Simulation(long seed) {
-    this(seed, Scenario::drawScenario, false);
+    this(seed, Scenario::drawScenario, Workload.Variant.BASIC);
   }
 
   Simulation(long seed, Kind kind) {
-    this(seed, random -> Scenario.drawScenario(random, kind), false);
+    this(seed, random -> Scenario.drawScenario(random, kind), Workload.Variant.BASIC);
   }
 
   /** Returns the run of {@code seed} with a {@link JobAdministrator}. */
   static Simulation createWithJobUpdates(long seed) {
-    return new Simulation(seed, Scenario::drawScenario, true);
+    return new Simulation(seed, Scenario::drawScenario, Workload.Variant.JOB_UPDATES);
+  }
+
+  /** Returns a run with a {@link PackableEventGenerator} under any faults. */
+  static Simulation createWithPackableEvents(long seed) {
+    return new Simulation(
+        seed,
+        random -> Scenario.drawScenario(random, Kind.CHAOS),
+        Workload.Variant.PACKABLE_EVENTS);
   }
 
   private Simulation(
-      long seed, Function<RandomGenerator, Scenario> drawScenario, boolean updatesJob) {
+      long seed, Function<RandomGenerator, Scenario> drawScenario, Workload.Variant variant) {
     this.seed = seed;
     SplittableRandom random = new SplittableRandom(seed);
     scenario = drawScenario.apply(random);
     cluster = new SimulatedCluster(random, scenario);
     timing = new TimingChecker(cluster.scheduler, scenario.kind());
-    workload = new Workload(cluster, scenario.kind(), timing, updatesJob);
+    workload = new Workload(cluster, scenario.kind(), timing, variant);
     retention = new RetentionChecker(cluster, workload::getConsumedOffset);
     faults = new FaultSchedule(cluster, workload, retention, trace);
   }

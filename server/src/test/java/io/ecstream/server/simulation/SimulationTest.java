@@ -38,6 +38,11 @@ final class SimulationTest {
     runSeeds("0..39", Simulation::createWithJobUpdates);
   }
 
+  @Test
+  void keepsEveryPromiseWithTextIdsAndServedPredictions() throws InterruptedException {
+    runSeeds("0..19", Simulation::createWithPackableEvents);
+  }
+
   private static void runSeeds(String defaultSeeds, LongFunction<Simulation> createSimulation)
       throws InterruptedException {
     String[] bounds = System.getProperty("simulation.seeds", defaultSeeds).split("\\.\\.", -1);

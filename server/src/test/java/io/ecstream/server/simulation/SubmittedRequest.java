@@ -1,6 +1,7 @@
 package io.ecstream.server.simulation;
 
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.verify.check.Invariant;
 
@@ -18,6 +19,15 @@ final class SubmittedRequest {
   SubmittedRequest(ProduceRequest message, long precedingBatch) {
     this.message = message;
     this.precedingBatch = precedingBatch;
+  }
+
+  /**
+   * Returns the message to send: packed if its first sequence is odd, which needs no random draw.
+   */
+  ProduceRequest.Builder encodeMessage() {
+    return message.getFirstSequence() % 2 == 0
+        ? message.toBuilder()
+        : message.toBuilder().setPackedEvents(EventPacker.packEvents(message.getEvents()));
   }
 
   long getEndSequence() {

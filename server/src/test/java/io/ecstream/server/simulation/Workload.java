@@ -9,16 +9,25 @@ final class Workload {
   static final String FLOODING_PRODUCER_ID = "flooding";
   static final String QUIET_PRODUCER_ID = "quiet";
 
+  enum Variant {
+    BASIC,
+    JOB_UPDATES,
+    PACKABLE_EVENTS
+  }
+
   final List<ModelProducer> producers = new ArrayList<>();
   final List<ModelSubscriber> subscribers = new ArrayList<>();
   private final Administrator administrator;
 
   Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing) {
-    this(cluster, kind, timing, false);
+    this(cluster, kind, timing, Variant.BASIC);
   }
 
-  Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing, boolean updatesJob) {
-    EventGenerator generator = new EventGenerator(cluster.random, cluster.config.job());
+  Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing, Variant variant) {
+    EventGenerator generator =
+        variant == Variant.PACKABLE_EVENTS
+            ? new PackableEventGenerator(cluster.random, cluster.config.job())
+            : new EventGenerator(cluster.random, cluster.config.job());
     if (kind == Kind.BACKPRESSURE) {
       producers.add(new ModelProducer(cluster, FLOODING_PRODUCER_ID, generator, timing, 2_000_000));
       producers.add(new ModelProducer(cluster, QUIET_PRODUCER_ID, generator, timing, 100_000_000));
@@ -35,7 +44,9 @@ final class Workload {
       subscribers.add(new ModelSubscriber(cluster, name, () -> timing.recordOutput(name)));
     }
     administrator =
-        updatesJob ? new JobAdministrator(cluster, producers) : new ModelAdministrator(cluster);
+        variant == Variant.JOB_UPDATES
+            ? new JobAdministrator(cluster, producers)
+            : new ModelAdministrator(cluster);
   }
 
   /** Returns the offset below which every subscriber has saved the results. */

@@ -1,0 +1,137 @@
+package io.ecstream.server.payload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.core.model.FeatureMapping;
+import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.EventView;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.PackedRows;
+import io.ecstream.server.wire.Payload;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PayloadFormatTest {
+  private static final FeatureMapping IDENTITY = new FeatureMapping(List.of("x"), List.of("x"));
+  private static final OrderedBatch ALL_ROWS = OrderedBatch.getDefaultInstance();
+
+  /** Only the second of the three segments has the optional columns. */
+  private final ByteString threeSegments =
+      writeSegment(createEvents(0, 20))
+          .concat(
+              writeSegment(
+                  createEvents(20, 21).toBuilder()
+                      .setEventIds(ByteString.copyFrom(new byte[Long.BYTES]))
+                      .setTextIdLengths(ByteString.copyFrom(new byte[] {2, 0}))
+                      .setTextIds(ByteString.copyFromUtf8("20"))
+                      .setSampleWeights(encodeDoubles(3))
+                      .setServedPredictions(encodeDoubles(0.5))
+                      .build()))
+          .concat(writeSegment(createEvents(21, 40)));
+
+  @Test
+  void readsOneSegment() {
+    MicroBatch batch = readBatch(ALL_ROWS, writeSegment(createEvents(0, 20)));
+
+    assertRows(batch, IntStream.range(0, 20).toArray());
+    assertThat(batch.rows().isStandardized()).isFalse();
+  }
+
+  @Test
+  void concatenatesSegmentsAndFillsTheirAbsentColumns() {
+    MicroBatch batch = readBatch(ALL_ROWS, threeSegments);
+
+    assertRows(batch, IntStream.range(0, 40).toArray());
+    EventView results = viewResults(batch);
+    assertThat(IntStream.range(0, 40).filter(results::hasTextId)).containsExactly(20);
+    assertThat(IntStream.range(19, 22).mapToDouble(results::getServedPrediction).toArray())
+        .isEqualTo(new double[] {Double.NaN, 0.5, Double.NaN});
+    assertThat(batch.rows().sliceRows(19, 22).sampleWeights()).isEqualTo(encodeDoubles(1, 3, 1));
+  }
+
+  @Test
+  void omitsRejectedRows() {
+    assertRows(readBatch(acceptTwoRowsFrom(0, 20, 38), threeSegments), 0, 1, 20, 21, 38, 39);
+    assertRows(readBatch(acceptTwoRowsFrom(7), writeSegment(createEvents(0, 20))), 7, 8);
+  }
+
+  @Test
+  void readsVersion1AsStandardized() {
+    MicroBatch batch = readBatch(acceptTwoRowsFrom(1, 9), createEvents(0, 20).toByteString());
+
+    assertRows(batch, 1, 2, 9, 10);
+    assertThat(batch.rows().isStandardized()).isTrue();
+  }
+
+  @Test
+  void stopsAtANewerVersion() {
+    ByteString payload = Payload.newBuilder().setFormatVersion(99).build().toByteString();
+
+    assertThatThrownBy(() -> readBatch(ALL_ROWS, payload))
+        .isInstanceOf(FatalNodeException.class)
+        .hasMessageContaining("format version 99");
+  }
+
+  private static void assertRows(MicroBatch batch, int... expectedIds) {
+    assertThat(batch.rows().rowCount()).isEqualTo(expectedIds.length);
+    EventView results = viewResults(batch);
+    for (int row = 0; row < expectedIds.length; row++) {
+      int id = expectedIds[row];
+      assertThat(results.formatId(row)).isEqualTo(Integer.toString(id));
+      assertThat(results.getStream(row)).isEqualTo("s" + id);
+      assertThat(results.getLabel(row)).isEqualTo(id % 2);
+      // A single row is never packed.
+      PackedRows rows = batch.rows().sliceRows(row, row + 1).packRows();
+      assertThat(rows.getFeatures()).isEqualTo(encodeDoubles(id / 10.0));
+      assertThat(rows.getLabels()).isEqualTo(encodeDoubles(id % 2));
+    }
+  }
+
+  private static EventView viewResults(MicroBatch batch) {
+    return new EventView(EventPacker.unpackEvents(batch.resultColumns(), 0, Integer.MAX_VALUE));
+  }
+
+  private static MicroBatch readBatch(OrderedBatch entry, ByteString payload) {
+    return PayloadFormat.readMicroBatch(entry, payload, _ -> IDENTITY);
+  }
+
+  private static OrderedBatch acceptTwoRowsFrom(int... firstRows) {
+    OrderedBatch.Builder entry = OrderedBatch.newBuilder();
+    for (int firstRow : firstRows) {
+      entry.addAcceptedRowsBuilder().setFirstRow(firstRow).setRowCount(2);
+    }
+    return entry.build();
+  }
+
+  private static ByteString writeSegment(EventColumns events) {
+    return PayloadFormat.writePayload(EventPacker.packEvents(events), 0);
+  }
+
+  /** Returns events whose every field is a function of their id. */
+  private static EventColumns createEvents(int firstId, int endId) {
+    return Columns.concatenateEvents(
+        IntStream.range(firstId, endId).mapToObj(PayloadFormatTest::createEvent).toList());
+  }
+
+  private static EventColumns createEvent(int id) {
+    ByteString stream = ByteString.copyFromUtf8("s" + id);
+    return EventColumns.newBuilder()
+        .setStreamLengths(ByteString.copyFrom(new byte[] {(byte) stream.size(), 0}))
+        .setStreamNames(stream)
+        .setEventIds(ByteString.copyFrom(LittleEndian.allocateBytes(Long.BYTES).putLong(0, id)))
+        .setLabels(encodeDoubles(id % 2))
+        .setFeatures(encodeDoubles(id / 10.0))
+        .build();
+  }
+
+  private static ByteString encodeDoubles(double... values) {
+    return ByteString.copyFrom(LittleEndian.encodeDoubles(values));
+  }
+}
