@@ -23,6 +23,7 @@
         <include>clients/python/hatch_build.py</include>
         <include>clients/python/pyproject.toml</include>
         <include>clients/python/src/ecstream/*.py</include>
+        <include>clients/python/src/ecstream/_packing/*.py</include>
         <include>clients/python/src/ecstream/py.typed</include>
         <include>deploy/**</include>
         <include>docs/**</include>

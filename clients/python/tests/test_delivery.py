@@ -1,5 +1,6 @@
 """Exactly-once delivery through a real cluster with mutual TLS."""
 
+import json
 import signal
 import time
 from collections.abc import Iterator
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pandas as pd
 import pytest
-from local_cluster import FEATURE_NAMES, LocalCluster, generate_frame, start_cluster
+from local_cluster import FEATURE_NAMES, LocalCluster, generate_frame, run_command, start_cluster
 
 from ecstream import (
     AdminClient,
@@ -69,10 +70,12 @@ def test_frames_and_arrays_arrive_in_order(cluster: LocalCluster, subscriber: Su
     assert_delivered_once(subscriber, frame)
 
 
-@pytest.mark.parametrize("row_count", [30, 20_100], ids=["plain", "packed"])
+@pytest.mark.parametrize("row_count", [30, 60_100], ids=["plain", "partly-packed"])
 def test_text_ids_and_served_predictions_return(
-    cluster: LocalCluster, subscriber: Subscriber, row_count: int
+    cluster: LocalCluster, subscriber: Subscriber, row_count: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    monkeypatch.setattr("time.process_time", lambda: 0.0)
+    monkeypatch.setattr("ecstream._request_encoder._CHUNK_VALUE_COUNT", 160_000)
     frame = generate_frame(row_count, seed=5)
     frame["event_id"] = [f"Sendung-ö{row}" if row % 3 else row for row in range(row_count)]
     frame["served_prediction"] = frame["label"] * np.linspace(0, 1, row_count)
@@ -186,3 +189,24 @@ def test_the_client_certificate_cannot_administer(cluster: LocalCluster) -> None
         pytest.raises(ClientError, match="PERMISSION_DENIED"),
     ):
         admin.create_subscription("forbidden")
+
+
+def test_a_producer_chooses_the_job_of_its_features(
+    cluster: LocalCluster, subscriber: Subscriber
+) -> None:
+    job_file = cluster.directory.parent / "job.json"
+    job = json.loads(job_file.read_text())
+    job["features"].append({"name": "appended"})
+    job_file.write_text(json.dumps(job))
+    run_command("job", "update", "--config", cluster.config_file, job_file)
+    frame = generate_frame(20, seed=6).assign(appended=1.0)
+
+    with (
+        Producer(cluster.read_config(), "first-job") as first,
+        Producer(cluster.read_config(), "latest-job", job_epoch="latest") as latest,
+    ):
+        assert (first.feature_names, latest.feature_names[-1]) == (FEATURE_NAMES, "appended")
+        first.send(frame.iloc[:10])
+        latest.send(frame.iloc[10:])
+
+    assert_delivered_once(subscriber, frame)

@@ -8,6 +8,8 @@ from ecstream.events import Events
 from ecstream.v1.ecstream_pb2 import EventColumns, JobDescription, PackedEvents, ProduceRequest
 
 _CHUNK_VALUE_COUNT = 800_000
+# With fewer events in a request, the column headers take most of the time.
+_MIN_PACKED_REQUEST_SIZE = 64
 # The other columns of an event take as long to pack as this many features.
 _OVERHEAD_VALUE_COUNT = 10
 # Packing a chunk takes about as long as sending one plain, so the next one would finish too late.
@@ -29,7 +31,11 @@ class RequestEncoder:
         self._events = events
         self._request_size = request_size = job.max_request_events
         # The requests of a chunk have equal sizes, so a shorter last request stays plain.
-        self._packable_end = len(events) - len(events) % request_size
+        self._packable_end = (
+            len(events) - len(events) % request_size
+            if request_size >= _MIN_PACKED_REQUEST_SIZE
+            else 0
+        )
         request_value_count = request_size * (len(job.features) + _OVERHEAD_VALUE_COUNT)
         self._chunk_size = request_size * max(1, _CHUNK_VALUE_COUNT // request_value_count)
         self._lock = threading.Lock()
@@ -64,6 +70,8 @@ class RequestEncoder:
         if start < min(self._packable_end, lead_end) and self._has_idle_time():
             self._next_chunk_start = end = min(start + self._chunk_size, self._packable_end)
             self._is_packing = True
+            for overtaken_start in [first for first in self._packed_by_start if first < row]:
+                del self._packed_by_start[overtaken_start]
             # A ThreadPoolExecutor would reject work once the main thread has ended.
             threading.Thread(
                 target=self._pack_chunk, args=(start, end), name="ecstream-packer", daemon=True

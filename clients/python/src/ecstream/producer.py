@@ -4,7 +4,7 @@ import math
 import random
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import Self
+from typing import Literal, Self
 
 import pandas as pd
 
@@ -24,16 +24,24 @@ class Producer:
     """Sends events exactly once and in order. Not thread-safe.
 
     Creating it opens `producer_id`, which fences every earlier instance of that id. To resume their
-    input, continue from `committed_sequence` or `cursor`.
+    input, continue from `committed_sequence` or `cursor`. Events have the features of the job
+    `job_epoch`: by default the first one, and with "latest" the one that is current on opening.
     """
 
-    def __init__(self, config: ClientConfig, producer_id: str) -> None:
+    def __init__(
+        self, config: ClientConfig, producer_id: str, job_epoch: int | Literal["latest"] = 0
+    ) -> None:
+        job_request = (
+            messages.GetJobRequest(is_latest=True)
+            if job_epoch == "latest"
+            else messages.GetJobRequest(job_epoch=job_epoch)
+        )
         self._nodes = Nodes("source", config.source_addresses, config)
         self._producer_id = producer_id
         self._is_closed = False
         try:
             self._job = self._nodes.call_method(
-                "Ingest/GetJob", messages.GetJobRequest(), messages.JobDescription
+                "Ingest/GetJob", job_request, messages.JobDescription
             )
             opening = self._open_epoch()
         except BaseException:
@@ -143,6 +151,7 @@ class Producer:
             request = messages.ProduceRequest(
                 producer_id=self._producer_id,
                 epoch=self._epoch,
+                job_epoch=self._job.job_epoch,
                 first_sequence=first_sequence + start,
                 cursor=request_cursor,
             )

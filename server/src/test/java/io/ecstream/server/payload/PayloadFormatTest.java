@@ -12,7 +12,6 @@ import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.wire.OrderedBatch;
-import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.Payload;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,7 +52,8 @@ class PayloadFormatTest {
     assertThat(IntStream.range(0, 40).filter(results::hasTextId)).containsExactly(20);
     assertThat(IntStream.range(19, 22).mapToDouble(results::getServedPrediction).toArray())
         .isEqualTo(new double[] {Double.NaN, 0.5, Double.NaN});
-    assertThat(batch.rows().sliceRows(19, 22).sampleWeights()).isEqualTo(encodeDoubles(1, 3, 1));
+    assertThat(batch.rows().sampleWeights().substring(19 * Double.BYTES, 22 * Double.BYTES))
+        .isEqualTo(encodeDoubles(1, 3, 1));
   }
 
   @Test
@@ -80,17 +80,16 @@ class PayloadFormatTest {
   }
 
   private static void assertRows(MicroBatch batch, int... expectedIds) {
-    assertThat(batch.rows().rowCount()).isEqualTo(expectedIds.length);
+    assertThat(ByteString.copyFrom(batch.rows().features().unpackRows()))
+        .isEqualTo(encodeDoubles(IntStream.of(expectedIds).mapToDouble(id -> id / 10.0).toArray()));
+    assertThat(batch.rows().labels())
+        .isEqualTo(encodeDoubles(IntStream.of(expectedIds).mapToDouble(id -> id % 2).toArray()));
     EventView results = viewResults(batch);
     for (int row = 0; row < expectedIds.length; row++) {
       int id = expectedIds[row];
       assertThat(results.formatId(row)).isEqualTo(Integer.toString(id));
       assertThat(results.getStream(row)).isEqualTo("s" + id);
       assertThat(results.getLabel(row)).isEqualTo(id % 2);
-      // A single row is never packed.
-      PackedRows rows = batch.rows().sliceRows(row, row + 1).packRows();
-      assertThat(rows.getFeatures()).isEqualTo(encodeDoubles(id / 10.0));
-      assertThat(rows.getLabels()).isEqualTo(encodeDoubles(id % 2));
     }
   }
 
