@@ -48,7 +48,7 @@ public final class PayloadFormat {
     Payload payload = Protobufs.parseMessage(Payload.parser(), payloadBytes);
     if (payload.getFormatVersion() == 0) {
       EventColumns events = Protobufs.parseMessage(EventColumns.parser(), payloadBytes);
-      return MicroBatch.fromColumns(selectAcceptedEvents(entry, events), true);
+      return MicroBatch.fromColumns(selectAcceptedEvents(entry, List.of(events)), true);
     }
     if (payload.getFormatVersion() != VERSION) {
       throw new FatalNodeException(
@@ -65,18 +65,29 @@ public final class PayloadFormat {
       }
       segments.add(unpackSegment(payload.getSegments(index), mapping));
     }
-    EventColumns events = Columns.concatenateEvents(segments);
-    return MicroBatch.fromColumns(selectAcceptedEvents(entry, events), false);
+    return MicroBatch.fromColumns(selectAcceptedEvents(entry, segments), false);
   }
 
-  private static EventColumns selectAcceptedEvents(OrderedBatch entry, EventColumns events) {
+  /** Selects before it concatenates, so that a rejected segment adds no optional column. */
+  private static EventColumns selectAcceptedEvents(
+      OrderedBatch entry, List<EventColumns> segments) {
     if (entry.getAcceptedRowsCount() == 0) {
-      return events;
+      return Columns.concatenateEvents(segments);
     }
-    return Columns.concatenateEvents(
-        entry.getAcceptedRowsList().stream()
-            .map(rows -> Columns.sliceEvents(events, rows.getFirstRow(), rows.getRowCount()))
-            .toList());
+    List<EventColumns> parts = new ArrayList<>();
+    int segmentStart = 0;
+    for (EventColumns segment : segments) {
+      int eventCount = Columns.countEvents(segment);
+      for (var rows : entry.getAcceptedRowsList()) {
+        int firstRow = Math.max(0, rows.getFirstRow() - segmentStart);
+        int endRow = Math.min(eventCount, rows.getFirstRow() + rows.getRowCount() - segmentStart);
+        if (firstRow < endRow) {
+          parts.add(Columns.sliceEvents(segment, firstRow, endRow - firstRow));
+        }
+      }
+      segmentStart += eventCount;
+    }
+    return Columns.concatenateEvents(parts);
   }
 
   private static EventColumns unpackSegment(PackedEvents segment, FeatureMapping mapping) {

@@ -63,6 +63,14 @@ class PayloadFormatTest {
   }
 
   @Test
+  void aRejectedSegmentAddsNoColumn() {
+    MicroBatch batch = readBatch(acceptTwoRowsFrom(18, 21), threeSegments);
+
+    assertRows(batch, 18, 19, 21, 22);
+    assertThat(batch.resultColumns().getServedPredictions()).isEmpty();
+  }
+
+  @Test
   void readsVersion1AsStandardized() {
     MicroBatch batch = readBatch(acceptTwoRowsFrom(1, 9), createEvents(0, 20).toByteString());
 
