@@ -17,14 +17,17 @@ public final class JobDescriptions {
     JobDescription.Builder description =
         JobDescription.newBuilder()
             .setMaxRequestEvents(Math.min(job.getBatchEventLimit(), MAX_REQUEST_EVENTS))
-            .setStreamColumn(job.columns().stream())
-            .setIdColumn(job.columns().eventId())
-            .setLabelColumn(job.columns().label())
             .setLoss(
                 switch (job.loss()) {
                   case LOGISTIC -> JobDescription.Loss.LOSS_LOGISTIC;
                   case SQUARED -> JobDescription.Loss.LOSS_SQUARED;
                 });
+    if (!job.columns().equals(InputColumns.DEFAULTS)) {
+      description
+          .setStreamColumn(job.columns().stream())
+          .setIdColumn(job.columns().eventId())
+          .setLabelColumn(job.columns().label());
+    }
     for (Feature feature : job.features()) {
       description
           .addFeaturesBuilder()

@@ -18,6 +18,7 @@ import io.ecstream.config.JobFile;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +86,10 @@ class JobUpdateTest {
     Path unaware = writeEvents("unaware", "x,y", 600);
     try (Producer producer = Producer.open(ClientConfigs.create(clusterConfig), "unaware");
         AdminClient admin = new AdminClient(ClientConfigs.createAdmin(clusterConfig))) {
+      assertThat(producer.getJob().getAllFields().keySet())
+          .as(
+              "the fields of the first job, which the produce command of 0.2.0 compares with its own")
+          .allMatch(field -> field.getNumber() <= JobDescription.MAX_REQUEST_EVENTS_FIELD_NUMBER);
       sendFile(producer, unaware);
       assertThatThrownBy(admin::exportModel).hasMessageContaining("other features");
       assertThatThrownBy(
