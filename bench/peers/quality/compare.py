@@ -82,8 +82,18 @@ def predict_with_ecstream(workload: Workload, max_batch_events: int) -> Floats:
         return pd.read_csv(result_file)["probability"].to_numpy()[~workload.is_label]
 
 
+class RiverModel(linear_model.LogisticRegression):
+    """conda-forge's River 0.13.0 fails on float * VectorDict; this computes the same gradient."""
+
+    def _eval_gradient_one(
+        self, features: dict[int, float], label: bool, weight: float
+    ) -> tuple[dict[int, float], float]:
+        residual = weight * self.loss.gradient(y_true=label, y_pred=self._raw_dot_one(features))
+        return {index: residual * value for index, value in features.items()}, residual
+
+
 def predict_with_river(workload: Workload, optimizer: optim.base.Optimizer | None) -> Floats:
-    model = linear_model.LogisticRegression(optimizer)
+    model = RiverModel(optimizer)
     predictions = []
     for values, label in workload.iterate_steps():
         features = dict(enumerate(values))
@@ -117,7 +127,7 @@ LEARNERS: dict[str, Callable[[Workload], Floats]] = {
     "River, AdaGrad 0.03": partial(predict_with_river, optimizer=optim.AdaGrad(0.03)),
     **{
         f"Vowpal Wabbit, {text or 'defaults'}": partial(predict_with_vowpal_wabbit, options=text)
-        for text in ("", "-l 2", "-l 8", "--adaptive -l 0.1")
+        for text in ("", "-l 0.2", "-l 2", "--adaptive -l 0.1")
     },
 }
 

@@ -70,7 +70,7 @@ final class PrefixMatcher {
               .formatted(index.isPresent() ? describeEvent(index.getAsLong()) : "at least one");
     }
     throw new IllegalArgumentException(
-        "%s does not start with the %d events that producer '%s' has committed: %s. To send all of it as new events, pass an unused --producer-id"
+        "%s does not start with the %d events that producer '%s' has committed: %s. To send all of it as new events, such as the late labels of sent events, pass an unused --producer-id"
             .formatted(
                 reader.getInputName(), state.committedSequence(), state.producerId(), difference));
   }

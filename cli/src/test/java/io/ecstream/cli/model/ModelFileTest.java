@@ -59,6 +59,8 @@ class ModelFileTest {
           [20, 10] | [20] | 2 features and 1 weights
           [20, 10] | [20, "10"] | weights[1] is "10"
           [20, 10] | [20, 1e999] | the weight of feature
+          [20, 10] | [20, NaN] | the weight of feature
+          -1} | -Infinity} | the intercept is -Infinity
           "intercept" | "bias" | unknown key
           -1} | -1 | invalid JSON
           """)
