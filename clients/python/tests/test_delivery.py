@@ -191,12 +191,13 @@ def test_the_client_certificate_cannot_administer(cluster: LocalCluster) -> None
         admin.create_subscription("forbidden")
 
 
-def test_a_producer_chooses_the_job_of_its_features(
+def test_a_producer_chooses_the_job_of_its_columns(
     cluster: LocalCluster, subscriber: Subscriber
 ) -> None:
     job_file = cluster.directory.parent / "job.json"
     job = json.loads(job_file.read_text())
     job["features"].append({"name": "appended"})
+    job["columns"] = {"event_id": "shipment", "label": "is_late"}
     job_file.write_text(json.dumps(job))
     run_command("job", "update", "--config", cluster.config_file, job_file)
     frame = generate_frame(20, seed=6).assign(appended=1.0)
@@ -207,6 +208,6 @@ def test_a_producer_chooses_the_job_of_its_features(
     ):
         assert (first.feature_names, latest.feature_names[-1]) == (FEATURE_NAMES, "appended")
         first.send(frame.iloc[:10])
-        latest.send(frame.iloc[10:])
+        latest.send(frame.iloc[10:].rename(columns=job["columns"]))
 
     assert_delivered_once(subscriber, frame)

@@ -57,14 +57,21 @@ class Events:
         self._streams = convert_streams(streams, len(self))
 
     @classmethod
-    def convert_frame(cls, frame: pd.DataFrame, feature_names: Sequence[str]) -> Self:
+    def convert_frame(
+        cls,
+        frame: pd.DataFrame,
+        feature_names: Sequence[str],
+        stream_column: str = "stream",
+        id_column: str = "event_id",
+        label_column: str = "label",
+    ) -> Self:
         """Takes stream, event_id, the features, and any label, sample_weight, served_prediction."""
         missing_names = [
-            name for name in ("stream", "event_id", *feature_names) if name not in frame.columns
+            name for name in (stream_column, id_column, *feature_names) if name not in frame.columns
         ]
         if missing_names:
             raise InvalidEventError(f"the frame lacks the columns {missing_names}")
-        streams = frame["stream"]
+        streams = frame[stream_column]
         if pd.api.types.is_integer_dtype(streams) and not streams.hasnans:
             streams = streams.astype(str)
         converted_columns = {
@@ -74,13 +81,13 @@ class Events:
         }
         return cls(
             streams.tolist(),
-            frame["event_id"].to_numpy(),
+            frame[id_column].to_numpy(),
             frame[list(feature_names)].assign(**converted_columns).to_numpy(),
             *(
                 _convert_column(frame, name)
                 if name in frame.columns and name not in feature_names
                 else None
-                for name in ("label", "sample_weight", "served_prediction")
+                for name in (label_column, "sample_weight", "served_prediction")
             ),
         )
 

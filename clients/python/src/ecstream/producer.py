@@ -101,7 +101,7 @@ class Producer:
         if self._is_closed:
             raise ClientError(f"producer {self._producer_id!r} is closed; open it again")
         if isinstance(events, pd.DataFrame):
-            events = Events.convert_frame(events, self.feature_names)
+            events = self._convert_frame(events)
         elif not isinstance(events, Events):
             raise TypeError(
                 f"events must be an ecstream.Events or a pandas.DataFrame, found "
@@ -128,6 +128,16 @@ class Producer:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _convert_frame(self, frame: pd.DataFrame) -> Events:
+        job = self._job
+        job_names = {
+            "stream": job.stream_column,
+            "event_id": job.id_column,
+            "label": job.label_column,
+        }
+        names = [name if name and name in frame else default for default, name in job_names.items()]
+        return Events.convert_frame(frame, self.feature_names, *names)
 
     def _open_epoch(self) -> messages.OpenProducerResponse:
         request = messages.OpenProducerRequest(
