@@ -1,14 +1,16 @@
 package io.ecstream.kafka;
 
 import java.time.Duration;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsResult;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -17,6 +19,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
@@ -33,6 +36,11 @@ public final class KafkaClients {
   /** Kafka's default of both transaction.timeout.ms and max.block.ms. */
   private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
 
+  private static final int FETCH_BYTES = 8 << 20;
+
+  /** Lets the kernel size a socket's buffer, which Kafka otherwise fixes at 64 or 128 KiB. */
+  private static final int AUTOMATIC_SOCKET_BUFFER = -1;
+
   private final Map<String, Object> properties;
 
   /** {@code properties} has {@code bootstrap.servers} and any other setting of Kafka's clients. */
@@ -40,15 +48,21 @@ public final class KafkaClients {
     this.properties = Map.copyOf(properties);
   }
 
-  Admin createAdmin() {
+  public Map<String, Object> copyProperties() {
+    return new HashMap<>(properties);
+  }
+
+  public Admin createAdmin() {
     return Admin.create(properties);
   }
 
   /** Returns a consumer of committed records, which belongs to no group and never resets. */
   Consumer<byte[], byte[]> createConsumer() {
-    Map<String, Object> settings = new HashMap<>(properties);
+    Map<String, Object> settings = copyProperties();
     settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
-    settings.putIfAbsent(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 8 << 20);
+    settings.putIfAbsent(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, FETCH_BYTES);
+    settings.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, FETCH_BYTES);
+    settings.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, AUTOMATIC_SOCKET_BUFFER);
     settings.remove(ConsumerConfig.GROUP_ID_CONFIG);
     settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
     settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
@@ -58,8 +72,9 @@ public final class KafkaClients {
   }
 
   Producer<byte[], byte[]> createTransactionalProducer(String transactionalId) {
-    Map<String, Object> settings = new HashMap<>(properties);
+    Map<String, Object> settings = copyProperties();
     settings.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
+    settings.putIfAbsent(ProducerConfig.SEND_BUFFER_CONFIG, AUTOMATIC_SOCKET_BUFFER);
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
     settings.put(ProducerConfig.ACKS_CONFIG, "all");
@@ -82,21 +97,25 @@ public final class KafkaClients {
             name, properties.getOrDefault(name, DEFAULT_TIMEOUT_MILLIS), ConfigDef.Type.LONG);
   }
 
-  static TopicDescription describeTopic(Admin admin, String topic) throws InterruptedException {
-    return awaitDescription(admin.describeTopics(List.of(topic)), topic);
-  }
-
-  static TopicDescription awaitDescription(DescribeTopicsResult request, String topic)
+  public static TopicDescription describeTopic(Admin admin, String topic)
       throws InterruptedException {
     try {
-      return awaitResult(request.allTopicNames()).values().iterator().next();
+      return awaitResult(admin.describeTopics(List.of(topic)).allTopicNames())
+          .values()
+          .iterator()
+          .next();
     } catch (UnknownTopicOrPartitionException e) {
       throw new UnknownTopicOrPartitionException(
-          "Kafka topic '%s' does not exist; create it, or correct --topic".formatted(topic), e);
+          "Kafka topic '%s' does not exist; create it, or correct its name".formatted(topic), e);
     } catch (TimeoutException e) {
       throw new TimeoutException(
           "no Kafka broker answered; check --bootstrap-server and --kafka-config", e);
     }
+  }
+
+  /** Returns the minimum over the partitions, since a reassignment adds replicas temporarily. */
+  public static int countReplicas(TopicDescription topic) {
+    return topic.partitions().stream().mapToInt(info -> info.replicas().size()).min().orElseThrow();
   }
 
   static String fetchCleanupPolicy(Admin admin, String topic) throws InterruptedException {
@@ -116,21 +135,31 @@ public final class KafkaClients {
   }
 
   /**
-   * Returns the end offset of each partition. A consumer's own end offset is that of the first open
-   * transaction, which committed records can follow.
+   * Returns an offset for each of the partitions 0 to {@code partitionCount - 1}. Under {@code
+   * READ_COMMITTED} the latest is that of the first open transaction, which committed records can
+   * follow.
    */
-  static Map<TopicPartition, Long> fetchHighWatermarks(
-      Admin admin, Collection<TopicPartition> partitions) throws InterruptedException {
-    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    partitions.forEach(partition -> request.put(partition, OffsetSpec.latest()));
-    Map<TopicPartition, Long> offsets = new HashMap<>();
-    awaitResult(admin.listOffsets(request).all())
-        .forEach((partition, result) -> offsets.put(partition, result.offset()));
+  public static List<Long> fetchOffsets(
+      Admin admin,
+      String topic,
+      int partitionCount,
+      OffsetSpec specification,
+      IsolationLevel isolation)
+      throws InterruptedException {
+    Map<TopicPartition, OffsetSpec> request = new LinkedHashMap<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      request.put(new TopicPartition(topic, partition), specification);
+    }
+    ListOffsetsResult response = admin.listOffsets(request, new ListOffsetsOptions(isolation));
+    List<Long> offsets = new ArrayList<>();
+    for (TopicPartition partition : request.keySet()) {
+      offsets.add(awaitResult(response.partitionResult(partition)).offset());
+    }
     return offsets;
   }
 
   /** Waits for {@code future} and rethrows its failure. */
-  static <T> T awaitResult(Future<T> future) throws InterruptedException {
+  public static <T> T awaitResult(Future<T> future) throws InterruptedException {
     try {
       return future.get();
     } catch (ExecutionException e) {

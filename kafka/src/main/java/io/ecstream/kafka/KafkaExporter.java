@@ -1,18 +1,23 @@
 package io.ecstream.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Result;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
+import io.ecstream.kafka.format.ResultJson;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.StreamSupport;
+import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KafkaExporter {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  private static final int ENCODED_BATCH_COUNT = 32;
 
   private final String topic;
   private final String subscription;
@@ -46,10 +52,11 @@ public final class KafkaExporter {
    */
   public void exportResults(KafkaClients kafka, ClientConfig cluster, long endOffset)
       throws IOException, InterruptedException {
-    try (TransactionWriter writer =
-        new TransactionWriter(kafka, topic, subscription, positionTopic)) {
-      try (Admin admin = kafka.createAdmin();
-          Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
+    try (Admin admin = kafka.createAdmin();
+        TransactionWriter writer =
+            new TransactionWriter(
+                kafka, KafkaClients.describeTopic(admin, topic), subscription, positionTopic)) {
+      try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
         positionTopic.prepareTopic(admin, listener);
         writer.fenceEarlierWriters();
         lastResult = positionTopic.readLastResult(admin, consumer);
@@ -79,7 +86,7 @@ public final class KafkaExporter {
   // A lost commit of the subscription only delays the release of results until the next one.
   @SuppressWarnings("FutureReturnValueIgnored")
   private void copyResults(Subscriber subscriber, TransactionWriter writer, long endOffset)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     while (subscriber.getNextOffset() < Math.max(endOffset, nextOffset)) {
       List<ResultColumns> batches = subscriber.poll(POLL_TIMEOUT);
       for (ResultColumns batch : batches) {
@@ -88,9 +95,10 @@ public final class KafkaExporter {
           subscriber.commitAsync(nextOffset);
         }
       }
-      Iterator<Result> results = iterateResults(batches, nextOffset, endOffset);
-      while (results.hasNext()) {
-        int recordCount = writer.writeTransaction(results);
+      Iterator<ProducerRecord<byte[], byte[]>> records =
+          encodeBatches(batches, nextOffset, endOffset);
+      while (records.hasNext()) {
+        int recordCount = writer.writeTransaction(records);
         nextOffset += recordCount;
         listener.onCommit(recordCount);
         subscriber.commitAsync(nextOffset);
@@ -99,15 +107,32 @@ public final class KafkaExporter {
     subscriber.commit(nextOffset);
   }
 
-  private static Iterator<Result> iterateResults(
+  /** Encodes ahead of the iterator on other threads, since one thread must send all records. */
+  private Iterator<ProducerRecord<byte[], byte[]>> encodeBatches(
       List<ResultColumns> batches, long firstOffset, long endOffset) {
     return batches.stream()
-        .flatMap(batch -> StreamSupport.stream(batch.spliterator(), false))
-        .filter(result -> firstOffset <= result.offset() && result.offset() < endOffset)
+        .gather(
+            Gatherers.mapConcurrent(
+                ENCODED_BATCH_COUNT, batch -> encodeBatch(batch, firstOffset, endOffset)))
+        .flatMap(List::stream)
         .iterator();
   }
 
-  private void checkLastResult(ResultColumns batch) throws IOException {
+  private List<ProducerRecord<byte[], byte[]>> encodeBatch(
+      ResultColumns batch, long firstOffset, long endOffset) {
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>(batch.getRowCount());
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      Result result = batch.getResult(row);
+      if (firstOffset <= result.offset() && result.offset() < endOffset) {
+        records.add(
+            new ProducerRecord<>(
+                topic, result.stream().getBytes(UTF_8), ResultJson.encodeResult(result)));
+      }
+    }
+    return records;
+  }
+
+  private void checkLastResult(ResultColumns batch) {
     for (Result result : batch) {
       if (result.offset() == nextOffset - 1
           && !Arrays.equals(ResultJson.encodeResult(result), lastResult)) {

@@ -1,21 +1,24 @@
 package io.ecstream.kafka;
 
+import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 
-/** Throws for records that Kafka has removed, or tells the listener if the options allow that. */
-final class LossReporter {
-  private final ImportOptions options;
-  private final ConnectorListener listener;
+/** Throws for records that Kafka has removed, or reports them if {@code skipsDeletedRecords}. */
+public final class LossReporter {
+  private final String topic;
+  private final boolean skipsDeletedRecords;
+  private final Consumer<String> onSkip;
 
-  LossReporter(ImportOptions options, ConnectorListener listener) {
-    this.options = options;
-    this.listener = listener;
+  public LossReporter(String topic, boolean skipsDeletedRecords, Consumer<String> onSkip) {
+    this.topic = topic;
+    this.skipsDeletedRecords = skipsDeletedRecords;
+    this.onSkip = onSkip;
   }
 
-  void reportDeletion(int partition, long firstOffset, long endOffset) {
+  public void reportDeletion(int partition, long firstOffset, long endOffset) {
     reportLoss(
         partition,
-        "Kafka deleted offsets %d to %d before they were imported"
+        "Kafka deleted offsets %d to %d before they were read"
             .formatted(firstOffset, endOffset - 1),
         "without them");
   }
@@ -47,13 +50,13 @@ final class LossReporter {
 
   private void reportLoss(int partition, String problem, String continuation) {
     String message = describeProblem(partition, problem);
-    if (!options.skipsDeletedRecords()) {
+    if (!skipsDeletedRecords) {
       throw new KafkaException(message + "; pass --skip-deleted to continue " + continuation);
     }
-    listener.onSkip(message);
+    onSkip.accept(message);
   }
 
   private String describeProblem(int partition, String problem) {
-    return "topic '%s', partition %d: %s".formatted(options.topic(), partition, problem);
+    return "topic '%s', partition %d: %s".formatted(topic, partition, problem);
   }
 }

@@ -7,15 +7,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
@@ -48,7 +48,8 @@ final class PositionTopic {
 
   /** Creates the topic, or checks that the existing one keeps its records. */
   void prepareTopic(Admin admin, ConnectorListener listener) throws InterruptedException {
-    int resultReplicaCount = countReplicas(KafkaClients.describeTopic(admin, resultTopic));
+    int resultReplicaCount =
+        KafkaClients.countReplicas(KafkaClients.describeTopic(admin, resultTopic));
     if (createIfAbsent(admin, resultReplicaCount)) {
       return;
     }
@@ -58,7 +59,8 @@ final class PositionTopic {
           "topic '%s' has cleanup.policy=%s, under which Kafka deletes the export's position; set cleanup.policy=compact"
               .formatted(partition.topic(), policy));
     }
-    int replicaCount = countReplicas(KafkaClients.describeTopic(admin, partition.topic()));
+    int replicaCount =
+        KafkaClients.countReplicas(KafkaClients.describeTopic(admin, partition.topic()));
     if (replicaCount < resultReplicaCount) {
       listener.onWarning(
           "topic '%s' has replication factor %d, but '%s' has %d; add replicas with kafka-reassign-partitions.sh, or a broker's failure can stop the export and lose its position"
@@ -90,8 +92,9 @@ final class PositionTopic {
     // Unlike an administrative call, this waits until a new topic is known to the brokers.
     long firstOffset = consumer.position(partition);
     long endOffset =
-        Objects.requireNonNull(
-            KafkaClients.fetchHighWatermarks(admin, List.of(partition)).get(partition));
+        KafkaClients.fetchOffsets(
+                admin, partition.topic(), 1, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)
+            .getFirst();
     // Kafka does not compact the active segment, of up to 1 GiB, so the scan starts at the end.
     for (long offsetCount = FIRST_SCAN_OFFSET_COUNT; endOffset > firstOffset; offsetCount *= 10) {
       long startOffset = Math.max(firstOffset, endOffset - offsetCount);
@@ -143,10 +146,5 @@ final class PositionTopic {
     } catch (TopicExistsException _) {
       return false;
     }
-  }
-
-  /** Returns the minimum over the partitions, since a reassignment adds replicas temporarily. */
-  private static int countReplicas(TopicDescription topic) {
-    return topic.partitions().stream().mapToInt(info -> info.replicas().size()).min().orElseThrow();
   }
 }

@@ -1,229 +1,166 @@
 package io.ecstream.kafka;
 
+import io.ecstream.kafka.PartitionReader.Assignment;
+import io.ecstream.kafka.StepQueue.PendingStep;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsResult;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
-import org.jspecify.annotations.Nullable;
 
-/** Reads every partition of a topic from a {@link TopicPosition}, and never skips silently. */
-final class TopicReader {
+/**
+ * Reads every partition of a topic from a {@link TopicPosition}. Partition p belongs to the {@link
+ * PartitionReader} with the index p modulo the thread count, which no stored state depends on.
+ */
+final class TopicReader implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-  private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(5);
 
-  private final Admin admin;
-  private final Consumer<byte[], byte[]> consumer;
+  private final KafkaClients kafka;
+  private final TopicInspector topic;
   private final ImportOptions options;
   private final TopicPosition position;
   private final ConnectorListener listener;
-  private final LossReporter losses;
-  private final Map<TopicPartition, Long> initialEndOffsets;
-  private long discoveryNanos;
+  private final StepQueue queue;
+  private final Map<Integer, PartitionReader> readers = new HashMap<>();
 
-  /** Null until a gap in the offsets needs it, and again after each discovery interval. */
-  private @Nullable String cleanupPolicy;
+  /** Steps whose records are known to be of the position's topic id. */
+  private final Queue<PendingStep> verifiedSteps = new ArrayDeque<>();
+
+  /** The initial end offset of each partition that no step has brought there yet. */
+  private final Map<Integer, Long> unreachedEndOffsets = new HashMap<>();
+
+  private long describedNanos = System.nanoTime();
 
   TopicReader(
+      KafkaClients kafka,
       Admin admin,
-      Consumer<byte[], byte[]> consumer,
       ImportOptions options,
       TopicPosition position,
-      ConnectorListener listener)
-      throws InterruptedException {
-    this.admin = admin;
-    this.consumer = consumer;
+      StepDecoder decoder,
+      ConnectorListener listener) {
+    this.kafka = kafka;
+    this.topic = new TopicInspector(admin, options.topic(), position.getTopicId());
     this.options = options;
     this.position = position;
     this.listener = listener;
-    this.losses = new LossReporter(options, listener);
-    assignPartitions();
-    this.initialEndOffsets = KafkaClients.fetchHighWatermarks(admin, consumer.assignment());
+    this.queue = new StepQueue(decoder);
   }
 
-  /**
-   * Checks the position against each partition's log. A poll does so too, but none is needed to
-   * reach the initial end if the log was truncated.
-   */
-  void validatePosition() throws InterruptedException {
-    for (Map.Entry<TopicPartition, Long> end : initialEndOffsets.entrySet()) {
-      long nextOffset = awaitValidatedOffset(end.getKey());
-      if (nextOffset > end.getValue()) {
-        throw losses.createTruncationException(end.getKey().partition(), nextOffset);
-      }
+  void startReaders() throws InterruptedException {
+    int partitionCount = fetchPartitionCount();
+    if (position.getPartitionCount() == 0) {
+      topic.fetchOffsets(partitionCount, OffsetSpec.earliest()).forEach(position::addPartition);
     }
-  }
-
-  /** Tells the listener of each transaction that must end before the initial end is reached. */
-  void reportOpenTransactions() {
-    consumer
-        .endOffsets(initialEndOffsets.keySet())
-        .forEach(
-            (partition, lastStableOffset) -> {
-              if (lastStableOffset < initialEndOffsets.getOrDefault(partition, 0L)) {
-                listener.onWarning(
-                    "topic '%s', partition %d has an open transaction at offset %d; the import waits until it ends"
-                        .formatted(options.topic(), partition.partition(), lastStableOffset));
-              }
-            });
+    List<Long> endOffsets = topic.fetchOffsets(partitionCount, OffsetSpec.latest());
+    endOffsets.forEach(offset -> unreachedEndOffsets.put(unreachedEndOffsets.size(), offset));
+    assignPartitions(0, partitionCount);
+    if (options.stopsAtEnd()) {
+      reportOpenTransactions(endOffsets);
+    }
   }
 
   /** Returns whether the position has passed the records that the topic had at the start. */
   boolean hasReachedInitialEnd() {
-    return initialEndOffsets.entrySet().stream()
-        .allMatch(
-            end -> position.getNextOffset(end.getKey().partition()).offset() >= end.getValue());
+    return unreachedEndOffsets.isEmpty();
+  }
+
+  /** Returns the next step, if one arrives soon, and advances the position past it. */
+  Optional<ImportStep> pollStep() throws InterruptedException {
+    if (verifiedSteps.isEmpty()) {
+      takeSteps();
+    }
+    if (verifiedSteps.isEmpty()) {
+      return Optional.empty();
+    }
+    ImportStep step = queue.awaitStep(verifiedSteps.remove());
+    step.nextOffsets()
+        .forEach(
+            (partition, next) -> {
+              position.setNextOffset(partition, next);
+              unreachedEndOffsets.computeIfPresent(
+                  partition, (_, end) -> next.offset() < end ? end : null);
+            });
+    return Optional.of(step);
   }
 
   /**
-   * Returns further records, converted by {@code decoder}. The caller advances the position past
-   * them before the next call, and calls {@link #checkGap} before each step.
+   * A consumer follows the name to a new topic, and its records carry no topic id. So the id is
+   * requested after the records were fetched, once for all queued steps, while they are decoded.
    */
-  <T> T pollRecords(Function<ConsumerRecords<byte[], byte[]>, T> decoder)
-      throws InterruptedException {
-    if (System.nanoTime() - discoveryNanos > DISCOVERY_INTERVAL.toNanos()) {
-      cleanupPolicy = null;
-      assignPartitions();
-    }
-    try {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-      if (records.nextOffsets().isEmpty()) {
-        return decoder.apply(records);
-      }
-      // The consumer follows the name to a new topic, and its records carry no topic id. So the id
-      // is requested after each poll, while the records are decoded.
-      DescribeTopicsResult request = requestDescription();
-      T decoded = decoder.apply(records);
-      awaitSameTopic(request);
-      return decoded;
-    } catch (OffsetOutOfRangeException e) {
-      handleMissingOffsets(e);
-      return decoder.apply(ConsumerRecords.empty());
+  private void takeSteps() throws InterruptedException {
+    List<PendingStep> steps = queue.takeSteps(POLL_TIMEOUT);
+    if (!steps.isEmpty()
+        || System.nanoTime() - describedNanos > TopicInspector.REFRESH_INTERVAL.toNanos()) {
+      assignPartitions(position.getPartitionCount(), fetchPartitionCount());
+      verifiedSteps.addAll(steps);
     }
   }
 
-  /**
-   * Checks the offsets from the position to {@code endOffset}, for which the consumer returned no
-   * record. Without compaction they are transaction markers and aborted records. With it they can
-   * also be removed events, which the consumer does not distinguish from those.
-   */
-  void checkGap(int partition, long endOffset) throws InterruptedException {
-    long nextOffset = position.getNextOffset(partition).offset();
-    if (nextOffset == endOffset) {
-      return;
-    }
-    if (cleanupPolicy == null) {
-      cleanupPolicy = KafkaClients.fetchCleanupPolicy(admin, options.topic());
-    }
-    if (cleanupPolicy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
-      losses.reportCompaction(partition, nextOffset, endOffset);
-    }
-  }
-
-  private DescribeTopicsResult requestDescription() {
-    return admin.describeTopics(List.of(options.topic()));
-  }
-
-  /** Throws if the described topic's id is not that of the position. */
-  private TopicDescription awaitSameTopic(DescribeTopicsResult request)
-      throws InterruptedException {
-    TopicDescription topic = KafkaClients.awaitDescription(request, options.topic());
-    if (!topic.topicId().equals(position.getTopicId())) {
-      throw new KafkaException(
-          "topic '%s' was deleted and created again; import it under a new --producer-id"
-              .formatted(options.topic()));
-    }
-    return topic;
-  }
-
-  /** Adds the partitions that are new to the consumer. */
-  private void assignPartitions() throws InterruptedException {
-    int partitionCount =
-        Math.max(
-            awaitSameTopic(requestDescription()).partitions().size(), position.getPartitionCount());
-    discoveryNanos = System.nanoTime();
+  private int fetchPartitionCount() throws InterruptedException {
+    int partitionCount = topic.describeSameTopic().partitions().size();
+    describedNanos = System.nanoTime();
     if (partitionCount > TopicPosition.MAX_PARTITION_COUNT) {
       throw new KafkaException(
           "topic '%s' has %d partitions, the limit is %d"
               .formatted(options.topic(), partitionCount, TopicPosition.MAX_PARTITION_COUNT));
     }
-    int assignedCount = consumer.assignment().size();
-    if (assignedCount == partitionCount) {
-      return;
+    return Math.max(partitionCount, position.getPartitionCount());
+  }
+
+  private void assignPartitions(int firstPartition, int partitionCount) {
+    while (position.getPartitionCount() < partitionCount) {
+      // Every record of a partition that is newer than the first import must be imported.
+      position.addPartition(0);
     }
-    List<TopicPartition> partitions =
-        IntStream.range(0, partitionCount)
-            .mapToObj(index -> new TopicPartition(options.topic(), index))
-            .toList();
-    consumer.assign(partitions);
-    List<TopicPartition> newPartitions = partitions.subList(assignedCount, partitionCount);
-    // This also loads the leaders, without which seek defers the validation of an epoch to a poll.
-    Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(newPartitions);
-    boolean isFirstImport = position.getPartitionCount() == 0;
-    for (TopicPartition partition : newPartitions) {
-      if (partition.partition() == position.getPartitionCount()) {
-        // Every record of a partition that is newer than the first import must be imported.
-        position.addPartition(
-            isFirstImport ? Objects.requireNonNull(firstOffsets.get(partition)) : 0);
+    IntStream.range(firstPartition, partitionCount)
+        .mapToObj(this::createAssignment)
+        .collect(
+            Collectors.groupingBy(
+                assignment -> assignment.partition().partition() % options.threadCount()))
+        .forEach(this::assignToReader);
+  }
+
+  private Assignment createAssignment(int partition) {
+    return new Assignment(
+        new TopicPartition(options.topic(), partition),
+        position.getNextOffset(partition),
+        unreachedEndOffsets.getOrDefault(partition, Long.MAX_VALUE));
+  }
+
+  private void assignToReader(int readerIndex, List<Assignment> assignments) {
+    PartitionReader reader = readers.get(readerIndex);
+    if (reader != null) {
+      reader.addPartitions(assignments);
+    } else {
+      LossReporter losses =
+          new LossReporter(options.topic(), options.skipsDeletedRecords(), listener::onSkip);
+      readers.put(
+          readerIndex,
+          new PartitionReader(kafka.createConsumer(), topic, losses, queue, assignments));
+    }
+  }
+
+  private void reportOpenTransactions(List<Long> endOffsets) throws InterruptedException {
+    List<Long> stableOffsets = topic.fetchStableOffsets(endOffsets.size());
+    for (int partition = 0; partition < endOffsets.size(); partition++) {
+      if (stableOffsets.get(partition) < endOffsets.get(partition)) {
+        listener.onWarning(
+            "topic '%s', partition %d has an open transaction at offset %d; the import waits until it ends"
+                .formatted(options.topic(), partition, stableOffsets.get(partition)));
       }
-      consumer.seek(partition, position.getNextOffset(partition.partition()));
     }
   }
 
-  private long awaitValidatedOffset(TopicPartition partition) throws InterruptedException {
-    while (true) {
-      try {
-        return consumer.position(partition);
-      } catch (LogTruncationException e) {
-        handleMissingOffsets(e);
-      }
-    }
-  }
-
-  private void handleMissingOffsets(OffsetOutOfRangeException failure) throws InterruptedException {
-    awaitSameTopic(requestDescription());
-    failure
-        .offsetOutOfRangePartitions()
-        .forEach(
-            (partition, offset) -> {
-              OffsetAndMetadata next =
-                  failure instanceof LogTruncationException truncation
-                      ? handleTruncation(partition, offset, truncation)
-                      : handleOffsetOutOfRange(partition, offset);
-              consumer.seek(partition, next);
-              position.setNextOffset(partition.partition(), next);
-            });
-  }
-
-  private OffsetAndMetadata handleTruncation(
-      TopicPartition partition, long offset, LogTruncationException truncation) {
-    OffsetAndMetadata divergence = truncation.divergentOffsets().get(partition);
-    if (divergence == null) {
-      throw losses.createTruncationException(partition.partition(), offset);
-    }
-    losses.reportTruncation(partition.partition(), divergence.offset(), offset);
-    return divergence;
-  }
-
-  private OffsetAndMetadata handleOffsetOutOfRange(TopicPartition partition, long offset) {
-    long firstOffset =
-        Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
-    if (offset >= firstOffset) {
-      throw losses.createTruncationException(partition.partition(), offset);
-    }
-    losses.reportDeletion(partition.partition(), offset, firstOffset);
-    return new OffsetAndMetadata(firstOffset);
+  @Override
+  public void close() {
+    readers.values().forEach(PartitionReader::close);
   }
 }

@@ -1,15 +1,10 @@
 package io.ecstream.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.ecstream.client.Result;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
-import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Writes results to a topic in transactions, each with its record in the {@link PositionTopic}. */
@@ -17,17 +12,28 @@ final class TransactionWriter implements AutoCloseable {
   /** Bounds the abort of an open transaction, which otherwise waits for a broker indefinitely. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
+  private record Segment(
+      long startNanos,
+      int recordCount,
+      long byteCount,
+      ProducerRecord<byte[], byte[]> lastRecord) {}
+
   private final Producer<byte[], byte[]> producer;
+  private final ParallelSender sender;
   private final String topic;
   private final PositionTopic positionTopic;
   private final TransactionLimit limit;
 
   TransactionWriter(
-      KafkaClients kafka, String topic, String subscription, PositionTopic positionTopic) {
+      KafkaClients kafka,
+      TopicDescription topic,
+      String subscription,
+      PositionTopic positionTopic) {
     this.limit = new TransactionLimit(kafka.getTransactionTimeout());
     this.producer =
-        kafka.createTransactionalProducer("ecstream-export:" + topic + ":" + subscription);
-    this.topic = topic;
+        kafka.createTransactionalProducer("ecstream-export:" + topic.name() + ":" + subscription);
+    this.sender = new ParallelSender(producer, topic.partitions().size());
+    this.topic = topic.name();
     this.positionTopic = positionTopic;
   }
 
@@ -36,45 +42,55 @@ final class TransactionWriter implements AutoCloseable {
     producer.initTransactions();
   }
 
-  /** Commits at least one of {@code results}, up to the size limit, and returns their count. */
-  int writeTransaction(Iterator<Result> results) throws IOException, InterruptedException {
+  /**
+   * Commits at least one of {@code records}, and returns their count. A commit stalls the writes
+   * for far longer than a flush does, so a fast transaction has several segments.
+   */
+  int writeTransaction(Iterator<ProducerRecord<byte[], byte[]>> records)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     int recordCount = 0;
-    long byteCount = 0;
     try {
       producer.beginTransaction();
-      byte[] value;
-      do {
-        Result result = results.next();
-        byte[] key = result.stream().getBytes(UTF_8);
-        value = ResultJson.encodeResult(result);
-        sendRecord(new ProducerRecord<>(topic, key, value));
-        recordCount++;
-        byteCount += key.length + value.length;
-      } while (byteCount < limit.getMaxBytes() && results.hasNext());
-      sendRecord(positionTopic.createRecord(value));
+      Segment segment = writeSegment(records);
+      while (records.hasNext() && limit.allowsFurtherSegment(System.nanoTime() - startNanos)) {
+        producer.flush();
+        limit.recordSegment(segment.byteCount(), System.nanoTime() - segment.startNanos());
+        recordCount += segment.recordCount();
+        segment = writeSegment(records);
+      }
+      ParallelSender.sendRecord(producer, positionTopic.createRecord(segment.lastRecord().value()));
       producer.commitTransaction();
+      limit.recordSegment(segment.byteCount(), System.nanoTime() - segment.startNanos());
+      return recordCount + segment.recordCount();
     } catch (TimeoutException e) {
       throw new TimeoutException(
           "a transaction on topic '%s' timed out; check that the brokers are reachable and that the topic exists"
               .formatted(topic),
           e);
     }
-    limit.recordTransaction(byteCount, System.nanoTime() - startNanos);
-    return recordCount;
+  }
+
+  /** Returns once the producer has accepted records up to the size limit. */
+  private Segment writeSegment(Iterator<ProducerRecord<byte[], byte[]>> records)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    int recordCount = 0;
+    long byteCount = 0;
+    ProducerRecord<byte[], byte[]> record;
+    do {
+      record = records.next();
+      sender.addRecord(record);
+      recordCount++;
+      byteCount += record.key().length + record.value().length;
+    } while (byteCount < limit.getMaxBytes() && records.hasNext());
+    sender.awaitSends();
+    return new Segment(startNanos, recordCount, byteCount, record);
   }
 
   @Override
   public void close() {
+    sender.close();
     producer.close(CLOSE_TIMEOUT);
-  }
-
-  /** A send that has blocked for max.block.ms does not throw, but returns a failed future. */
-  private void sendRecord(ProducerRecord<byte[], byte[]> record) throws InterruptedException {
-    Future<RecordMetadata> outcome = producer.send(record);
-    // commitTransaction throws any later failure.
-    if (outcome.isDone()) {
-      KafkaClients.awaitResult(outcome);
-    }
   }
 }

@@ -24,18 +24,29 @@ class TransactionLimitTest {
       burstBytes -= byteCount - throttledBytes;
       Duration elapsed = COMMIT_LATENCY.plusMillis(1000 * throttledBytes / bytesPerSecond);
       assertThat(elapsed).isLessThan(TIMEOUT.dividedBy(2));
-      limit.recordTransaction(byteCount, elapsed.toNanos());
+      limit.recordSegment(byteCount, elapsed.toNanos());
     }
 
     assertThat(limit.getMaxBytes()).isGreaterThan(bytesPerSecond);
   }
 
   @Test
+  void allowsSeveralSegmentsOnlyWhileTheWritesAreFast() {
+    TransactionLimit minuteLimit = new TransactionLimit(Duration.ofMinutes(1));
+    assertThat(minuteLimit.allowsFurtherSegment(0)).isFalse();
+    minuteLimit.recordSegment(16 << 20, 1);
+    assertThat(minuteLimit.allowsFurtherSegment(0)).isTrue();
+    assertThat(minuteLimit.allowsFurtherSegment(Duration.ofSeconds(1).toNanos())).isFalse();
+    minuteLimit.recordSegment(16 << 20, Duration.ofSeconds(16).toNanos());
+    assertThat(minuteLimit.allowsFurtherSegment(0)).isFalse();
+  }
+
+  @Test
   void ignoresASmallFastTransaction() {
-    limit.recordTransaction(limit.getMaxBytes(), COMMIT_LATENCY.toNanos());
+    limit.recordSegment(limit.getMaxBytes(), COMMIT_LATENCY.toNanos());
     long expectedBytes = limit.getMaxBytes();
 
-    limit.recordTransaction(100, COMMIT_LATENCY.toNanos());
+    limit.recordSegment(100, COMMIT_LATENCY.toNanos());
 
     assertThat(limit.getMaxBytes()).isEqualTo(expectedBytes);
   }

@@ -4,6 +4,7 @@ import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.consume.SubscriptionOptions;
 import io.ecstream.client.Producer;
+import io.ecstream.client.ProducerOptions;
 import io.ecstream.kafka.ConnectorListener;
 import io.ecstream.kafka.ImportOptions;
 import io.ecstream.kafka.KafkaClients;
@@ -22,7 +23,8 @@ import picocli.CommandLine.Spec;
 /** {@code ecstream kafka}. */
 @Command(
     name = "kafka",
-    description = "Import events from Kafka and export results to it, exactly once.",
+    description = "Import events from Kafka, export results and join late labels, exactly once.",
+    subcommands = JoinCommand.class,
     synopsisSubcommandLabel = "COMMAND")
 public final class KafkaCommand {
   @Spec private CommandSpec spec;
@@ -43,24 +45,26 @@ public final class KafkaCommand {
           @Nullable String producerId,
       @Option(names = "--until-end", description = "Exit after the records present at the start.")
           boolean stopsAtEnd,
-      @Option(names = "--skip-invalid", description = "Report an invalid record and continue.")
-          boolean skipsInvalid,
-      @Option(
-              names = "--skip-deleted",
-              description = "Report records that Kafka deleted, compacted or lost, and continue.")
-          boolean skipsDeleted,
-      @Option(
-              names = "--allow-absent-features",
-              description = "Treat an absent feature as a missing value.")
-          boolean allowsAbsent)
+      @Mixin RecordOptions recordOptions,
+      @Mixin ThreadOption threadOption)
       throws IOException, InterruptedException {
     KafkaClients kafka = kafkaOptions.createClients();
     String id = producerId != null ? producerId : "kafka-" + kafkaOptions.topic;
-    ImportOptions options =
-        new ImportOptions(kafkaOptions.topic, stopsAtEnd, skipsInvalid, skipsDeleted, allowsAbsent);
     PrintWriter errors = spec.commandLine().getErr();
-    try (Producer producer = Producer.open(ClientConfigs.create(configOption.readConfig()), id);
+    try (Producer producer =
+            Producer.open(
+                ClientConfigs.create(configOption.readConfig()),
+                id,
+                ProducerOptions.DEFAULTS.withLatestJob());
         ProgressReporter progress = new ProgressReporter(errors, "events acknowledged")) {
+      ImportOptions options =
+          new ImportOptions(
+              kafkaOptions.topic,
+              stopsAtEnd,
+              recordOptions.skipsInvalid,
+              recordOptions.skipsDeleted,
+              recordOptions.createFormat(producer.getJob()),
+              threadOption.getThreadCount());
       progress.setProblemSupplier(() -> producer.getStatus().problem());
       KafkaImporter.importTopic(kafka, producer, options, new PrintingListener(progress, errors));
       progress.printSummary();

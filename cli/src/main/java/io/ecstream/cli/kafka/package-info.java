@@ -1,2 +1,2 @@
-/** The commands {@code kafka import} and {@code kafka export}. */
+/** The commands {@code kafka import}, {@code kafka export} and {@code kafka join}. */
 package io.ecstream.cli.kafka;

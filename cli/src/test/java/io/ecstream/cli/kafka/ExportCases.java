@@ -41,7 +41,9 @@ abstract class ExportCases extends KafkaFixture {
       Path log = directory.resolve("connector.log");
       for (int killCount = 0; killCount < KILL_COUNT; killCount++) {
         long targetOffset = firstOffset + recordCount.get() + 1000;
-        try (var _ = JavaProcess.startCommand(log, listImportArguments());
+        try (var _ =
+                JavaProcess.startCommand(
+                    log, listImportArguments("--threads=" + (1 + killCount % 3)));
             var _ = JavaProcess.startCommand(log, listExportArguments())) {
           await().atMost(TIMEOUT).until(() -> cluster.getPosition(outputTopic) > targetOffset);
         }

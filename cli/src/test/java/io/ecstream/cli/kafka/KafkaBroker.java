@@ -38,6 +38,11 @@ record KafkaBroker(JavaProcess process, String address, Path directory) implemen
             log.dirs=%3$s
             auto.create.topics.enable=false
             log.cleaner.backoff.ms=200
+            group.initial.rebalance.delay.ms=0
+            group.min.session.timeout.ms=1000
+            offsets.topic.num.partitions=1
+            offsets.topic.replication.factor=1
+            transaction.abort.timed.out.transaction.cleanup.interval.ms=500
             transaction.state.log.num.partitions=1
             transaction.state.log.replication.factor=1
             transaction.state.log.min.isr=1

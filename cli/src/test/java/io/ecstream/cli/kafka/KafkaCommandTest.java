@@ -29,4 +29,7 @@ class KafkaCommandTest {
 
   @Nested
   class Export extends ExportCases {}
+
+  @Nested
+  class Join extends JoinCases {}
 }

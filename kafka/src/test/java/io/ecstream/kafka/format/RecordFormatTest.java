@@ -1,14 +1,18 @@
-package io.ecstream.kafka;
+package io.ecstream.kafka.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.ecstream.client.Event;
 import io.ecstream.client.Result;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +32,7 @@ class RecordFormatTest {
 
   @Test
   void decodesFieldsByName() {
-    assertThat(new EventDecoder(JOB, false).decodeEvent(null, VALUE.getBytes(UTF_8)))
+    assertThat(createDecoder(false).decodeEvent(null, VALUE.getBytes(UTF_8)))
         .usingRecursiveComparison()
         .withComparatorForType(Double::compare, Double.class)
         .isEqualTo(new Event("Köln", 9007199254740993L, 1, 2, new double[] {0.1, Double.NaN}));
@@ -37,7 +41,7 @@ class RecordFormatTest {
   @Test
   void appliesTheDefaultsOfAbsentFields() {
     Event event =
-        new EventDecoder(JOB, true)
+        createDecoder(true)
             .decodeEvent("key".getBytes(UTF_8), "{\"event_id\": 1, \"y\": NaN}".getBytes(UTF_8));
 
     assertThat(event)
@@ -67,7 +71,7 @@ class RecordFormatTest {
   void namesTheFaultOfAnInvalidRecord(String original, String replacement, String expectedMessage) {
     byte[] value = VALUE.replace(original, replacement).getBytes(UTF_8);
 
-    assertThatThrownBy(() -> new EventDecoder(JOB, false).decodeEvent(null, value))
+    assertThatThrownBy(() -> createDecoder(false).decodeEvent(null, value))
         .isInstanceOf(InvalidEventException.class)
         .hasMessageContaining(expectedMessage);
   }
@@ -90,8 +94,65 @@ class RecordFormatTest {
   void rejectsALabelWithoutFeatures(boolean allowsAbsentFeatures) {
     byte[] value = "{\"stream\": \"a\", \"event_id\": 1, \"label\": 1}".getBytes(UTF_8);
 
-    assertThatThrownBy(() -> new EventDecoder(JOB, allowsAbsentFeatures).decodeEvent(null, value))
+    assertThatThrownBy(() -> createDecoder(allowsAbsentFeatures).decodeEvent(null, value))
         .hasMessageContaining("repeat the event's features")
         .hasMessageNotContaining("--allow-absent-features");
+  }
+
+  @Test
+  void decodesATextIdAServedPredictionAndTheJobsFieldNames() {
+    byte[] value =
+        """
+        {"depot": "a", "parcel": "007", "late": 1, "label": "x", "served_prediction": 0.25, "x": 1, "y": 2}
+        """
+            .getBytes(UTF_8);
+
+    assertThat(
+            new EventDecoder(JOB, new EventFormat("depot", "parcel", "late", false))
+                .decodeEvent(null, value))
+        .usingRecursiveComparison()
+        .isEqualTo(
+            Event.createLabelled("a", "007", 1, new double[] {1, 2}).withServedPrediction(0.25));
+  }
+
+  @Test
+  void encodesATextIdAndAServedPrediction() {
+    assertThat(ResultJson.encodeResult(new Result(7, 3, 2, "a", 0, 1, 0.5, "007", 0.25)))
+        .asString(UTF_8)
+        .endsWith(
+            "\"event_id\":\"007\",\"label\":1,\"probability\":0.5,\"served_prediction\":0.25}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "000000002a0e68616d62757267, schema id 42",
+    "4f626a010416, Avro container",
+    "c3010102030405060708, Avro single object",
+    "0e68616d6275726722, binary data"
+  })
+  void reportsAvroWithoutAdviceToSkipIt(String hex, String expectedMessage) {
+    assertThat(reportRecord(HexFormat.of().parseHex(hex)))
+        .contains("Avro", expectedMessage, "Convert the records to JSON")
+        .doesNotContain("UTF-32", "--skip-invalid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "text", "{\"stream\": \"K\u00f6ln\"}"})
+  void doesNotReportMalformedTextAsAvro(String text) {
+    assertThat(reportRecord(text.getBytes(StandardCharsets.ISO_8859_1)))
+        .contains("--skip-invalid")
+        .doesNotContain("Avro");
+  }
+
+  private static @Nullable String reportRecord(byte[] value) {
+    InvalidEventException fault =
+        catchThrowableOfType(
+            InvalidEventException.class, () -> createDecoder(false).decodeEvent(null, value));
+    return new InvalidRecord("events", 0, 0, value, fault).createException().getMessage();
+  }
+
+  private static EventDecoder createDecoder(boolean allowsAbsentFeatures) {
+    return new EventDecoder(
+        JOB, new EventFormat("stream", "event_id", "label", allowsAbsentFeatures));
   }
 }

@@ -1,0 +1,153 @@
+package io.ecstream.cli.kafka;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.ecstream.cli.ConfigOption;
+import io.ecstream.client.ProducerInspector;
+import io.ecstream.kafka.join.JoinCounter;
+import io.ecstream.kafka.join.JoinListener;
+import io.ecstream.kafka.join.JoinOptions;
+import io.ecstream.kafka.join.LabelJoin;
+import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.v1.JobDescription;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code ecstream kafka join}. */
+@Command(
+    name = "join",
+    description = {
+      "Keep scored events for a window, and write each to --topic when its label arrives.",
+      "Killed and run again, it continues with no gap or repeat. Several processes share the work."
+    })
+final class JoinCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ConfigOption configOption;
+  @Mixin private KafkaOptions kafkaOptions;
+  @Mixin private RecordOptions recordOptions;
+  @Mixin private ThreadOption threadOption;
+
+  @Option(
+      names = "--events-topic",
+      required = true,
+      paramLabel = "NAME",
+      description = "The topic that kafka import reads.")
+  private String eventsTopic;
+
+  @Option(
+      names = "--results-topic",
+      required = true,
+      paramLabel = "NAME",
+      description = "The topic that kafka export writes.")
+  private String resultsTopic;
+
+  @Option(
+      names = "--labels-topic",
+      required = true,
+      paramLabel = "NAME",
+      description = "JSON records with an event's id and its label.")
+  private String labelsTopic;
+
+  @Option(
+      names = "--window",
+      required = true,
+      paramLabel = "DURATION",
+      converter = WindowConverter.class,
+      description = "How long an event waits for its label, such as 30s, 90m, 48h or 7d.")
+  private Duration window;
+
+  @Option(
+      names = "--state-directory",
+      required = true,
+      paramLabel = "DIR",
+      description = "This process's local copy of the state, which Kafka holds too.")
+  private Path stateDirectory;
+
+  @Option(
+      names = "--share",
+      paramLabel = "F",
+      description = "The share of ids to keep, by their hash. Default: 1.")
+  private double keptShare = 1;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "The partitions of the state, fixed at the first start. Default: 8.")
+  private int partitionCount = 8;
+
+  @Option(
+      names = "--application-id",
+      paramLabel = "ID",
+      description =
+          "Names the consumer group and the internal topics. Default: ecstream-join-TOPIC.")
+  private @Nullable String applicationId;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    JobDescription job;
+    try (ProducerInspector inspector =
+        new ProducerInspector(ClientConfigs.create(configOption.readConfig()))) {
+      job = inspector.fetchJobs().getLast();
+    }
+    JoinOptions options =
+        new JoinOptions(
+            new JoinOptions.Topics(eventsTopic, resultsTopic, labelsTopic, kafkaOptions.topic),
+            window,
+            keptShare,
+            partitionCount,
+            recordOptions.createFormat(job),
+            recordOptions.skipsInvalid,
+            recordOptions.skipsDeleted);
+    LabelJoin join =
+        new LabelJoin(
+            kafkaOptions.createClients(),
+            Objects.requireNonNullElse(applicationId, "ecstream-join-" + kafkaOptions.topic),
+            stateDirectory,
+            threadOption.getThreadCount());
+    join.joinLabels(
+        job,
+        options,
+        new PrintingListener(spec.commandLine().getOut(), spec.commandLine().getErr()));
+    return 0;
+  }
+
+  static final class WindowConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      if (!text.matches("[0-9]{1,7}[smhd]")) {
+        throw new CommandLine.TypeConversionException(
+            "'%s' is not an integer followed by s, m, h or d".formatted(text));
+      }
+      return Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
+    }
+  }
+
+  private record PrintingListener(PrintWriter output, PrintWriter errors) implements JoinListener {
+    @Override
+    public void onCounters(int partitionCount, Map<JoinCounter, Long> counters) {
+      ObjectNode line = JsonNodeFactory.instance.objectNode().put("partitions", partitionCount);
+      counters.forEach(
+          (counter, count) -> line.put(counter.name().toLowerCase(Locale.ROOT), count));
+      output.println(line);
+    }
+
+    @Override
+    public void onSkip(String problem) {
+      errors.println("skipped: " + problem);
+    }
+  }
+}

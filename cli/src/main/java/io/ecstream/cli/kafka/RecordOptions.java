@@ -1,0 +1,29 @@
+package io.ecstream.cli.kafka;
+
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.core.model.InputColumns;
+import io.ecstream.kafka.format.EventFormat;
+import io.ecstream.protocol.v1.JobDescription;
+import picocli.CommandLine.Option;
+
+/** The mixin that determines which records are valid events, and which may be skipped. */
+final class RecordOptions {
+  @Option(names = "--skip-invalid", description = "Report an invalid record and continue.")
+  boolean skipsInvalid;
+
+  @Option(
+      names = "--skip-deleted",
+      description = "Report records that Kafka deleted, compacted or lost, and continue.")
+  boolean skipsDeleted;
+
+  @Option(
+      names = "--allow-absent-features",
+      description = "Treat an absent feature as a missing value.")
+  private boolean allowsAbsentFeatures;
+
+  EventFormat createFormat(JobDescription job) {
+    InputColumns columns = JobDescriptions.getColumns(job);
+    return new EventFormat(
+        columns.stream(), columns.eventId(), columns.label(), allowsAbsentFeatures);
+  }
+}

@@ -1,0 +1,144 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ecstream.config.JobFile;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventView;
+import io.ecstream.verify.workload.SyntheticData;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** The plain Kafka clients of measure.sh. */
+final class KafkaLoad {
+  private static final String BROKER = System.getenv("BROKER");
+  private static final int FEATURE_COUNT = 40;
+  private static final int ROW_COUNT = 200_000;
+
+  static void main(String[] arguments) throws Exception {
+    String name = arguments[1];
+    switch (arguments[0]) {
+      case "job" ->
+          Files.writeString(
+              Path.of(name), JobFile.format(parseData(arguments[2]).createJob(FEATURE_COUNT)));
+      case "create" -> createTopics(name.split(","), Integer.parseInt(arguments[2]));
+      case "consume" -> consumeRecords(name, Integer.parseInt(arguments[2]));
+      case "events" ->
+          produceEvents(
+              name,
+              Integer.parseInt(arguments[2]),
+              parseData(arguments[3]),
+              Integer.parseInt(arguments[4]));
+      case "labels" ->
+          produceRecords(
+              Integer.parseInt(arguments[2]),
+              id -> createRecord(name, "" + id, "{\"event_id\":" + id + ",\"label\":1}"));
+      case "results" -> {
+        var records =
+            IntStream.range(0, 1000)
+                .mapToObj(index -> createRecord(name, "depot-" + index, "x".repeat(135)))
+                .toList();
+        produceRecords(Integer.parseInt(arguments[2]), id -> records.get(id % records.size()));
+      }
+      default -> throw new IllegalArgumentException("unknown action " + arguments[0]);
+    }
+  }
+
+  private static SyntheticData parseData(String name) {
+    return SyntheticData.valueOf(name.toUpperCase(Locale.ROOT));
+  }
+
+  private static void createTopics(String[] names, int partitionCount) throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", BROKER))) {
+      for (String name : names) {
+        admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1))).all().get();
+      }
+    }
+  }
+
+  private static void produceEvents(String topic, int count, SyntheticData data, int labelPercent) {
+    var job = SyntheticData.FREIGHT.createJob(FEATURE_COUNT);
+    var rows = data.createRows(job, 1, ROW_COUNT);
+    var view = new EventView(rows);
+    var features = Columns.viewColumn(rows.getFeatures());
+    String[] fields = new String[ROW_COUNT];
+    for (int row = 0; row < ROW_COUNT; row++) {
+      StringBuilder json = new StringBuilder(",\"label\":");
+      json.append(formatNumber(row % 100 < labelPercent ? view.getLabel(row) : Double.NaN));
+      for (var feature : job.features()) {
+        json.append(",\"" + feature.name() + "\":" + formatNumber(features.getDouble()));
+      }
+      fields[row] = json + "}";
+    }
+    produceRecords(
+        count,
+        id ->
+            createRecord(
+                topic,
+                view.getStream(id % ROW_COUNT),
+                "{\"event_id\":" + id + fields[id % ROW_COUNT]));
+  }
+
+  private static String formatNumber(double value) {
+    if (Double.isNaN(value)) {
+      return "null";
+    }
+    return value == (long) value ? Long.toString((long) value) : Double.toString(value);
+  }
+
+  private static ProducerRecord<byte[], byte[]> createRecord(
+      String topic, String key, String value) {
+    return new ProducerRecord<>(topic, key.getBytes(UTF_8), value.getBytes(UTF_8));
+  }
+
+  private static void produceRecords(
+      int count, IntFunction<ProducerRecord<byte[], byte[]>> createRecord) {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", BROKER, "batch.size", 256 << 10, "send.buffer.bytes", -1);
+    long startNanos = System.nanoTime();
+    try (var producer =
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+      IntStream.range(0, count).forEach(id -> producer.send(createRecord.apply(id)));
+    }
+    printRate("producer, " + createRecord.apply(0).value().length + " bytes", count, startNanos);
+  }
+
+  private static void consumeRecords(String topic, int count) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers", BROKER,
+            "max.poll.records", 10_000,
+            "max.partition.fetch.bytes", 8 << 20,
+            "fetch.max.bytes", 8 << 20,
+            "receive.buffer.bytes", -1,
+            "auto.offset.reset", "earliest");
+    long startNanos = System.nanoTime();
+    try (var consumer =
+        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      consumer.assign(
+          consumer.partitionsFor(topic).stream()
+              .map(info -> new TopicPartition(topic, info.partition()))
+              .toList());
+      for (int readCount = 0; readCount < count; ) {
+        readCount += consumer.poll(Duration.ofSeconds(1)).count();
+      }
+      printRate("consumer", count, startNanos);
+    }
+  }
+
+  private static void printRate(String client, int count, long startNanos) {
+    System.out.printf("plain %s: %,.0f/s%n", client, count * 1e9 / (System.nanoTime() - startNanos));
+  }
+}

@@ -1,0 +1,72 @@
+# The steps of measure.sh. The caller sets work_directory and runs in the repository's root.
+source bin/find-java.sh
+select_java_home javac
+port=${BROKER_PORT:-9792}
+export BROKER=127.0.0.1:$port
+ecstream=bin/ecstream
+config=--config=$work_directory/cluster/cluster.yaml
+TIMEFORMAT='(%1R s, CPU %0U+%0S)'
+
+run_load() {
+  "$JAVA_HOME/bin/java" --sun-misc-unsafe-memory-access=allow -XX:+UseParallelGC -Xmx4g \
+    -Dorg.slf4j.simpleLogger.defaultLogLevel=error \
+    -cp 'target/launch/lib/*:target/launch/lib/kafka/*' experiments/kafka/KafkaLoad.java "$@"
+}
+
+# Sets broker_pid.
+start_broker() {
+  [[ -d target/broker ]] || mvn -q -f experiments/kafka/broker.xml dependency:copy-dependencies \
+    -DoutputDirectory="$PWD/target/broker"
+  cat >"$work_directory/broker.properties" <<END
+node.id=1
+process.roles=broker,controller
+listeners=PLAINTEXT://$BROKER,CONTROLLER://127.0.0.1:$((port + 1))
+controller.listener.names=CONTROLLER
+controller.quorum.voters=1@127.0.0.1:$((port + 1))
+log.dirs=$work_directory/broker
+group.initial.rebalance.delay.ms=0
+offsets.topic.replication.factor=1
+transaction.state.log.replication.factor=1
+transaction.state.log.min.isr=1
+END
+  local java=("$JAVA_HOME/bin/java" -Xmx2g -cp 'target/broker/*')
+  "${java[@]}" kafka.tools.StorageTool format -t test -c "$work_directory/broker.properties" \
+    &>"$work_directory/broker.log"
+  "${java[@]}" kafka.Kafka "$work_directory/broker.properties" &>>"$work_directory/broker.log" &
+  broker_pid=$!
+}
+
+# Arguments: title, then those of 'ecstream kafka'.
+time_connector() {
+  local log=$work_directory/connector.log
+  { time $ecstream kafka "${@:2}" "$config" --bootstrap-server "$BROKER"; } &>"$log"
+  # The rate of every 2 s in thousands, then the mean rate and the times.
+  echo "$1: $(sed -nE 's/.*\(([0-9,]+),[0-9]{3}\/s\)$/\1/p' "$log" | tr -d , | xargs) $(tail -1 "$log")"
+}
+
+# Arguments: title, topic, options.
+time_import() {
+  time_connector "$1" import --topic "$2" --producer-id "import-$RANDOM$RANDOM" --until-end "${@:3}"
+}
+
+# Arguments: title, topic, result count, options.
+time_export() {
+  local subscription=export-$RANDOM$RANDOM
+  $ecstream subscription create "$config" "$subscription" &>/dev/null
+  time_connector "$1" export --topic "$2" --subscription "$subscription" --count "$3" "${@:4}"
+}
+
+# Arguments: title, the counters at which to stop the join, its application id, options.
+time_join() {
+  local log=$work_directory/join.log
+  : >"$log"
+  echo -n "$1: "
+  time {
+    $ecstream kafka join "$config" --bootstrap-server "$BROKER" --events-topic unlabelled \
+      --results-topic scored --labels-topic labels --topic labelled --window 1h \
+      --application-id "$3" --state-directory "$work_directory/state" "${@:4}" &>>"$log" &
+    timeout 150 bash -c 'until grep -Eq "$0" "$1"; do sleep 0.1; done' "$2" "$log" || tail -3 "$log"
+    kill $!
+    wait $! || true
+  }
+}

@@ -1,0 +1,31 @@
+package io.ecstream.kafka;
+
+import io.ecstream.client.PreparedRequest;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An advance of the import's position.
+ *
+ * @param request the events of the offsets that the step passes, or null if they hold none
+ * @param nextOffsets the new position of each partition that the step concerns
+ * @param skippedRecords describes each invalid record that the step passes
+ * @param failure ends the import after this step
+ */
+record ImportStep(
+    @Nullable PreparedRequest request,
+    Map<Integer, OffsetAndMetadata> nextOffsets,
+    List<String> skippedRecords,
+    @Nullable KafkaException failure) {
+
+  static ImportStep createAdvance(int partition, OffsetAndMetadata nextOffset) {
+    return new ImportStep(null, Map.of(partition, nextOffset), List.of(), null);
+  }
+
+  static ImportStep createFailure(KafkaException failure) {
+    return new ImportStep(null, Map.of(), List.of(), failure);
+  }
+}

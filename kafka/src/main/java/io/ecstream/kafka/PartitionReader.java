@@ -1,0 +1,189 @@
+package io.ecstream.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/** A thread that reads some partitions into a {@link StepQueue}, and never skips silently. */
+final class PartitionReader implements AutoCloseable {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+  /**
+   * A partition to read. Its log was truncated if {@code nextOffset} is above {@code endOffset}.
+   */
+  record Assignment(TopicPartition partition, OffsetAndMetadata nextOffset, long endOffset) {}
+
+  private final Consumer<byte[], byte[]> consumer;
+  private final TopicInspector topic;
+  private final LossReporter losses;
+  private final StepQueue queue;
+  private final Queue<List<Assignment>> newAssignments = new ConcurrentLinkedQueue<>();
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("kafka-reader").factory());
+
+  /** The position after the queued steps. */
+  private final long[] nextOffsets = new long[TopicPosition.MAX_PARTITION_COUNT];
+
+  /** Starts the thread. The reader closes {@code consumer}. */
+  PartitionReader(
+      Consumer<byte[], byte[]> consumer,
+      TopicInspector topic,
+      LossReporter losses,
+      StepQueue queue,
+      List<Assignment> assignments) {
+    this.consumer = consumer;
+    this.topic = topic;
+    this.losses = losses;
+    this.queue = queue;
+    newAssignments.add(assignments);
+    executor.execute(this::readRecords);
+  }
+
+  /** The queue gets at least one step for each partition, once its position is validated. */
+  void addPartitions(List<Assignment> assignments) {
+    newAssignments.add(assignments);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+    // The consumer has nothing to commit, and would otherwise wait for its pending fetch.
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+  }
+
+  private void readRecords() {
+    try {
+      while (true) {
+        while (!newAssignments.isEmpty()) {
+          assignPartitions(newAssignments.remove());
+        }
+        try {
+          queueRecords(consumer.poll(POLL_TIMEOUT));
+        } catch (OffsetOutOfRangeException e) {
+          handleMissingOffsets(e);
+        }
+      }
+    } catch (InterruptedException | RuntimeException | Error e) {
+      queue.addFailure(e instanceof KafkaException failure ? failure : new KafkaException(e));
+    }
+  }
+
+  private void assignPartitions(List<Assignment> assignments) throws InterruptedException {
+    List<TopicPartition> partitions = assignments.stream().map(Assignment::partition).toList();
+    consumer.assign(Stream.concat(consumer.assignment().stream(), partitions.stream()).toList());
+    // This loads the leaders, without which seek defers the validation of an epoch to a poll.
+    consumer.beginningOffsets(partitions);
+    for (Assignment assignment : assignments) {
+      consumer.seek(assignment.partition(), assignment.nextOffset());
+    }
+    for (Assignment assignment : assignments) {
+      long nextOffset = awaitValidatedOffset(assignment.partition());
+      if (nextOffset > assignment.endOffset()) {
+        throw losses.createTruncationException(assignment.partition().partition(), nextOffset);
+      }
+      // Otherwise handleMissingOffsets has queued the offset of the divergence.
+      if (nextOffset == assignment.nextOffset().offset()) {
+        queueNextOffset(assignment.partition(), assignment.nextOffset());
+      }
+    }
+  }
+
+  private void queueRecords(ConsumerRecords<byte[], byte[]> polled) throws InterruptedException {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>(polled.count());
+    try {
+      for (ConsumerRecord<byte[], byte[]> record : polled) {
+        checkGap(record.partition(), record.offset());
+        records.add(record);
+        nextOffsets[record.partition()] = record.offset() + 1;
+      }
+    } finally {
+      // The records before a loss are imported too.
+      queue.addRecords(records);
+    }
+    // These also pass transaction markers and aborted records.
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> next : polled.nextOffsets().entrySet()) {
+      if (next.getValue().offset() != nextOffsets[next.getKey().partition()]) {
+        checkGap(next.getKey().partition(), next.getValue().offset());
+        queueNextOffset(next.getKey(), next.getValue());
+      }
+    }
+  }
+
+  private void queueNextOffset(TopicPartition partition, OffsetAndMetadata next)
+      throws InterruptedException {
+    nextOffsets[partition.partition()] = next.offset();
+    queue.addStep(ImportStep.createAdvance(partition.partition(), next));
+  }
+
+  /**
+   * Checks the offsets from the position to {@code endOffset}, for which the consumer returned no
+   * record. Without compaction they are transaction markers and aborted records. With it they can
+   * also be removed events, which the consumer does not distinguish from those.
+   */
+  private void checkGap(int partition, long endOffset) throws InterruptedException {
+    if (nextOffsets[partition] != endOffset && topic.isCompacted()) {
+      losses.reportCompaction(partition, nextOffsets[partition], endOffset);
+    }
+  }
+
+  private long awaitValidatedOffset(TopicPartition partition) throws InterruptedException {
+    while (true) {
+      try {
+        return consumer.position(partition);
+      } catch (LogTruncationException e) {
+        handleMissingOffsets(e);
+      }
+    }
+  }
+
+  private void handleMissingOffsets(OffsetOutOfRangeException failure) throws InterruptedException {
+    topic.describeSameTopic();
+    for (Map.Entry<TopicPartition, Long> missing :
+        failure.offsetOutOfRangePartitions().entrySet()) {
+      TopicPartition partition = missing.getKey();
+      OffsetAndMetadata next =
+          failure instanceof LogTruncationException truncation
+              ? handleTruncation(partition, missing.getValue(), truncation)
+              : handleOffsetOutOfRange(partition, missing.getValue());
+      consumer.seek(partition, next);
+      queueNextOffset(partition, next);
+    }
+  }
+
+  private OffsetAndMetadata handleTruncation(
+      TopicPartition partition, long offset, LogTruncationException truncation) {
+    OffsetAndMetadata divergence = truncation.divergentOffsets().get(partition);
+    if (divergence == null) {
+      throw losses.createTruncationException(partition.partition(), offset);
+    }
+    losses.reportTruncation(partition.partition(), divergence.offset(), offset);
+    return divergence;
+  }
+
+  private OffsetAndMetadata handleOffsetOutOfRange(TopicPartition partition, long offset) {
+    long firstOffset =
+        Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    if (offset >= firstOffset) {
+      throw losses.createTruncationException(partition.partition(), offset);
+    }
+    losses.reportDeletion(partition.partition(), offset, firstOffset);
+    return new OffsetAndMetadata(firstOffset);
+  }
+}

@@ -1,0 +1,82 @@
+package io.ecstream.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * The hand-over from the {@link PartitionReader}s to the sending thread. Records are decoded on
+ * every core while they wait, and each reader's steps keep their order. Thread-safe.
+ */
+final class StepQueue {
+  private static final int MAX_QUEUED_BYTES = 64 << 20;
+  private static final int MAX_STEP_BYTES = 4 << 20;
+
+  /** About the heap size of a record or a step without its value. */
+  private static final int OVERHEAD_BYTES = 200;
+
+  /** A step that counts {@code byteCount} bytes against the queue's limit. */
+  record PendingStep(CompletableFuture<ImportStep> step, int byteCount) {}
+
+  private final StepDecoder decoder;
+  private final BlockingQueue<PendingStep> steps = new LinkedBlockingQueue<>();
+  private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES, true);
+
+  StepQueue(StepDecoder decoder) {
+    this.decoder = decoder;
+  }
+
+  void addRecords(List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
+    int endIndex = 0;
+    while (endIndex < records.size()) {
+      int startIndex = endIndex;
+      int maxEndIndex = Math.min(records.size(), startIndex + decoder.getMaxRecordCount());
+      long byteCount = 0;
+      while (endIndex < maxEndIndex && byteCount < MAX_STEP_BYTES) {
+        byteCount += OVERHEAD_BYTES + records.get(endIndex++).serializedValueSize();
+      }
+      var stepRecords = new ArrayList<>(records.subList(startIndex, endIndex));
+      int permitCount = (int) Math.min(byteCount, MAX_QUEUED_BYTES);
+      freeBytes.acquire(permitCount);
+      steps.add(
+          new PendingStep(
+              CompletableFuture.supplyAsync(() -> decoder.decodeRecords(stepRecords)),
+              permitCount));
+    }
+  }
+
+  void addStep(ImportStep step) throws InterruptedException {
+    freeBytes.acquire(OVERHEAD_BYTES);
+    steps.add(new PendingStep(CompletableFuture.completedFuture(step), OVERHEAD_BYTES));
+  }
+
+  void addFailure(KafkaException failure) {
+    steps.add(
+        new PendingStep(CompletableFuture.completedFuture(ImportStep.createFailure(failure)), 0));
+  }
+
+  /** Waits up to {@code timeout} for a step, and returns all that are queued. */
+  List<PendingStep> takeSteps(Duration timeout) throws InterruptedException {
+    List<PendingStep> taken = new ArrayList<>();
+    PendingStep first = steps.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    if (first != null) {
+      taken.add(first);
+      steps.drainTo(taken);
+    }
+    return taken;
+  }
+
+  /** Waits until a taken step is decoded, and frees its bytes. */
+  ImportStep awaitStep(PendingStep pending) throws InterruptedException {
+    ImportStep step = KafkaClients.awaitResult(pending.step());
+    freeBytes.release(pending.byteCount());
+    return step;
+  }
+}

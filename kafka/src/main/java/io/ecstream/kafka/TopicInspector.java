@@ -1,0 +1,63 @@
+package io.ecstream.kafka;
+
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
+
+/** Reads the metadata of the topic that has a given name and id. Thread-safe. */
+final class TopicInspector {
+  /** The greatest age of the partition count and of the cleanup policy that an import uses. */
+  static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+
+  private final Admin admin;
+  private final String topic;
+  private final Uuid topicId;
+  private boolean isCompacted;
+  private long policyExpiryNanos = System.nanoTime();
+
+  TopicInspector(Admin admin, String topic, Uuid topicId) {
+    this.admin = admin;
+    this.topic = topic;
+    this.topicId = topicId;
+  }
+
+  /** Throws if the name now belongs to a topic with another id. */
+  TopicDescription describeSameTopic() throws InterruptedException {
+    TopicDescription description = KafkaClients.describeTopic(admin, topic);
+    if (!description.topicId().equals(topicId)) {
+      throw new KafkaException(
+          "topic '%s' was deleted and created again; import it under a new --producer-id"
+              .formatted(topic));
+    }
+    return description;
+  }
+
+  synchronized boolean isCompacted() throws InterruptedException {
+    if (System.nanoTime() - policyExpiryNanos >= 0) {
+      isCompacted =
+          KafkaClients.fetchCleanupPolicy(admin, topic)
+              .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+      policyExpiryNanos = System.nanoTime() + REFRESH_INTERVAL.toNanos();
+    }
+    return isCompacted;
+  }
+
+  /** Returns an offset for each of the partitions 0 to {@code partitionCount - 1}. */
+  List<Long> fetchOffsets(int partitionCount, OffsetSpec specification)
+      throws InterruptedException {
+    return KafkaClients.fetchOffsets(
+        admin, topic, partitionCount, specification, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** Returns the offset of each partition's first open transaction, or else its end. */
+  List<Long> fetchStableOffsets(int partitionCount) throws InterruptedException {
+    return KafkaClients.fetchOffsets(
+        admin, topic, partitionCount, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+  }
+}

@@ -1,0 +1,47 @@
+package io.ecstream.kafka.join;
+
+import io.ecstream.kafka.format.EventFormat;
+import java.time.Duration;
+import java.util.stream.Stream;
+
+/**
+ * The choices of a {@link LabelJoin}.
+ *
+ * @param window the least time for which an event waits for its label, and a label for its event
+ * @param keptShare the share of ids to keep, above 0 and at most 1
+ * @param partitionCount of the join's state; fixed for the lifetime of the application id
+ * @param skipsInvalidRecords report an invalid record and continue, instead of failing
+ * @param skipsDeletedRecords likewise for records that Kafka deleted while no join ran
+ */
+public record JoinOptions(
+    Topics topics,
+    Duration window,
+    double keptShare,
+    int partitionCount,
+    EventFormat format,
+    boolean skipsInvalidRecords,
+    boolean skipsDeletedRecords) {
+  /** The names of the three inputs and of the output. */
+  public record Topics(String events, String results, String labels, String output) {
+    public Topics {
+      if (Stream.of(events, results, labels, output).distinct().count() < 4) {
+        throw new IllegalArgumentException(
+            "--events-topic, --results-topic, --labels-topic and --topic must be four different topics");
+      }
+    }
+  }
+
+  public JoinOptions {
+    if (!window.isPositive()) {
+      throw new IllegalArgumentException(
+          "--window must be positive, found " + window.toSeconds() + "s");
+    }
+    if (!(keptShare > 0 && keptShare <= 1)) {
+      throw new IllegalArgumentException(
+          "--share must be above 0 and at most 1, found " + keptShare);
+    }
+    if (partitionCount < 1) {
+      throw new IllegalArgumentException("--partitions must be positive, found " + partitionCount);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.ecstream.kafka.join;
+
+import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.LossReporter;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/** Detects the situations that Kafka Streams reports obscurely or not at all. */
+record StartCheck(Admin admin, String applicationId, JoinOptions options, JoinListener listener) {
+  void checkTopics() throws InterruptedException {
+    JoinOptions.Topics topics = options.topics();
+    Map<TopicPartition, OffsetAndMetadata> nextOffsets =
+        KafkaClients.awaitResult(
+            admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata());
+    for (String input : List.of(topics.events(), topics.results(), topics.labels())) {
+      checkDeletions(input, nextOffsets);
+    }
+    checkPartitionCount();
+  }
+
+  private void checkDeletions(String topic, Map<TopicPartition, OffsetAndMetadata> nextOffsets)
+      throws InterruptedException {
+    int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
+    List<Long> firstOffsets =
+        KafkaClients.fetchOffsets(
+            admin, topic, partitionCount, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+    LossReporter losses = new LossReporter(topic, options.skipsDeletedRecords(), listener::onSkip);
+    for (int partition = 0; partition < partitionCount; partition++) {
+      OffsetAndMetadata next = nextOffsets.get(new TopicPartition(topic, partition));
+      if (next != null && next.offset() < firstOffsets.get(partition)) {
+        losses.reportDeletion(partition, next.offset(), firstOffsets.get(partition));
+      }
+    }
+  }
+
+  private void checkPartitionCount() throws InterruptedException {
+    String topic = "%s-%s-repartition".formatted(applicationId, JoinTopology.REPARTITION_NAME);
+    if (KafkaClients.awaitResult(admin.listTopics().names()).contains(topic)) {
+      int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
+      if (partitionCount != options.partitionCount()) {
+        throw new IllegalArgumentException(
+            "the state of join '%s' has %d partitions; pass --partitions %2$d"
+                .formatted(applicationId, partitionCount));
+      }
+    }
+  }
+}
