@@ -7,7 +7,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.SmallCluster;
+import io.ecstream.config.JobFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -137,6 +140,31 @@ abstract class ImportCases extends KafkaFixture {
     runSuccessfully(listImportArguments("--until-end"));
 
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void usesTheFieldNamesOfTheCurrentJob() throws Exception {
+    producer
+        .send(
+            new ProducerRecord<>(
+                inputTopic, "{\"depot\":\"a\",\"parcel\":\"007\",\"late\":1,\"x\":0,\"y\":0}"))
+        .get();
+    updateJob("columns: {stream: depot, event_id: parcel, label: late}");
+    try {
+      runSuccessfully(listImportArguments("--until-end"));
+    } finally {
+      updateJob("");
+    }
+
+    assertThat(exportRemainingResults().toString())
+        .contains("\"stream\":\"a\",\"event_id\":\"007\",\"label\":1");
+  }
+
+  private static void updateJob(String addedLine) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("job.yaml"), JobFile.format(SmallCluster.JOB) + addedLine);
+    runSuccessfully("job", "update", cluster.getConfigOption(), file);
   }
 
   private KafkaProducer<String, String> createTransactionalProducer() {

@@ -96,10 +96,21 @@ abstract class JoinCases extends KafkaFixture {
                 .toList())
         .hasSize(EVENT_COUNT)
         .isEqualTo(expected);
+    assertLossesPreventARestart();
+  }
+
+  private void assertLossesPreventARestart() throws Exception {
     producer.send(new ProducerRecord<>("labels", 0, null, "{}")).get();
     deleteRecords("labels", 0, -1);
     assertThat(runForFailure(listJoinArguments("second-state")))
         .contains("topic 'labels', partition 0: Kafka deleted offsets", "--skip-deleted");
+    deleteRecords("ecstream-join-labelled-by-id-repartition", 0, -1);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> admin.deleteConsumerGroups(List.of("ecstream-join-labelled")).all().get());
+    assertThat(runForFailure(listJoinArguments("second-state"))).contains("have expired");
   }
 
   private Object[] listJoinArguments(String stateDirectory) throws IOException {

@@ -8,6 +8,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** Detects the situations that Kafka Streams reports obscurely or not at all. */
@@ -20,17 +21,17 @@ record StartCheck(Admin admin, String applicationId, JoinOptions options, JoinLi
     for (String input : List.of(topics.events(), topics.results(), topics.labels())) {
       checkDeletions(input, nextOffsets);
     }
-    checkPartitionCount();
+    String topic = "%s-%s-repartition".formatted(applicationId, JoinTopology.REPARTITION_NAME);
+    if (KafkaClients.awaitResult(admin.listTopics().names()).contains(topic)) {
+      checkRepartitionTopic(topic, !nextOffsets.isEmpty());
+    }
   }
 
   private void checkDeletions(String topic, Map<TopicPartition, OffsetAndMetadata> nextOffsets)
       throws InterruptedException {
-    int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
-    List<Long> firstOffsets =
-        KafkaClients.fetchOffsets(
-            admin, topic, partitionCount, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+    List<Long> firstOffsets = fetchFirstOffsets(topic);
     LossReporter losses = new LossReporter(topic, options.skipsDeletedRecords(), listener::onSkip);
-    for (int partition = 0; partition < partitionCount; partition++) {
+    for (int partition = 0; partition < firstOffsets.size(); partition++) {
       OffsetAndMetadata next = nextOffsets.get(new TopicPartition(topic, partition));
       if (next != null && next.offset() < firstOffsets.get(partition)) {
         losses.reportDeletion(partition, next.offset(), firstOffsets.get(partition));
@@ -38,15 +39,25 @@ record StartCheck(Admin admin, String applicationId, JoinOptions options, JoinLi
     }
   }
 
-  private void checkPartitionCount() throws InterruptedException {
-    String topic = "%s-%s-repartition".formatted(applicationId, JoinTopology.REPARTITION_NAME);
-    if (KafkaClients.awaitResult(admin.listTopics().names()).contains(topic)) {
-      int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
-      if (partitionCount != options.partitionCount()) {
-        throw new IllegalArgumentException(
-            "the state of join '%s' has %d partitions; pass --partitions %2$d"
-                .formatted(applicationId, partitionCount));
-      }
+  private void checkRepartitionTopic(String topic, boolean hasGroupOffsets)
+      throws InterruptedException {
+    List<Long> firstOffsets = fetchFirstOffsets(topic);
+    if (firstOffsets.size() != options.partitionCount()) {
+      throw new IllegalArgumentException(
+          "the state of join '%s' has %d partitions; pass --partitions %2$d"
+              .formatted(applicationId, firstOffsets.size()));
     }
+    // Kafka Streams deletes this topic's records only after it has committed offsets.
+    if (!hasGroupOffsets && firstOffsets.stream().anyMatch(offset -> offset > 0)) {
+      throw new KafkaException(
+          "the offsets of consumer group '%s' have expired or were deleted, so the join would repeat labelled events; set them with kafka-consumer-groups.sh --reset-offsets"
+              .formatted(applicationId));
+    }
+  }
+
+  private List<Long> fetchFirstOffsets(String topic) throws InterruptedException {
+    int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
+    return KafkaClients.fetchOffsets(
+        admin, topic, partitionCount, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
   }
 }
