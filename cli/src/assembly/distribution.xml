@@ -8,6 +8,7 @@
       <outputDirectory>bin</outputDirectory>
       <includes>
         <include>ecstream</include>
+        <include>aot-caches.sh</include>
         <include>find-java.sh</include>
       </includes>
       <fileMode>0755</fileMode>

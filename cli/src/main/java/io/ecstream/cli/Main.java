@@ -15,6 +15,7 @@ import io.ecstream.cli.replay.ReplayCommand;
 import io.ecstream.cli.run.RunCommand;
 import io.ecstream.cli.subscription.SubscriptionCommand;
 import io.ecstream.launcher.CodeParameters;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -29,25 +30,26 @@ import picocli.CommandLine.ScopeType;
     name = "ecstream",
     description = "Erasure-coded stream processor for online machine learning.",
     versionProvider = Main.VersionProvider.class,
-    synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      // One per line, in the order of the help text.
-      DemoCommand.class,
-      RunCommand.class,
-      JobCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      ProduceCommand.class,
-      ConsumeCommand.class,
-      SubscriptionCommand.class,
-      ProducerCommand.class,
-      ModelCommand.class,
-      ReplayCommand.class,
-      BenchCommand.class,
-      KafkaCommand.class,
-      ChaosCommand.class,
-    })
+    synopsisSubcommandLabel = "COMMAND")
 public final class Main {
+  /** In the order of the help text. */
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          RunCommand.class,
+          JobCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          ProduceCommand.class,
+          ConsumeCommand.class,
+          SubscriptionCommand.class,
+          ProducerCommand.class,
+          ModelCommand.class,
+          ReplayCommand.class,
+          BenchCommand.class,
+          KafkaCommand.class,
+          ChaosCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -65,14 +67,33 @@ public final class Main {
   boolean printsStackTrace;
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(selectSubcommands(List.of(arguments))).execute(arguments));
   }
 
   /** Returns the parser with every subcommand and the error handling. */
   public static CommandLine createCommandLine() {
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  /** Omits the subcommands that {@code arguments} cannot reach, because each takes time to load. */
+  private static List<Class<?>> selectSubcommands(List<String> arguments) {
+    if (arguments.equals(List.of("--version"))) {
+      return List.of();
+    }
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      if (arguments.indexOf(subcommand.getAnnotation(Command.class).name()) == 0) {
+        return List.of(subcommand);
+      }
+    }
+    return SUBCOMMANDS;
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
     Main root = new Main();
     FailureReporter reporter = new FailureReporter(() -> root.printsStackTrace);
-    return new CommandLine(root)
+    CommandLine commandLine = new CommandLine(root);
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .registerConverter(CodeParameters.class, Main::parseCode)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

@@ -91,7 +91,9 @@ final class JvmOptions {
         "--add-modules=jdk.incubator.vector",
         "-XX:+UseZGC",
         "-XX:+AlwaysPreTouch",
-        "-Xms" + heapMib + "m",
+        // HeapWarmUp expands the heap.
+        "-Xms128m",
+        "-XX:-ZUncommit",
         "-Xmx" + heapMib + "m");
   }
 

@@ -24,9 +24,6 @@ final class NodeStarter {
   /** Beside nodes that may be under load, one JVM starts at a time per this many cores. */
   private static final int CORES_PER_RESTART = 8;
 
-  /** Creating the cache takes several seconds, which fewer starts do not recover. */
-  private static final int MIN_PROCESSOR_COUNT_FOR_CACHE = 100;
-
   private final ClusterDirectory directory;
   private final ClusterConfig config;
   private final List<LocalNode> nodes;
@@ -61,9 +58,7 @@ final class NodeStarter {
         startIfStopped(node, createCommand(node));
       }
     }
-    if (!mayBeUnderLoad && processors.size() >= MIN_PROCESSOR_COUNT_FOR_CACHE) {
-      createCacheIfMissing(processors.getFirst());
-    }
+
     int coreCount = Runtime.getRuntime().availableProcessors();
     int concurrency = mayBeUnderLoad ? Math.max(1, coreCount / CORES_PER_RESTART) : coreCount;
     for (int index = 0; index < processors.size(); index++) {
@@ -72,24 +67,6 @@ final class NodeStarter {
       reportProgress("starting processor " + (index + 1) + " of " + processors.size());
     }
     waitForStartingCount(0);
-  }
-
-  private void createCacheIfMissing(LocalNode processor) throws IOException, InterruptedException {
-    Optional<ProcessorAotCache> cache =
-        ProcessorAotCache.locate(config).filter(ProcessorAotCache::isMissingAndWritable);
-    if (cache.isEmpty() || processor.findProcess().isPresent()) {
-      return;
-    }
-    startIfStopped(
-        processor,
-        NodeCommandLine.createWithOptions(
-            directory.getConfigFile(),
-            config,
-            processor.config(),
-            cache.get().getTrainingOptions()));
-    waitForStartingCount(0);
-    reportProgress("creating the processors' ahead-of-time cache, once per build");
-    cache.get().finishTraining(processor.findProcess().orElseThrow());
   }
 
   private void reportProgress(String line) {

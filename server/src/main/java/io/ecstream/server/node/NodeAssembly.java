@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Builds and starts the role of a node. Kernels are warmed up before the node listens, because they
@@ -59,9 +60,10 @@ final class NodeAssembly {
   }
 
   private void startSource(Path configFile) {
-    NodeStorage storage = openStorageDuring(this::warmUpEncoder);
-    SourceRole source = new SourceRole(environment, config, storage);
+    CompletableFuture<Void> warmUp = startWarmUp(this::warmUpEncoder);
+    SourceRole source = new SourceRole(environment, config, openStorage());
     startApi(List.of(new IngestService(environment, source)));
+    warmUp.join();
     process.startRole(source);
     // A source only needs the connections: each dispatch names its processors.
     process.watchProcessors(configFile, _ -> {});
@@ -74,26 +76,32 @@ final class NodeAssembly {
   }
 
   private void startSink(Path configFile) {
-    NodeStorage storage =
-        openStorageDuring(
+    CompletableFuture<Void> warmUp =
+        startWarmUp(
             () -> {
               warmUpEncoder();
               KernelWarmUp.warmUpDecoder(config.job(), getCode());
             });
-    SinkRole sink = new SinkRole(environment, config, storage);
+    SinkRole sink = new SinkRole(environment, config, openStorage());
     startApi(List.of(new ResultsService(environment, sink), new AdminService(environment, sink)));
     ObservedSink observedSink = new ObservedSink(environment, config, sink);
+    warmUp.join();
     process.startRole(observedSink, Dashboard.createEndpoints(observedSink::getStatus));
     process.watchProcessors(configFile, observedSink::replaceProcessors);
   }
 
-  private NodeStorage openStorageDuring(Runnable warmUp) {
-    CompletableFuture<Void> warmUpCompletion = CompletableFuture.runAsync(warmUp);
+  private CompletableFuture<Void> startWarmUp(Runnable kernelWarmUp) {
+    Executor executor = process.getExecutors().blocking();
+    return CompletableFuture.allOf(
+        CompletableFuture.runAsync(kernelWarmUp, executor),
+        CompletableFuture.runAsync(HeapWarmUp::expandHeap, executor));
+  }
+
+  private NodeStorage openStorage() {
     FileDisk disk = new FileDisk(node.dataDirectory());
     NodeStorage storage = NodeStorage.open(environment, disk);
     DiskWatcher.startWatching(disk);
     JobUpdateWarmUp.warmUpJobUpdates();
-    warmUpCompletion.join();
     return storage;
   }
 
