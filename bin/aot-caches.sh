@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by bin/ecstream. Creates the JDK's ahead-of-time caches, one per role and two for the
+# Sourced by bin/ecstream. Creates the JDK's ahead-of-time caches, one per role and three for the
 # commands, by running a small cluster under load (journal/start-time.md).
 
 # On fewer cores, the training cluster takes minutes.
@@ -25,6 +25,16 @@ terminate_training_nodes() {
   done
 }
 
+# Prints an input CSV with the common kinds of fields.
+print_training_events() {
+  awk 'BEGIN {
+    print "stream,event_id,label,ratio,count,sparse,flag"
+    for (id = 0; id < 200000; id++)
+      print "depot" id % 9 "," id "," (id % 20 ? int(2 * rand()) : "") "," rand() - 0.5 "," \
+        int(999 * rand()) "," (id % 3 ? 99 * rand() : "") "," id % 2
+  }'
+}
+
 # Writes the caches to directory $2, with the ecstream script $1. Needs a shell of its own.
 run_training_cluster() {
   local ecstream=$1 output_directory=$2 heap_options='-Xms512m -Xmx512m'
@@ -36,6 +46,9 @@ run_training_cluster() {
     ECSTREAM_SOURCE_JAVA_OPTIONS=$heap_options ECSTREAM_SINK_JAVA_OPTIONS=$heap_options
   # Relative paths, because ECSTREAM_JAVA_OPTIONS is split at spaces.
   cd "$output_directory" || return
+  print_training_events >events.csv
+  ECSTREAM_JAVA_OPTIONS=-XX:AOTCacheOutput=run.aot "$ecstream" run events.csv &
+  local run_pid=$!
   "$ecstream" bench --print-job >job.yaml
   ECSTREAM_JAVA_OPTIONS='-Decstream.aot.directory=. -Decstream.aot.training=true' \
     "$ecstream" cluster start "$cluster" --job job.yaml --code 2+1
@@ -44,6 +57,8 @@ run_training_cluster() {
   ECSTREAM_JAVA_OPTIONS='-Xms1g -Xmx1g -XX:AOTCacheOutput=bench.aot' \
     "$ecstream" bench --config "$cluster/cluster.yaml" --rate 50000 --warm-up 0 --duration 2
   wait $!
+  wait "$run_pid"
+  rm events.csv
   terminate_training_nodes "$cluster"
 }
 
@@ -58,7 +73,7 @@ create_caches() (
   echo "ecstream: creating ahead-of-time caches, once per build and JDK" >&2
   training_directory=$(mktemp -d "$cache_directory.XXXXXX")
   trap 'rm -rf "$training_directory"' EXIT
-  export -f run_training_cluster terminate_training_nodes
+  export -f print_training_events run_training_cluster terminate_training_nodes
   if ! timeout --foreground 300 bash -ec 'run_training_cluster "$@"' bash "$1" "$training_directory" \
     </dev/null >"$training_directory/training.log" 2>&1 9>&-; then
     rm -f "$training_directory"/*.aot*
