@@ -51,6 +51,8 @@ class JobFingerprintTest {
                 .flatMap(type -> Stream.of(type.getRecordComponents()))
                 .map(RecordComponent::getName))
         .as("the record components; add a new one to JobFingerprint as its class comment describes")
+        // The names of the input columns affect no result, so they are not in the fingerprint.
+        .filteredOn(name -> !name.equals("columns"))
         .hasSize(14);
   }
 }
