@@ -24,3 +24,9 @@ The alternatives were judged from their semantics and not built.
 
 1,050,058 waiting `freight` events of 908 bytes took 422 MiB locally (Zstandard) and 363 MiB in the changelogs
 (LZ4).
+
+## Speed
+
+With 4 threads at a load average of about 50, a backlog of 1 million events, results and labels took 40 s and
+212 CPU seconds (one run). The profile is flat: each joined event causes about ten Kafka records, in the
+repartition topic, the changelogs and the output.

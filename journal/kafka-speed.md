@@ -45,3 +45,11 @@ its timeout. Socket buffers are now sized by the kernel; that was not measured b
 
 Decoding and packing are two thirds of the import's profile, and Jackson's parsing of field names is the
 largest part. The export's limit is `KafkaProducer.send`.
+
+The chosen export, with flushes, has not been timed on an idle machine, and 0.2.0 was not run beside these
+variants. With 100 records, at a load average of about 50, in seconds; each pair is 0.2.0 and then this design:
+
+| Command | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Import | 3.1, 3.1 | 3.6, 2.8 | 3.0, 2.9 |
+| Export | 3.3, 4.0 | 3.8, 3.9 | 3.7, 4.3 |
