@@ -15,16 +15,15 @@ import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.protocol.v1.RollBackModelRequest;
 import io.ecstream.protocol.v1.UpdateJobRequest;
 import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.metadata.JobCodec;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
-import io.ecstream.server.payload.BoundedValues;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Command;
-import io.ecstream.server.wire.JobEntry;
 import io.ecstream.server.wire.OrderedBatch;
 import io.grpc.Status;
 import java.util.Optional;
@@ -35,7 +34,6 @@ import java.util.function.Supplier;
  * only while that job is the latest. Every method runs on the role thread.
  */
 public final class ChangeRequests {
-  private record ParsedJob(Job job, String normalizedFile) {}
 
   private final Environment environment;
   private final MetadataReplica replica;
@@ -134,11 +132,10 @@ public final class ChangeRequests {
   }
 
   /** Runs on a worker, which must not throw, so the supplier throws for an invalid job. */
-  private static Supplier<ParsedJob> parseJob(String jobFile) {
+  private static Supplier<Job> parseJob(String jobFile) {
     try {
       Job job = JobFile.parseText(jobFile);
-      ParsedJob parsed = new ParsedJob(job, JobFile.format(job));
-      return () -> parsed;
+      return () -> job;
     } catch (IllegalArgumentException exception) {
       return () -> {
         throw exception;
@@ -146,23 +143,19 @@ public final class ChangeRequests {
     }
   }
 
-  private ChangeModel.Builder createJobUpdate(UpdateJobRequest request, ParsedJob parsed) {
+  private ChangeModel.Builder createJobUpdate(UpdateJobRequest request, Job job) {
     long epoch = jobs.getLatestEpoch();
     if (request.getExpectedJobEpoch() != epoch) {
       throw new IllegalArgumentException(
           "expected_job_epoch is %d, but the latest job has epoch %d; read that job, then repeat the update"
               .formatted(request.getExpectedJobEpoch(), epoch));
     }
-    Job job = parsed.job();
+
     Job previous = getLatestLearner().getJob();
     previous.validateSuccessor(job);
     boolean keepsNames = previous.getFeatureNames().equals(job.getFeatureNames());
     return createCommand(ChangeKind.CHANGE_KIND_JOB_UPDATE)
-        .setJob(
-            JobEntry.newBuilder()
-                .setJobFile(parsed.normalizedFile())
-                .setFeaturesEpoch(keepsNames ? jobs.getFeaturesEpoch(epoch) : epoch + 1)
-                .setSafeMagnitude(BoundedValues.computeSafeMagnitude(job)));
+        .setJob(JobCodec.encodeJob(job, keepsNames ? jobs.getFeaturesEpoch(epoch) : epoch + 1));
   }
 
   private ChangeModel.Builder createImport(ImportModelRequest request) {

@@ -1,6 +1,9 @@
 package io.ecstream.server.admin;
 
+import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.ExportModelRequest;
@@ -11,6 +14,7 @@ import io.ecstream.protocol.v1.ListModelsResponse;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.wire.Checkpoint;
@@ -21,7 +25,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -32,11 +35,13 @@ public final class HistoryRequests {
   private record WaitingCall(
       long nextBatch, Consumer<Status> failure, Consumer<KeptModels> reader) {}
 
+  private final Environment environment;
   private final MetadataReplica replica;
   private final JobCatalog jobs;
   private final Deque<WaitingCall> waitingCalls = new ArrayDeque<>();
 
-  public HistoryRequests(MetadataReplica replica) {
+  public HistoryRequests(Environment environment, MetadataReplica replica) {
+    this.environment = environment;
     this.replica = replica;
     jobs = replica.getJobs();
   }
@@ -46,15 +51,20 @@ public final class HistoryRequests {
         responder::fail,
         _ -> {
           long epoch = request.getIsLatest() ? jobs.getLatestEpoch() : request.getJobEpoch();
-          String jobFile = jobs.findJobFile(epoch);
-          if (jobFile == null) {
+          Learner learner = jobs.findLearner(epoch);
+          if (learner == null) {
             responder.fail(
                 Status.NOT_FOUND.withDescription(
                     "the cluster keeps no job of epoch %s; the latest job has epoch %d"
                         .formatted(Long.toUnsignedString(epoch), jobs.getLatestEpoch())));
           } else {
-            responder.respond(
-                JobFileResponse.newBuilder().setJobEpoch(epoch).setJobFile(jobFile).build());
+            environment.compute(
+                () ->
+                    JobFileResponse.newBuilder()
+                        .setJobEpoch(epoch)
+                        .setJobFile(JobFile.format(learner.getJob()))
+                        .build(),
+                responder::respond);
           }
         });
   }
@@ -144,14 +154,15 @@ public final class HistoryRequests {
     if (request.getIncludesOptimizerState()) {
       Arrays.stream(model.getOptimizerState()).forEach(response::addOptimizerState);
     }
-    if (request.getIncludesJob()) {
-      response.setJobFile(Objects.requireNonNull(jobs.findJobFile(saved.getJobEpoch())));
-    }
+    Job job = jobs.getLearner(saved.getJobEpoch()).getJob();
     replica.submitCommand(
         Command.newBuilder().setSaveExport(saved),
         outcome -> {
           if (outcome instanceof Outcome.Failed failed) {
             responder.fail(failed.status());
+          } else if (request.getIncludesJob()) {
+            environment.compute(
+                () -> response.setJobFile(JobFile.format(job)).build(), responder::respond);
           } else {
             responder.respond(response.build());
           }

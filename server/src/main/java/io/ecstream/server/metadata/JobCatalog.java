@@ -3,7 +3,6 @@ package io.ecstream.server.metadata;
 import com.google.common.base.Preconditions;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.ecstream.config.JobFile;
 import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
@@ -11,7 +10,7 @@ import io.ecstream.server.wire.JobEntry;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The jobs that a replica knows, parsed on first use. Thread-safe. */
+/** The jobs that a replica knows, decoded on first use. Thread-safe. */
 public final class JobCatalog {
   private static final int MAX_CACHED_LEARNERS = 16;
   private static final int MAX_CACHED_MAPPINGS = 64;
@@ -53,18 +52,7 @@ public final class JobCatalog {
     JobEntry entry = table.get().findEntry(epoch);
     return entry == null
         ? null
-        : learners
-            .asMap()
-            .computeIfAbsent(epoch, _ -> new Learner(JobFile.parseText(entry.getJobFile())));
-  }
-
-  /** Returns the text of a job file, or null as {@link #findLearner} does. */
-  public @Nullable String findJobFile(long epoch) {
-    if (epoch == 0) {
-      return JobFile.format(initialLearner.getJob());
-    }
-    JobEntry entry = table.get().findEntry(epoch);
-    return entry == null ? null : entry.getJobFile();
+        : learners.asMap().computeIfAbsent(epoch, _ -> new Learner(JobCodec.decodeJob(entry)));
   }
 
   /** Every job from that of the checkpoint to the latest is available. */

@@ -1,16 +1,15 @@
 package io.ecstream.server.node;
 
-import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Model;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.metadata.JobCodec;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommandList;
-import io.ecstream.server.wire.JobEntry;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Proposal;
@@ -19,10 +18,10 @@ import java.util.stream.IntStream;
 
 /**
  * Applies job updates to a temporary state. Otherwise a node's first one pauses the output while
- * classes load and the job file is parsed by interpreted code (journal/job-updates.md).
+ * classes load (journal/job-updates.md).
  */
 final class JobUpdateWarmUp {
-  private static final int ROUND_COUNT = 10;
+  private static final int ROUND_COUNT = 3;
   private static final int FEATURE_COUNT = 40;
 
   private JobUpdateWarmUp() {}
@@ -46,10 +45,7 @@ final class JobUpdateWarmUp {
             .setToken(epoch)
             .setValidatedJobEpoch(epoch - 1)
             .setChange(OrderedBatch.newBuilder().setChangeKind(ChangeKind.CHANGE_KIND_JOB_UPDATE))
-            .setJob(
-                JobEntry.newBuilder()
-                    .setJobFile(JobFile.format(createJob(epoch)))
-                    .setFeaturesEpoch(epoch));
+            .setJob(JobCodec.encodeJob(createJob(epoch), epoch));
     MetadataLimits.Builder limits =
         MetadataLimits.newBuilder()
             .setMaxBatchesAtImport(ROUND_COUNT)

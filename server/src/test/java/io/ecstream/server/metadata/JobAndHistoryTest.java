@@ -4,9 +4,15 @@ import static io.ecstream.server.metadata.MetadataDriver.assertFailure;
 import static io.ecstream.server.metadata.MetadataDriver.createRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.InputColumns;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Loss;
+import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Command;
@@ -17,6 +23,7 @@ import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SavedModel;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +36,27 @@ class JobAndHistoryTest {
 
   private final MetadataDriver driver = new MetadataDriver();
   private long nextToken = 1;
+
+  @Test
+  void storesEveryComponentOfAJob() {
+    Job job =
+        new Job(
+            List.of(new Feature("x", -0.0, 1.0 / 3)),
+            List.of(-0.0),
+            2,
+            Loss.SQUARED,
+            new OptimizerSettings(OptimizerSettings.Type.FTRL, 3, 4, 5, 6),
+            7000,
+            new InputColumns("a", "b", "c"));
+    assertThat(
+            JobCodec.decodeJob(
+                Protobufs.parseMessage(
+                    JobEntry.parser(), JobCodec.encodeJob(job, 1).toByteString())))
+        .isEqualTo(job);
+    assertThat(Job.class.getRecordComponents())
+        .as("add a new component to JobCodec and to this test")
+        .hasSize(7);
+  }
 
   @Test
   void refusesAnImportThatWasValidatedBeforeAJobUpdate() {
@@ -84,7 +112,8 @@ class JobAndHistoryTest {
 
   @Test
   void refusesAJobThatNoEvictionMakesRoomFor() {
-    JobEntry.Builder job = BOUNDED_JOB.toBuilder().setJobFile("x".repeat(1_000_000));
+    JobEntry.Builder job =
+        BOUNDED_JOB.toBuilder().addAllInitialWeights(Collections.nCopies(125_000, 0.0));
     LongStream.rangeClosed(1, 4).forEach(epoch -> updateJob(job.setFeaturesEpoch(epoch).build()));
     assertFailure(
         updateJob(job.setFeaturesEpoch(5).build()), Status.Code.OUT_OF_RANGE, "feature names");

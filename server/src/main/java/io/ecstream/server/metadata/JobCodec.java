@@ -1,0 +1,53 @@
+package io.ecstream.server.metadata;
+
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Loss;
+import io.ecstream.core.model.OptimizerSettings;
+import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.server.payload.BoundedValues;
+import io.ecstream.server.wire.JobEntry;
+
+/** Converts jobs to and from their stored form, which a role thread decodes without a pause. */
+public final class JobCodec {
+  private JobCodec() {}
+
+  /** Returns the entry of {@code job}, whose feature names {@code featuresEpoch} introduced. */
+  public static JobEntry encodeJob(Job job, long featuresEpoch) {
+    OptimizerSettings optimizer = job.optimizer();
+    JobEntry.Builder entry =
+        JobEntry.newBuilder()
+            .setFeaturesEpoch(featuresEpoch)
+            .setSafeMagnitude(BoundedValues.computeSafeMagnitude(job))
+            .setDescription(JobDescriptions.describeJob(job))
+            .addAllInitialWeights(job.initialWeights())
+            .setInitialIntercept(job.initialIntercept())
+            .setOptimizerType(optimizer.type().name())
+            .setLearningRate(optimizer.learningRate())
+            .setL1(optimizer.l1())
+            .setL2(optimizer.l2())
+            .setGradientClip(optimizer.gradientClip())
+            .setMaxBatchEvents(job.maxBatchEvents());
+    return entry.build();
+  }
+
+  static Job decodeJob(JobEntry entry) {
+    JobDescription description = entry.getDescription();
+    return new Job(
+        description.getFeaturesList().stream()
+            .map(feature -> new Feature(feature.getName(), feature.getOffset(), feature.getScale()))
+            .toList(),
+        entry.getInitialWeightsList(),
+        entry.getInitialIntercept(),
+        description.getLoss() == JobDescription.Loss.LOSS_SQUARED ? Loss.SQUARED : Loss.LOGISTIC,
+        new OptimizerSettings(
+            OptimizerSettings.Type.valueOf(entry.getOptimizerType()),
+            entry.getLearningRate(),
+            entry.getL1(),
+            entry.getL2(),
+            entry.getGradientClip()),
+        entry.getMaxBatchEvents(),
+        JobDescriptions.getColumns(description));
+  }
+}
