@@ -1,6 +1,5 @@
 package io.ecstream.server.admin;
 
-import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
@@ -14,7 +13,6 @@ import io.ecstream.protocol.v1.ListModelsResponse;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
-import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.wire.Checkpoint;
@@ -35,13 +33,12 @@ public final class HistoryRequests {
   private record WaitingCall(
       long nextBatch, Consumer<Status> failure, Consumer<KeptModels> reader) {}
 
-  private final Environment environment;
   private final MetadataReplica replica;
   private final JobCatalog jobs;
   private final Deque<WaitingCall> waitingCalls = new ArrayDeque<>();
 
-  public HistoryRequests(Environment environment, MetadataReplica replica) {
-    this.environment = environment;
+  public HistoryRequests(MetadataReplica replica) {
+
     this.replica = replica;
     jobs = replica.getJobs();
   }
@@ -58,13 +55,11 @@ public final class HistoryRequests {
                     "the cluster keeps no job of epoch %s; the latest job has epoch %d"
                         .formatted(Long.toUnsignedString(epoch), jobs.getLatestEpoch())));
           } else {
-            environment.compute(
-                () ->
-                    JobFileResponse.newBuilder()
-                        .setJobEpoch(epoch)
-                        .setJobFile(JobFile.format(learner.getJob()))
-                        .build(),
-                responder::respond);
+            replica.formatJobFile(
+                learner.getJob(),
+                text ->
+                    responder.respond(
+                        JobFileResponse.newBuilder().setJobEpoch(epoch).setJobFile(text).build()));
           }
         });
   }
@@ -161,8 +156,8 @@ public final class HistoryRequests {
           if (outcome instanceof Outcome.Failed failed) {
             responder.fail(failed.status());
           } else if (request.getIncludesJob()) {
-            environment.compute(
-                () -> response.setJobFile(JobFile.format(job)).build(), responder::respond);
+            replica.formatJobFile(
+                job, text -> responder.respond(response.setJobFile(text).build()));
           } else {
             responder.respond(response.build());
           }

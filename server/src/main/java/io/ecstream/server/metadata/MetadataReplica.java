@@ -4,7 +4,9 @@ import static io.ecstream.server.runtime.Timeouts.CONTROLLER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FOLLOW_INTERVAL_NANOS;
 
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.JobFile;
 import io.ecstream.config.NodeRole;
+import io.ecstream.core.model.Job;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Interval;
@@ -90,6 +92,11 @@ public final class MetadataReplica {
 
   public JobCatalog getJobs() {
     return jobs;
+  }
+
+  /** Formats on a worker thread, since a wide job would pause the role thread. */
+  public void formatJobFile(Job job, Consumer<String> completion) {
+    environment.compute(() -> JobFile.format(job), completion);
   }
 
   /** Returns whether the configured job is known to be the cluster's job of epoch 0. */

@@ -60,7 +60,7 @@ public final class SinkRole implements Role {
     driver = new ScoringDriver(environment, config, services.getPeers(), jobs, store, peerId);
     reporter = new CheckpointReporter(environment.getNodeId(), services.getReplica());
     requests = new SinkRequests(services.getReplica(), resultServer);
-    historyRequests = new HistoryRequests(environment, services.getReplica());
+    historyRequests = new HistoryRequests(services.getReplica());
     changeRequests = new ChangeRequests(environment, services.getReplica(), historyRequests);
   }
 
