@@ -9,6 +9,7 @@ import io.ecstream.config.Witnesses;
 import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.wire.FollowMetadata;
@@ -79,6 +80,8 @@ public final class ControllerRole implements Role {
       recordWitness(senderId, message.getWitnessReport());
     } else if (message.hasConsensusControl() && isPeer) {
       consensus.handleControlMessage(senderId, message.getConsensusControl());
+    } else if (message.hasPing()) {
+      environment.getNetwork().send(senderId, PeerMonitor.PONG);
     }
   }
 

@@ -1,8 +1,12 @@
 package io.ecstream.server.monitoring;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.ecstream.server.monitoring.Endpoint.Response;
 import io.ecstream.server.status.ClusterStatus;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -10,24 +14,46 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 
-/** The web dashboard of a sink: three static files, and the JSON status that the page polls. */
+/** The web dashboard of a sink: static files, and the JSON status that the page polls. */
 public final class Dashboard {
   private static final ObjectMapper MAPPER =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .registerModule(new SimpleModule().addSerializer(double.class, new FigureSerializer()));
+
+  private static final List<String> SCRIPT_NAMES =
+      List.of("dashboard.js", "charts.js", "diagnosis.js", "elements.js", "formats.js", "nodes.js");
+
+  /** Writes NaN, which JSON lacks, as null. */
+  private static final class FigureSerializer extends JsonSerializer<Double> {
+    @Override
+    public void serialize(Double value, JsonGenerator generator, SerializerProvider provider)
+        throws IOException {
+      if (value.isNaN()) {
+        generator.writeNull();
+      } else {
+        generator.writeNumber(value);
+      }
+    }
+  }
 
   private Dashboard() {}
 
   /** Returns the endpoints by path. {@code status} is called on the HTTP thread. */
   public static Map<String, Endpoint> createEndpoints(Supplier<ClusterStatus> status) {
-    return Map.of(
-        "/", createFileEndpoint("dashboard.html", "text/html"),
-        "/dashboard.css", createFileEndpoint("dashboard.css", "text/css"),
-        "/dashboard.js", createFileEndpoint("dashboard.js", "text/javascript"),
-        "/status", eventLoop -> eventLoop.newSucceededFuture(formatStatus(status.get())));
+    Map<String, Endpoint> endpoints = new HashMap<>();
+    endpoints.put("/", createFileEndpoint("dashboard.html", "text/html"));
+    endpoints.put("/dashboard.css", createFileEndpoint("dashboard.css", "text/css"));
+    SCRIPT_NAMES.forEach(
+        name -> endpoints.put("/" + name, createFileEndpoint(name, "text/javascript")));
+    endpoints.put("/status", eventLoop -> eventLoop.newSucceededFuture(formatStatus(status.get())));
+    return endpoints;
   }
 
   private static Response formatStatus(ClusterStatus status) {

@@ -15,6 +15,7 @@ import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.server.status.ObservedSink;
+import io.ecstream.server.status.ObservedSource;
 import io.ecstream.server.storage.DiskWatcher;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.storage.NodeStorage;
@@ -64,7 +65,7 @@ final class NodeAssembly {
     SourceRole source = new SourceRole(environment, config, openStorage());
     startApi(List.of(new IngestService(environment, source)));
     warmUp.join();
-    process.startRole(source);
+    process.startRole(new ObservedSource(environment, config, source));
     // A source only needs the connections: each dispatch names its processors.
     process.watchProcessors(configFile, _ -> {});
   }

@@ -126,9 +126,9 @@ public final class ResultStore {
 
   /** Adds results, unless they are already here or no longer retained. */
   public void addResults(ResultBatch batch, long nowNanos) {
+    resultListener.accept(batch, nowNanos);
     Entry entry = new Entry(batch.getFirstOffset(), getEndOffset(batch), batch.getSerializedSize());
     if (entry.endOffset > retainedOffset && entries.putIfAbsent(entry.firstOffset, entry) == null) {
-      resultListener.accept(batch, nowNanos);
       entry.unsynced = batch;
       entry.queuedNanos = nowNanos;
       unsyncedBytes += entry.chargedBytes;

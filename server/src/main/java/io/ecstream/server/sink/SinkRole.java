@@ -102,7 +102,7 @@ public final class SinkRole implements Role {
     return driver.isDriving();
   }
 
-  /** {@code listener} receives each micro-batch that enters the store, and the time in ns. */
+  /** {@code listener} receives each computed or received micro-batch, and the time in ns. */
   public void setResultListener(ObjLongConsumer<ResultBatch> listener) {
     store.setResultListener(listener);
   }
@@ -152,7 +152,12 @@ public final class SinkRole implements Role {
 
   @Override
   public boolean isHealthy() {
-    return canProduceResults() && !resultServer.hasConfirmedLoss();
+    return canProduceResults() && !hasLostResults();
+  }
+
+  /** Returns whether a retained result is missing on every running node. */
+  public boolean hasLostResults() {
+    return resultServer.hasConfirmedLoss();
   }
 
   private boolean canProduceResults() {

@@ -19,7 +19,6 @@ import io.ecstream.server.metadata.ProducerTable;
 import io.ecstream.server.results.ResultBackup;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
-import io.ecstream.server.runtime.LatencyTimers;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.storage.NodeStorage;
@@ -29,12 +28,9 @@ import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.RecordReference;
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Accepts events. A request is accepted ({@link BacklogLimiter}), delayed if it is part of a flood
@@ -57,9 +53,7 @@ public final class SourceRole implements Role {
   private final ResultBackup resultBackup;
   private final List<ProduceCall> calls = new ArrayList<>();
   private final Interval heartbeatInterval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
-  private final Counter committedCounter;
-  private final Counter refusedCounter;
-  private final Timer commitTimer;
+  private SourceListener listener = new SourceListener() {};
 
   public SourceRole(Environment environment, ClusterConfig config, NodeStorage storage) {
     this.environment = environment;
@@ -83,13 +77,14 @@ public final class SourceRole implements Role {
             new FloodWindow(
                 config.job().getBatchEventLimit(), sourceCount, environment.getNanoTime()),
             batcher::addRequest);
-    committedCounter = environment.getMeterRegistry().counter("ecstream.source.committed.events");
-    refusedCounter = environment.getMeterRegistry().counter("ecstream.source.refused.events");
-    commitTimer =
-        LatencyTimers.registerTimer(
-            environment.getMeterRegistry(),
-            "ecstream.source.commit.latency",
-            "From acceptance to acknowledgement");
+  }
+
+  public void setListener(SourceListener listener) {
+    this.listener = listener;
+  }
+
+  public MetadataReplica getReplica() {
+    return replica;
   }
 
   public RequestPreparer getPreparer() {
@@ -139,13 +134,14 @@ public final class SourceRole implements Role {
             ? Optional.of("an earlier request of this call was refused")
             : findRefusalReason(range.getProducerId(), chargedBytes);
     if (refusalReason.isPresent()) {
-      refusedCounter.increment(range.getEventCount());
+      listener.handleRefusal(range.getEventCount(), followsRefusal ? null : refusalReason.get());
       call.refuseRequest(range, refusalReason.get());
       return;
     }
     PendingRequest pending =
         new PendingRequest(call, range, chargedBytes, environment.getNanoTime());
     shares.addRequest(pending);
+    listener.handleAdmission(request.payload());
     throttle.addRequest(pending, request.payload());
   }
 
@@ -188,9 +184,20 @@ public final class SourceRole implements Role {
 
   @Override
   public boolean isHealthy() {
-    return replica.isConnected()
-        && payloadLog.isWritable()
-        && !replicator.isStalled(environment.getNanoTime());
+    return findFailure().isEmpty();
+  }
+
+  /** Returns why this source cannot commit, if it cannot. */
+  public Optional<String> findFailure() {
+    if (!replica.isConnected()) {
+      return Optional.of("no controller with a quorum answers");
+    }
+    if (!payloadLog.isWritable()) {
+      return Optional.of("its disk is full or failing");
+    }
+    return replicator.isStalled(environment.getNanoTime())
+        ? Optional.of("it cannot sync events on two nodes")
+        : Optional.empty();
   }
 
   private ProduceResponse createOversizeResponse(ProducerRange range, long chargedBytes) {
@@ -218,13 +225,19 @@ public final class SourceRole implements Role {
   }
 
   private void storeBatch(List<PendingRequest> requests, ByteString payload) {
+    listener.handleRecordStart(findAdmissionNanos(requests));
     replicator.replicateRecord(payload, record -> commitRecord(requests, record));
+  }
+
+  private static long findAdmissionNanos(List<PendingRequest> requests) {
+    return requests.stream().mapToLong(PendingRequest::arrivalNanos).min().orElseThrow();
   }
 
   private void commitRecord(List<PendingRequest> requests, RecordReference record) {
     CommitRecord.Builder command =
         CommitRecord.newBuilder().setRecord(record).setMaxBacklogBytes(maxBacklogBytes);
     if (record.getHolderIdsCount() == 0) {
+      listener.handleRecordEnd(findAdmissionNanos(requests), 0);
       for (PendingRequest request : requests) {
         answerRequest(
             request,
@@ -236,19 +249,29 @@ public final class SourceRole implements Role {
     }
     requests.forEach(request -> command.addRanges(request.range()));
     replica.submitCommand(
-        Command.newBuilder().setCommitRecord(command), outcome -> handleOutcome(requests, outcome));
+        Command.newBuilder().setCommitRecord(command),
+        outcome -> handleOutcome(requests, record, outcome));
   }
 
-  private void handleOutcome(List<PendingRequest> requests, Outcome outcome) {
+  private void handleOutcome(
+      List<PendingRequest> requests, RecordReference record, Outcome outcome) {
+    int committedCount = 0;
     for (int index = 0; index < requests.size(); index++) {
       PendingRequest request = requests.get(index);
       if (outcome instanceof Outcome.RangeResponses ranges) {
-        answerRequest(request, ranges.responses().get(index));
+        ProduceResponse response = ranges.responses().get(index);
+        answerRequest(request, response);
+        if (response.getStatus() == ProduceResponse.Status.STATUS_COMMITTED) {
+          committedCount += request.range().getEventCount();
+        }
       } else {
         releaseRequest(request);
         request.call().failCall(((Outcome.Failed) outcome).status());
       }
     }
+    // A record is not in the order if earlier attempts have committed all of its requests.
+    boolean isOrdered = replica.getState().getOrder().findRetainedRecord(record.getId()) != null;
+    listener.handleRecordEnd(findAdmissionNanos(requests), isOrdered ? committedCount : 0);
   }
 
   private void releaseRequest(PendingRequest request) {
@@ -259,10 +282,9 @@ public final class SourceRole implements Role {
   private void answerRequest(PendingRequest request, ProduceResponse response) {
     releaseRequest(request);
     if (response.getStatus() == ProduceResponse.Status.STATUS_COMMITTED) {
-      committedCounter.increment(request.range().getEventCount());
-      commitTimer.record(environment.getNanoTime() - request.arrivalNanos(), TimeUnit.NANOSECONDS);
+      listener.handleAcknowledgement(request.range(), request.arrivalNanos());
     } else {
-      refusedCounter.increment(request.range().getEventCount());
+      listener.handleRefusal(request.range().getEventCount(), response.getMessage());
     }
     request.call().answerRequest(response);
   }

@@ -1,75 +1,109 @@
 package io.ecstream.server.status;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Loss;
-import io.ecstream.protocol.Columns;
-import io.ecstream.protocol.EventPacker;
+import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.packing.FloatMatrix;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.runtime.Interval;
-import java.nio.ByteBuffer;
+import io.ecstream.server.status.ClusterStatus.Quality;
 import java.util.Arrays;
-import java.util.Optional;
 
 /**
- * The log loss, or the RMSE under the squared loss, of the latest sampled labelled results. Each
- * was predicted before the model trained on it. The cost of sampling is bounded per unit of time.
+ * Statistics of the latest sampled results. A label is compared with its served prediction, or, if
+ * it has none, with the prediction that the model made just before it trained on the label.
  */
 final class ModelQuality {
-  static final int WINDOW_SAMPLE_COUNT = 10_000;
-  static final int MAX_SAMPLES_PER_BATCH = 64;
-  private static final int MAX_SCANNED_ROW_COUNT = 1024;
+  private static final int MAX_ROWS_PER_SECOND = 100_000;
+  private static final int MAX_BURST_ROW_COUNT = 30_000;
+  private static final int MAX_ROWS_PER_BATCH = 1024;
 
-  /** {@code baseline} is the loss of always predicting the mean label of the window. */
-  record Losses(double model, double baseline) {}
+  /** The fixed cost of sampling a micro-batch, in rows. */
+  private static final int MIN_CHARGED_ROW_COUNT = 100;
 
   private final Loss loss;
-  private final Interval samplingInterval = Interval.ofMillis(2);
-  private final double[] labels = new double[WINDOW_SAMPLE_COUNT];
-  private final double[] errors = new double[WINDOW_SAMPLE_COUNT];
-  private long sampleCount;
+  private final SamplingBudget budget;
+  private final SampleWindow predictions = new SampleWindow();
+  private final SampleWindow labels = new SampleWindow();
+  private final SampleWindow errors = new SampleWindow();
+  private final SampleWindow servedIndicators = new SampleWindow();
   private long nextBatch;
+  private long decayNanos;
 
-  ModelQuality(Loss loss) {
+  ModelQuality(Loss loss, long nowNanos) {
     this.loss = loss;
+    budget = new SamplingBudget(MAX_ROWS_PER_SECOND, MAX_BURST_ROW_COUNT, nowNanos);
+    decayNanos = nowNanos;
   }
 
   /** Ignores a micro-batch that precedes a sampled one, as when a gap is repaired. */
   void sampleResults(ResultBatch batch, long nowNanos) {
-    if (batch.getBatch() < nextBatch || !samplingInterval.tryRestart(nowNanos)) {
+    int rowCount = batch.getPredictions().size() / Double.BYTES;
+    if (rowCount == 0 || batch.getBatch() < nextBatch || !budget.hasBalance(nowNanos)) {
       return;
     }
     nextBatch = batch.getBatch() + 1;
-    ByteBuffer batchLabels =
-        Columns.viewColumn(EventPacker.unpackResults(batch).getEvents().getLabels());
-    ByteBuffer predictions = Columns.viewColumn(batch.getPredictions());
-    int rowCount = Math.min(batchLabels.limit() / Double.BYTES, MAX_SCANNED_ROW_COUNT);
-    long maxSampleCount = sampleCount + MAX_SAMPLES_PER_BATCH;
-    for (int row = 0; row < rowCount && sampleCount < maxSampleCount; row++) {
-      double label = batchLabels.getDouble(row * Double.BYTES);
-      if (!Double.isNaN(label)) {
-        int index = (int) (sampleCount++ % WINDOW_SAMPLE_COUNT);
-        labels[index] = label;
-        errors[index] = loss.computeError(label, predictions.getDouble(row * Double.BYTES));
-      }
+    int[] rows = SamplingBudget.selectRows(rowCount, MAX_ROWS_PER_BATCH, batch.getBatch());
+    budget.chargeCost(Math.max(MIN_CHARGED_ROW_COUNT, rows.length));
+
+    boolean isPacked = batch.hasPackedEvents();
+    PackedEvents packed = batch.getPackedEvents();
+    EventColumns plain = batch.getEvents();
+    double[] rowPredictions = readRows(batch.getPredictions(), rowCount, rows);
+    double[] rowLabels =
+        readRows(isPacked ? packed.getLabels() : plain.getLabels(), rowCount, rows);
+    double[] servedPredictions =
+        readRows(
+            isPacked ? packed.getServedPredictions() : plain.getServedPredictions(),
+            rowCount,
+            rows);
+    for (int index = 0; index < rows.length; index++) {
+      addResult(rowPredictions[index], rowLabels[index], servedPredictions[index]);
     }
   }
 
-  /** Returns empty until a labelled result has been sampled. */
-  Optional<Losses> computeLosses() {
-    int count = (int) Math.min(sampleCount, WINDOW_SAMPLE_COUNT);
-    if (count == 0) {
-      return Optional.empty();
+  Quality computeQuality(long nowNanos) {
+    predictions.decayReference(nowNanos - decayNanos);
+    labels.decayReference(nowNanos - decayNanos);
+    decayNanos = nowNanos;
+    double meanLabel = labels.computeMean();
+    return new Quality(
+        loss == Loss.LOGISTIC ? errors.computeMean() : Math.sqrt(errors.computeMean()),
+        computeBaselineLoss(meanLabel),
+        servedIndicators.computeMean(),
+        predictions.computeMean(),
+        meanLabel,
+        predictions.computeShift(loss),
+        labels.computeShift(loss));
+  }
+
+  private double computeBaselineLoss(double meanLabel) {
+    return loss == Loss.LOGISTIC
+        ? meanLabel * loss.computeError(1, meanLabel)
+            + (1 - meanLabel) * loss.computeError(0, meanLabel)
+        : Math.sqrt(labels.computeMean(label -> loss.computeError(label, meanLabel)));
+  }
+
+  private void addResult(double prediction, double label, double servedPrediction) {
+    predictions.addValue(prediction);
+    if (!Double.isNaN(label)) {
+      boolean isServed = !Double.isNaN(servedPrediction);
+      labels.addValue(label);
+      errors.addValue(loss.computeError(label, isServed ? servedPrediction : prediction));
+      servedIndicators.addValue(isServed ? 1 : 0);
     }
-    double meanLabel = Arrays.stream(labels, 0, count).sum() / count;
-    double meanError = Arrays.stream(errors, 0, count).sum() / count;
-    if (loss == Loss.LOGISTIC) {
-      double entropy =
-          meanLabel * loss.computeError(1, meanLabel)
-              + (1 - meanLabel) * loss.computeError(0, meanLabel);
-      return Optional.of(new Losses(meanError, entropy));
+  }
+
+  /** Reads {@code rows} of a packed or plain column. An empty column has only NaN. */
+  private static double[] readRows(ByteString column, int rowCount, int[] rows) {
+    double[] values = new double[rows.length];
+    if (column.isEmpty()) {
+      Arrays.fill(values, Double.NaN);
+    } else {
+      FloatMatrix matrix = new FloatMatrix(column.asReadOnlyByteBuffer(), rowCount, 1);
+      LittleEndian.viewDoubles(matrix.selectRows(rows)).get(values);
     }
-    double variance =
-        Arrays.stream(labels, 0, count).map(label -> loss.computeError(label, meanLabel)).sum()
-            / count;
-    return Optional.of(new Losses(Math.sqrt(meanError), Math.sqrt(variance)));
+    return values;
   }
 }

@@ -3,6 +3,7 @@ package io.ecstream.server.status;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.EnumNames;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
@@ -10,12 +11,14 @@ import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.scoring.ScoringMetrics;
 import io.ecstream.server.sink.SinkRole;
-import io.ecstream.server.status.ClusterStatus.SubscriptionLag;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.RecordAdmission;
 import io.ecstream.server.wire.ScoringRates;
+import io.ecstream.server.wire.SourceReport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 
 /**
  * Runs a {@link SinkRole}, measures it, and publishes a {@link ClusterStatus} for other threads.
@@ -26,15 +29,16 @@ public final class ObservedSink implements Role {
   private final SinkRole sink;
   private final NodeLiveness liveness;
   private final ModelQuality quality;
-  private final ResultLatency latency;
+  private final ResultLatency resultLatency;
+  private final EventLatency eventLatency;
+  private final SourceReports sourceReports = new SourceReports();
+  private final SubscriptionLags subscriptions;
   private final Counter resultCounter;
   private final SampleHistory history;
-  private final StatusGauges gauges;
   private final Interval sampleInterval = Interval.ofMillis(1000);
   private final Interval statusInterval = Interval.ofMillis(250);
   private final long startNanos;
   private long lastPollNanos;
-  private boolean hasOpenedSession;
   private long countedOffset;
   private volatile ClusterStatus status;
 
@@ -47,15 +51,17 @@ public final class ObservedSink implements Role {
     lastPollNanos = startNanos;
     liveness = new NodeLiveness(environment.getNetwork());
     liveness.replaceNodes(config.nodes(), startNanos);
-    quality = new ModelQuality(config.job().loss());
-    latency = new ResultLatency(registry);
+    quality = new ModelQuality(config.job().loss(), startNanos);
+    resultLatency = new ResultLatency(registry);
+    eventLatency = new EventLatency(registry);
+    subscriptions = new SubscriptionLags(registry);
     resultCounter =
         Counter.builder("ecstream.sink.results")
             .description("Results that this sink computed or received")
             .register(registry);
     history = new SampleHistory(ScoringMetrics.register(registry), resultCounter);
-    status = createStatus(startNanos);
-    gauges = new StatusGauges(registry, config.job().loss(), this::getStatus);
+    status = createStatus(List.of(), startNanos);
+    new StatusGauges(registry, this::getStatus).registerGauges(config.job().loss());
     sink.setResultListener(quality::sampleResults);
   }
 
@@ -75,6 +81,8 @@ public final class ObservedSink implements Role {
     liveness.recordMessage(senderId, lastPollNanos);
     if (message.hasScoringRates()) {
       history.recordPeerRates(message.getScoringRates());
+    } else if (message.hasSourceReport()) {
+      recordSourceReport(senderId, message.getSourceReport());
     }
     sink.handleMessage(senderId, message);
   }
@@ -97,37 +105,58 @@ public final class ObservedSink implements Role {
     return sink.isHealthy();
   }
 
-  private void recordProgress(long nowNanos) {
-    MetadataState state = sink.getMetadata();
-    Checkpoint checkpoint = sink.getCheckpoint();
-    latency.recordProgress(state.getOrder().getNextBatch(), checkpoint.getNextBatch(), nowNanos);
-    // After a restart the checkpoint jumps to the cluster's checkpoint, which is no throughput.
-    if (hasOpenedSession && checkpoint.getNextOffset() > countedOffset) {
-      resultCounter.increment((double) (checkpoint.getNextOffset() - countedOffset));
+  private void recordSourceReport(String sourceId, SourceReport report) {
+    long clockOffsetNanos = sourceReports.recordReport(sourceId, report, environment.getNanoTime());
+    if (sink.isSessionOpen()) {
+      for (RecordAdmission admission : report.getAdmissionsList()) {
+        eventLatency.recordAdmission(
+            admission.getEndBatch(),
+            admission.getEventCount(),
+            admission.getAdmissionNanos() + clockOffsetNanos);
+      }
     }
-    countedOffset = Math.max(countedOffset, checkpoint.getNextOffset());
-    hasOpenedSession = hasOpenedSession || sink.isSessionOpen();
+  }
+
+  private void recordProgress(long nowNanos) {
+    BatchOrder order = sink.getMetadata().getOrder();
+    Checkpoint checkpoint = sink.getCheckpoint();
+    // A sink that was absent skips to the cluster's checkpoint, which is no throughput.
+    countedOffset = Math.max(countedOffset, order.getCheckpoint().getNextOffset());
+    if (checkpoint.getNextOffset() > countedOffset) {
+      resultCounter.increment((double) (checkpoint.getNextOffset() - countedOffset));
+      countedOffset = checkpoint.getNextOffset();
+    }
+    resultLatency.recordProgress(order.getNextBatch(), checkpoint.getNextBatch(), nowNanos);
+    eventLatency.recordProgress(checkpoint.getNextBatch(), nowNanos);
+  }
+
+  private double computePendingAgeMs(List<ClusterStatus.Source> sources, long nowNanos) {
+    double committedAgeMs =
+        Math.max(resultLatency.getPendingAgeMs(nowNanos), eventLatency.getPendingAgeMs(nowNanos));
+    return sources.stream()
+        .mapToDouble(ClusterStatus.Source::uncommittedAgeMs)
+        .reduce(committedAgeMs, Math::max);
   }
 
   private void publishStatus(long nowNanos) {
-    boolean isSampleDue = sampleInterval.tryRestart(nowNanos);
-    if (isSampleDue) {
+    List<ClusterStatus.Source> sources = sourceReports.listSources(nowNanos);
+    if (sampleInterval.tryRestart(nowNanos)) {
+      subscriptions.replaceSubscriptions(sink.getMetadata().getSubscriptions().listSubscriptions());
       ScoringRates ownRates =
           history.addSample(
               getUptimeMs(nowNanos),
-              latency.takeHistogram(),
+              sources,
+              eventLatency.finishPeriod(),
+              computePendingAgeMs(sources, nowNanos),
               sink.getMetadata().getBacklogBytes(),
-              quality.computeLosses());
+              quality.computeQuality(nowNanos));
       NodeMessage report = NodeMessage.newBuilder().setScoringRates(ownRates).build();
       environment.getNetwork().send(sink.getPeerId(), report);
     }
-    status = createStatus(nowNanos);
-    if (isSampleDue) {
-      gauges.updateSubscriptions();
-    }
+    status = createStatus(sources, nowNanos);
   }
 
-  private ClusterStatus createStatus(long nowNanos) {
+  private ClusterStatus createStatus(List<ClusterStatus.Source> sources, long nowNanos) {
     MetadataState state = sink.getMetadata();
     return new ClusterStatus(
         config.clusterId(),
@@ -135,6 +164,7 @@ public final class ObservedSink implements Role {
         getUptimeMs(nowNanos),
         sink.isHealthy(),
         sink.isDriving(),
+        sink.hasLostResults(),
         config.dataPieceCount(),
         config.parityPieceCount(),
         EnumNames.format(config.job().loss()),
@@ -143,10 +173,12 @@ public final class ObservedSink implements Role {
         sink.getCheckpoint().getNextOffset(),
         state.getBacklogBytes(),
         config.settings().maxBacklogBytes(),
+        computePendingAgeMs(sources, nowNanos),
+        eventLatency.describeRecentPeriods(),
         liveness.getNodes().stream().map(node -> describeNode(node, nowNanos)).toList(),
-        state.getSubscriptions().listSubscriptions().stream()
-            .map(entry -> new SubscriptionLag(entry.getName(), entry.getPosition(), entry.getLag()))
-            .toList(),
+        sources,
+        subscriptions.getTotalCount(),
+        subscriptions.getHighestLags(),
         history.listSamples());
   }
 
@@ -155,6 +187,7 @@ public final class ObservedSink implements Role {
         node.id(),
         EnumNames.format(node.role()),
         node.group(),
+        node.getHost(),
         node.httpAddress(),
         EnumNames.format(liveness.getState(node.id(), nowNanos)));
   }

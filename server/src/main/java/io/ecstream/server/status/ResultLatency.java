@@ -3,12 +3,9 @@ package io.ecstream.server.status;
 import io.ecstream.server.runtime.LatencyTimers;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.micrometer.core.instrument.distribution.CountAtBucket;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Times each commit from its arrival at this sink until this sink has its results. */
 final class ResultLatency {
@@ -17,40 +14,14 @@ final class ResultLatency {
 
   private record PendingCommit(long nextBatch, long arrivalNanos) {}
 
-  /** The observations of one period, as cumulative counts by upper bound. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  record Histogram(double[] boundsMs, double[] counts, long totalCount) {
-    /** Interpolates within a bucket, as Prometheus does. Returns null without observations. */
-    @Nullable Double computeQuantileMs(double quantile) {
-      if (totalCount == 0) {
-        return null;
-      }
-      double rank = quantile * totalCount;
-      double lowerBoundMs = 0;
-      double lowerCount = 0;
-      for (int index = 0; index < counts.length; index++) {
-        if (counts[index] >= rank) {
-          double share = (rank - lowerCount) / (counts[index] - lowerCount);
-          return lowerBoundMs + share * (boundsMs[index] - lowerBoundMs);
-        }
-        lowerBoundMs = boundsMs[index];
-        lowerCount = counts[index];
-      }
-      return lowerBoundMs;
-    }
-  }
-
   private final Timer timer;
   private final Deque<PendingCommit> pendingCommits = new ArrayDeque<>();
   private long trackedBatchCount;
-  private CountAtBucket[] previousBuckets;
-  private long previousCount;
 
   ResultLatency(MeterRegistry registry) {
     timer =
         LatencyTimers.registerTimer(
             registry, "ecstream.sink.result.latency", "From a commit to its results at this sink");
-    previousBuckets = timer.takeSnapshot().histogramCounts();
   }
 
   void recordProgress(long committedBatchCount, long scoredBatchCount, long nowNanos) {
@@ -64,16 +35,10 @@ final class ResultLatency {
     }
   }
 
-  /** Returns the observations since the previous call. The registry's buckets never reset. */
-  Histogram takeHistogram() {
-    CountAtBucket[] buckets = timer.takeSnapshot().histogramCounts();
-    double[] boundsMs = new double[buckets.length];
-    double[] counts = new double[buckets.length];
-    Arrays.setAll(boundsMs, index -> buckets[index].bucket(TimeUnit.MILLISECONDS));
-    Arrays.setAll(counts, index -> buckets[index].count() - previousBuckets[index].count());
-    Histogram histogram = new Histogram(boundsMs, counts, timer.count() - previousCount);
-    previousBuckets = buckets;
-    previousCount = timer.count();
-    return histogram;
+  /** Returns the time since the oldest commit without results, or 0 if there is none. */
+  double getPendingAgeMs(long nowNanos) {
+    return pendingCommits.isEmpty()
+        ? 0
+        : (nowNanos - pendingCommits.getFirst().arrivalNanos()) / 1e6;
   }
 }

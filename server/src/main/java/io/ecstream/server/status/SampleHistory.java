@@ -1,20 +1,19 @@
 package io.ecstream.server.status;
 
 import io.ecstream.server.scoring.ScoringMetrics;
+import io.ecstream.server.status.ClusterStatus.Latency;
+import io.ecstream.server.status.ClusterStatus.Quality;
 import io.ecstream.server.status.ClusterStatus.Sample;
+import io.ecstream.server.status.ClusterStatus.Source;
 import io.ecstream.server.wire.ScoringRates;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 
 /** Turns counters into rates, and keeps the latest samples for the dashboard's charts. */
 final class SampleHistory {
-  private static final int MAX_SAMPLE_COUNT = 60;
+  static final int MAX_SAMPLE_COUNT = 60;
 
   /** The sinks sample out of phase, so one report may have to cover two samples. */
   private static final int MAX_PEER_RATES_USE_COUNT = 2;
@@ -22,7 +21,7 @@ final class SampleHistory {
   private final ScoringMetrics scoring;
   private final Counter results;
   private final Deque<Sample> samples = new ArrayDeque<>();
-  private final Map<Counter, Double> previousCounts = new HashMap<>();
+  private final CounterIncreases increases = new CounterIncreases();
   private long previousUptimeMs;
   private ScoringRates peerRates = ScoringRates.getDefaultInstance();
   private long peerRatesUseCount;
@@ -41,18 +40,20 @@ final class SampleHistory {
   /** Returns this sink's own part of the new sample. */
   ScoringRates addSample(
       long uptimeMs,
-      ResultLatency.Histogram latency,
+      List<Source> sources,
+      Latency latency,
+      double pendingAgeMs,
       long backlogBytes,
-      Optional<ModelQuality.Losses> losses) {
+      Quality quality) {
     double seconds = Math.max(1, uptimeMs - previousUptimeMs) / 1e3;
     previousUptimeMs = uptimeMs;
     ScoringRates ownRates =
         ScoringRates.newBuilder()
-            .setCodedUpdates(takeIncrease(scoring.codedUpdates()) / seconds)
-            .setLookaheadUpdates(takeIncrease(scoring.lookaheadUpdates()) / seconds)
-            .setHandoffUpdates(takeIncrease(scoring.handoffUpdates()) / seconds)
-            .setDecodedErasures(takeIncrease(scoring.decodedErasures()) / seconds)
-            .setHedgedBatches(takeIncrease(scoring.hedgedBatches()) / seconds)
+            .setCodedUpdates(increases.takeIncrease(scoring.codedUpdates()) / seconds)
+            .setLookaheadUpdates(increases.takeIncrease(scoring.lookaheadUpdates()) / seconds)
+            .setHandoffUpdates(increases.takeIncrease(scoring.handoffUpdates()) / seconds)
+            .setDecodedErasures(increases.takeIncrease(scoring.decodedErasures()) / seconds)
+            .setHedgedBatches(increases.takeIncrease(scoring.hedgedBatches()) / seconds)
             .build();
     if (++peerRatesUseCount > MAX_PEER_RATES_USE_COUNT) {
       peerRates = ScoringRates.getDefaultInstance();
@@ -60,17 +61,19 @@ final class SampleHistory {
     samples.addLast(
         new Sample(
             uptimeMs,
-            takeIncrease(results) / seconds,
+            sources.stream().mapToDouble(Source::acceptedPerSecond).sum(),
+            sources.stream().mapToDouble(Source::labelsPerSecond).sum(),
+            sources.stream().mapToDouble(Source::refusedPerSecond).sum(),
+            increases.takeIncrease(results) / seconds,
             ownRates.getCodedUpdates() + peerRates.getCodedUpdates(),
             ownRates.getLookaheadUpdates() + peerRates.getLookaheadUpdates(),
             ownRates.getHandoffUpdates() + peerRates.getHandoffUpdates(),
             ownRates.getDecodedErasures() + peerRates.getDecodedErasures(),
             ownRates.getHedgedBatches() + peerRates.getHedgedBatches(),
-            latency.computeQuantileMs(0.5),
-            latency.computeQuantileMs(0.99),
+            latency,
+            pendingAgeMs,
             backlogBytes,
-            losses.map(ModelQuality.Losses::model).orElse(null),
-            losses.map(ModelQuality.Losses::baseline).orElse(null)));
+            quality));
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }
@@ -79,10 +82,5 @@ final class SampleHistory {
 
   List<Sample> listSamples() {
     return List.copyOf(samples);
-  }
-
-  private double takeIncrease(Counter counter) {
-    double count = counter.count();
-    return count - Objects.requireNonNullElse(previousCounts.put(counter, count), 0.0);
   }
 }

@@ -4,47 +4,43 @@ import io.ecstream.config.EnumNames;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Loss;
 import io.ecstream.server.runtime.NodeLiveness;
-import io.ecstream.server.status.ClusterStatus.Sample;
-import io.ecstream.server.status.ClusterStatus.SubscriptionLag;
+import io.ecstream.server.status.ClusterStatus.Quality;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.MultiGauge;
-import io.micrometer.core.instrument.Tags;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Exposes the latest {@link ClusterStatus} as gauges, which a scrape evaluates on its thread. */
 final class StatusGauges {
   private final MeterRegistry registry;
   private final Supplier<ClusterStatus> status;
-  private final MultiGauge subscriptionLags;
 
-  StatusGauges(MeterRegistry registry, Loss loss, Supplier<ClusterStatus> status) {
+  StatusGauges(MeterRegistry registry, Supplier<ClusterStatus> status) {
     this.registry = registry;
     this.status = status;
-    subscriptionLags =
-        MultiGauge.builder("ecstream.subscription.lag.events")
-            .description("Committed events that the subscription has not consumed")
-            .register(registry);
+  }
+
+  void registerGauges(Loss loss) {
+    registerGauge(
+        "subscriptions", "Subscriptions of the cluster", ClusterStatus::subscriptionCount);
     registerGauge("model.version", "Version of the latest model", ClusterStatus::modelVersion);
     registerGauge("backlog.max.bytes", "The bound on the backlog", ClusterStatus::maxBacklogBytes);
     registerGauge(
         "sink.pending.events",
         "Committed events whose results this sink lacks",
         current -> Math.max(0, current.committedCount() - current.resultCount()));
-    String lossName = loss == Loss.LOGISTIC ? "log.loss" : "rmse";
     registerGauge(
-        "model." + lossName,
-        "Loss on the latest sampled labelled events",
-        current -> readLatestSample(current, Sample::modelLoss));
+        "sink.pending.age.seconds",
+        "How long the oldest admitted event without a result has waited",
+        current -> current.pendingAgeMs() / 1e3);
     registerGauge(
-        "model.baseline." + lossName,
-        "Loss of predicting the mean label on the same events",
-        current -> readLatestSample(current, Sample::baselineLoss));
+        "sink.lost.results",
+        "1 while a retained result is missing on every running node",
+        current -> current.hasLostResults() ? 1 : 0);
+    registerModelGauges(loss);
     for (NodeRole role : NodeRole.values()) {
       for (NodeLiveness.State state : NodeLiveness.State.values()) {
         registerNodeCount(EnumNames.format(role), EnumNames.format(state));
@@ -54,24 +50,38 @@ final class StatusGauges {
         "sink.group.max.failed.processors",
         "The most processors of one group that are not up",
         StatusGauges::countMaxGroupFailures);
+    registerGauge("sink.parity.pieces", "The r of the code k+r", ClusterStatus::parityPieceCount);
   }
 
-  /** Adds and removes series, so that each subscription has one. */
-  void updateSubscriptions() {
-    List<MultiGauge.Row<?>> rows =
-        status.get().subscriptions().stream()
-            .map(SubscriptionLag::name)
-            .<MultiGauge.Row<?>>map(
-                name -> MultiGauge.Row.of(Tags.of("subscription", name), () -> findLag(name)))
-            .toList();
-    subscriptionLags.register(rows);
+  private void registerModelGauges(Loss loss) {
+    String lossName = loss == Loss.LOGISTIC ? "log.loss" : "rmse";
+    registerModelGauge(lossName, "Loss on the latest sampled labels", Quality::modelLoss);
+    registerModelGauge(
+        "baseline." + lossName, "Loss of predicting their mean", Quality::baselineLoss);
+    registerModelGauge(
+        "served.prediction.ratio",
+        "Share of labels with a served prediction",
+        Quality::servedRatio);
+    registerModelGauge(
+        "mean.prediction", "Mean of the latest predictions", Quality::meanPrediction);
+    registerModelGauge("mean.label", "Mean of the latest labels", Quality::meanLabel);
+    registerModelGauge(
+        "prediction.shift",
+        "Change of the mean prediction, in standard deviations",
+        Quality::predictionShift);
+    registerModelGauge(
+        "label.shift", "Change of the mean label, in standard deviations", Quality::labelShift);
   }
 
-  private long findLag(String name) {
-    return status.get().subscriptions().stream()
-        .filter(subscription -> subscription.name().equals(name))
-        .mapToLong(SubscriptionLag::lag)
-        .sum();
+  private void registerModelGauge(
+      String name, String description, ToDoubleFunction<Quality> reader) {
+    registerGauge(
+        "model." + name,
+        description,
+        current ->
+            current.samples().isEmpty()
+                ? Double.NaN
+                : reader.applyAsDouble(current.samples().getLast().quality()));
   }
 
   private void registerGauge(
@@ -103,11 +113,5 @@ final class StatusGauges {
         .values()
         .stream()
         .reduce(0L, Math::max);
-  }
-
-  private static double readLatestSample(
-      ClusterStatus current, Function<Sample, @Nullable Double> reader) {
-    Double value = current.samples().isEmpty() ? null : reader.apply(current.samples().getLast());
-    return value == null ? Double.NaN : value;
   }
 }

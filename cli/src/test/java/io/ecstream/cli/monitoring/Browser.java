@@ -1,11 +1,13 @@
-package io.ecstream.cli.cluster;
+package io.ecstream.cli.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.security.auth.module.UnixSystem;
-import java.io.File;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -18,7 +20,7 @@ final class Browser implements AutoCloseable {
   Browser(Path profileDirectory) {
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(findExecutable("chromium").orElseThrow())
+            .setBinary(Executables.assumeInstalled("chromium"))
             .addArguments("--headless", "--disable-dev-shm-usage")
             .addArguments("--no-proxy-server", "--disable-background-networking")
             .addArguments("--window-size=1360,1000", "--user-data-dir=" + profileDirectory);
@@ -29,13 +31,37 @@ final class Browser implements AutoCloseable {
     driver =
         new ChromeDriver(
             new ChromeDriverService.Builder()
-                .usingDriverExecutable(findExecutable("chromedriver").orElseThrow())
+                .usingDriverExecutable(Executables.assumeInstalled("chromedriver"))
                 .build(),
             options);
   }
 
-  static boolean isInstalled() {
-    return findExecutable("chromedriver").isPresent() && findExecutable("chromium").isPresent();
+  void setViewport(int width, int height) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  /** Evaluates {@code expression} on the first element that matches {@code selector}. */
+  double readNumber(String selector, String expression) {
+    return Double.parseDouble(
+        String.valueOf(
+            driver.executeScript(
+                "return document.querySelector(arguments[0])." + expression, selector)));
+  }
+
+  /** Waits until one element matches {@code selector}, and has all of {@code expectedTexts}. */
+  void waitForText(String selector, String... expectedTexts) {
+    await()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(readTexts(selector))
+                    .as("%s, with the header %s", selector, readTexts("#summary section"))
+                    .singleElement()
+                    .asString()
+                    .contains(expectedTexts));
   }
 
   void openPage(String url) {
@@ -58,12 +84,5 @@ final class Browser implements AutoCloseable {
   @Override
   public void close() {
     driver.quit();
-  }
-
-  private static Optional<File> findExecutable(String name) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-        .map(directory -> new File(directory, name))
-        .filter(File::canExecute)
-        .findFirst();
   }
 }

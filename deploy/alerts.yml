@@ -1,0 +1,173 @@
+# Prometheus alert rules; see docs/monitoring.md. Scrape each cluster as one job whose name starts
+# with "ecstream".
+groups:
+  - name: ecstream-availability
+    rules:
+      - alert: EcstreamSinksDown
+        expr: >-
+          (group by (job) (up{job=~"ecstream.*"}) unless on (job) ecstream_sink_driving)
+          or on () absent(ecstream_sink_driving)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            No sink answers, so no results flow. Start a sink.
+      - alert: EcstreamSourcesDown
+        expr: >-
+          (group by (job) (up{job=~"ecstream.*"}) unless on (job) ecstream_source_committed_events_total)
+          or on () absent(ecstream_source_committed_events_total)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            No source answers, so no events are accepted. Start a source.
+      - alert: EcstreamNoControllerLeader
+        expr: >-
+          (group by (job) (up{job=~"ecstream.*"}) unless on (job) ecstream_controller_leader == 1)
+          or on () absent(ecstream_controller_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            No controller leads, so no events are accepted. Start at least two controllers.
+      - alert: EcstreamOutputStalled
+        expr: min by (job) (ecstream_sink_pending_age_seconds) > 10
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            An event has waited {{ $value | humanizeDuration }} for its result. The dashboard names the cause.
+      - alert: EcstreamResultsLost
+        expr: max by (job) (ecstream_sink_lost_results) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            No running node has some retained results. The sinks' logs name the offsets.
+      - alert: EcstreamEventsRefused
+        expr: sum by (job) (rate(ecstream_source_refused_events_total[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Events are refused. The dashboard names the cause.
+      - alert: EcstreamResultsLate
+        expr: >-
+          min by (job) (1 - rate(ecstream_sink_event_latency_seconds_bucket{le="0.2"}[5m])
+          / ignoring (le) rate(ecstream_sink_event_latency_seconds_count[5m])) > 0.001
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the records take over 200 ms from admission to result.
+
+  - name: ecstream-redundancy
+    rules:
+      - alert: EcstreamNodeFailed
+        expr: max by (job, role) (ecstream_sink_nodes{role!="processor",state!="up"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            A {{ $labels.role }} has failed. Start or replace it.
+      - alert: EcstreamParityExhausted
+        expr: >-
+          ecstream_sink_group_max_failed_processors >= ecstream_sink_parity_pieces
+          and ecstream_sink_group_max_failed_processors > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value }} processors of one group have failed. Start or replace them.
+      - alert: EcstreamSingleCopy
+        expr: ecstream_holder_missing_records > 0 or ecstream_source_missing_results > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} lacks its copy of retained data.
+      - alert: EcstreamDiskFailing
+        expr: increase(ecstream_storage_failures_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The disk of {{ $labels.instance }} is full or failing.
+
+  - name: ecstream-capacity
+    rules:
+      - alert: EcstreamBacklogNearLimit
+        expr: max by (job) (ecstream_backlog_bytes / ecstream_backlog_max_bytes) > 0.7
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The backlog is at {{ $value | humanizePercentage }} of backlog.max_bytes.
+      - alert: EcstreamSubscriptionLagging
+        expr: max by (job, subscription) (ecstream_subscription_lag_events) > 1e7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Subscription {{ $labels.subscription }} is {{ $value | humanize }} events behind. Consume or delete it.
+      - alert: EcstreamProducerIdsNearLimit
+        expr: max by (job) (ecstream_producer_ids_usage_ratio) > 0.8
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Producer ids are near their limit. Delete unused ones.
+      - alert: EcstreamWorkRepeated
+        expr: >-
+          sum by (job) (rate(ecstream_sink_hedged_batches_total[5m]))
+          / sum by (job) (rate(ecstream_sink_dispatched_batches_total[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the micro-batches are dispatched again. Check for overloaded nodes.
+
+  - name: ecstream-model
+    rules:
+      - alert: EcstreamModelNotBetterThanBaseline
+        expr: >-
+          max by (job) (ecstream_model_log_loss >= ecstream_model_baseline_log_loss
+          or ecstream_model_rmse >= ecstream_model_baseline_rmse)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The model is no better than always predicting the mean label.
+      - alert: EcstreamPredictionsShifted
+        expr: max by (job) (abs(ecstream_model_prediction_shift)) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The mean prediction has moved by {{ $value | printf "%.2f" }} standard deviations. Check the input; see `ecstream model rollback`.
+      - alert: EcstreamLabelsShifted
+        expr: max by (job) (abs(ecstream_model_label_shift)) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The mean label has moved by {{ $value | printf "%.2f" }} standard deviations. Check the labels; see `ecstream model freeze`.
+      - alert: EcstreamFeatureDrifted
+        expr: max by (job, feature) (abs(ecstream_feature_drift)) > 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The mean of {{ $labels.feature }} is {{ $value | printf "%.1f" }} scales from its offset. Check the input, or update the scaling.
+      - alert: EcstreamFeatureClipped
+        expr: max by (job, feature) (ecstream_feature_clipped_ratio) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.feature }} exceeds gradient_clip in {{ $value | humanizePercentage }} of the events. Check its unit.
+      - alert: EcstreamFeatureMissing
+        expr: max by (job, feature) (ecstream_feature_missing_ratio) > 0.99
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Almost no event has a value of {{ $labels.feature }}. Check the producers.

@@ -1,0 +1,157 @@
+package io.ecstream.server.status;
+
+import com.google.common.collect.TreeMultiset;
+import com.google.protobuf.ByteString;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.LatencyTimers;
+import io.ecstream.server.runtime.Role;
+import io.ecstream.server.source.SourceListener;
+import io.ecstream.server.source.SourceRole;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.ProducerRange;
+import io.ecstream.server.wire.RecordAdmission;
+import io.ecstream.server.wire.SourceReport;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link SourceRole}, measures its input, and sends both sinks a {@link SourceReport}. */
+public final class ObservedSource implements Role, SourceListener {
+  private static final int MAX_ADMISSIONS_PER_REPORT = 4096;
+  private static final int REPORTED_FEATURES_PER_FIGURE = 5;
+
+  /** Longer than a producer's backoff, so that continued refusals are reported without gaps. */
+  private static final long REFUSAL_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Environment environment;
+  private final SourceRole source;
+  private final List<String> sinkIds;
+  private final FeatureMonitor features;
+  private final Counter committedCounter;
+  private final Counter labelCounter;
+  private final Counter refusedCounter;
+  private final Timer commitTimer;
+  private final CounterIncreases increases = new CounterIncreases();
+  private final Interval reportInterval = Interval.ofMillis(250);
+  private final Interval sampleInterval = Interval.ofMillis(1000);
+  private final SourceReport.Builder report = SourceReport.newBuilder();
+  private final TreeMultiset<Long> pendingAdmissionNanos = TreeMultiset.create();
+  private long lastPollNanos;
+  private long refusalNanos;
+
+  private long sampleNanos;
+
+  public ObservedSource(Environment environment, ClusterConfig config, SourceRole source) {
+    this.environment = environment;
+    this.source = source;
+    sinkIds = config.getNodeIds(NodeRole.SINK);
+    features = new FeatureMonitor(environment, source.getReplica().getJobs());
+    MeterRegistry registry = environment.getMeterRegistry();
+    committedCounter = registry.counter("ecstream.source.committed.events");
+    labelCounter = registry.counter("ecstream.source.committed.labels");
+    refusedCounter = registry.counter("ecstream.source.refused.events");
+    commitTimer =
+        LatencyTimers.registerTimer(
+            registry, "ecstream.source.commit.latency", "From acceptance to acknowledgement");
+    lastPollNanos = environment.getNanoTime();
+    sampleNanos = lastPollNanos;
+    report.setStartNanos(lastPollNanos);
+    source.setListener(this);
+  }
+
+  @Override
+  public void handleMessage(String senderId, NodeMessage message) {
+    source.handleMessage(senderId, message);
+  }
+
+  @Override
+  public long poll() {
+    long delayNanos = source.poll();
+    lastPollNanos = environment.getNanoTime();
+    if (reportInterval.tryRestart(lastPollNanos)) {
+      if (sampleInterval.tryRestart(lastPollNanos)) {
+        updateRatesAndFeatures(lastPollNanos);
+      }
+      sendReport(lastPollNanos);
+    }
+    return delayNanos;
+  }
+
+  @Override
+  public boolean isHealthy() {
+    return source.isHealthy();
+  }
+
+  @Override
+  public void handleAdmission(ByteString payload) {
+    features.sampleRequest(payload, lastPollNanos);
+  }
+
+  @Override
+  public void handleRefusal(int eventCount, @Nullable String reason) {
+    refusedCounter.increment(eventCount);
+    refusalNanos = lastPollNanos;
+    if (reason != null) {
+      report.setRefusalReason(reason);
+    }
+  }
+
+  @Override
+  public void handleAcknowledgement(ProducerRange range, long admissionNanos) {
+    committedCounter.increment(range.getEventCount());
+    labelCounter.increment(range.getLabelledCount());
+    commitTimer.record(environment.getNanoTime() - admissionNanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void handleRecordStart(long admissionNanos) {
+    pendingAdmissionNanos.add(admissionNanos);
+  }
+
+  @Override
+  public void handleRecordEnd(long admissionNanos, int orderedEventCount) {
+    pendingAdmissionNanos.remove(admissionNanos);
+    if (orderedEventCount > 0 && report.getAdmissionsCount() < MAX_ADMISSIONS_PER_REPORT) {
+      report.addAdmissions(
+          RecordAdmission.newBuilder()
+              .setAdmissionNanos(admissionNanos)
+              .setEventCount(orderedEventCount)
+              .setEndBatch(source.getReplica().getState().getOrder().getNextBatch()));
+    }
+  }
+
+  private void updateRatesAndFeatures(long nowNanos) {
+    double seconds = Math.max(1, nowNanos - sampleNanos) / 1e9;
+    report
+        .setAcceptedPerSecond(increases.takeIncrease(committedCounter) / seconds)
+        .setLabelsPerSecond(increases.takeIncrease(labelCounter) / seconds)
+        .setRefusedPerSecond(increases.takeIncrease(refusedCounter) / seconds)
+        .clearFeatures()
+        .addAllFeatures(
+            FeatureStatistics.selectHighest(
+                features.updateGauges(nowNanos), REPORTED_FEATURES_PER_FIGURE));
+    sampleNanos = nowNanos;
+  }
+
+  private void sendReport(long nowNanos) {
+    if (nowNanos - refusalNanos > REFUSAL_RETENTION_NANOS) {
+      report.clearRefusalReason();
+    }
+    report
+        .setSendNanos(nowNanos)
+        .setFailure(source.findFailure().orElse(""))
+        .setUncommittedAgeNanos(
+            pendingAdmissionNanos.isEmpty()
+                ? 0
+                : nowNanos - pendingAdmissionNanos.elementSet().first());
+    NodeMessage message = NodeMessage.newBuilder().setSourceReport(report).build();
+    sinkIds.forEach(sinkId -> environment.getNetwork().send(sinkId, message));
+    report.clearAdmissions();
+  }
+}

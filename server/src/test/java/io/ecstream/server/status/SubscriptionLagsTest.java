@@ -1,0 +1,42 @@
+package io.ecstream.server.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.protocol.v1.Subscription;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SubscriptionLagsTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1024, 20_000})
+  void exportsOnlyTheHighestLags(int subscriptionCount) {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    SubscriptionLags lags = new SubscriptionLags(registry);
+    List<Subscription> subscriptions =
+        IntStream.rangeClosed(1, subscriptionCount)
+            .mapToObj(
+                lag ->
+                    Subscription.newBuilder()
+                        .setName("s" + lag)
+                        .setPosition(subscriptionCount - lag)
+                        .setLag(lag)
+                        .build())
+            .toList();
+
+    lags.replaceSubscriptions(subscriptions);
+    assertThat(lags.getTotalCount()).isEqualTo(subscriptionCount);
+    assertThat(registry.scrape().lines().filter(line -> !line.startsWith("#")))
+        .hasSize(1024)
+        .contains(
+            "ecstream_subscription_lag_events{subscription=\"s%d\"} %d.0"
+                .formatted(subscriptionCount, subscriptionCount));
+
+    lags.replaceSubscriptions(subscriptions.subList(0, 1));
+    assertThat(registry.scrape().lines().filter(line -> !line.startsWith("#")))
+        .containsExactly("ecstream_subscription_lag_events{subscription=\"s1\"} 1.0");
+  }
+}
