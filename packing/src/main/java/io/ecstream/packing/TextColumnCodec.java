@@ -16,7 +16,6 @@ import java.nio.ByteOrder;
  * </pre>
  */
 public final class TextColumnCodec {
-  private static final int MAX_LENGTH = Character.MAX_VALUE;
 
   private TextColumnCodec() {}
 
@@ -40,35 +39,21 @@ public final class TextColumnCodec {
 
   /** Returns {@code rowCount} values, which may have at most {@code maxTotalBytes} in all. */
   public static TextColumn unpackColumn(ByteBuffer packed, int rowCount, int maxTotalBytes) {
-    PackedReader reader = new PackedReader(packed);
-    int prefixLength = reader.readCount("the prefix length", MAX_LENGTH);
-    int prefixOffset = reader.skipBytes(prefixLength);
-    long[] suffixLengths = reader.readBlock(reader.readCount("the entry count", rowCount));
-    int[] suffixOffsets = new int[suffixLengths.length];
-    for (int entry = 0; entry < suffixLengths.length; entry++) {
-      PackedReader.requireAtMost(
-          "an entry length", suffixLengths[entry], MAX_LENGTH - prefixLength);
-      suffixOffsets[entry] = reader.skipBytes(suffixLengths[entry]);
-    }
-    long[] entryIndexes = reader.readBlock(rowCount);
-    reader.requireEnd();
+    PackedText text = new PackedText(packed, rowCount);
 
     ByteBuffer lengths =
         ByteBuffer.allocate(rowCount * Character.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     long totalBytes = 0;
-    for (long entryIndex : entryIndexes) {
-      int entry = PackedReader.requireAtMost("an index", entryIndex, suffixLengths.length - 1);
-      lengths.putChar((char) (prefixLength + suffixLengths[entry]));
-      totalBytes += prefixLength + suffixLengths[entry];
+    for (int row = 0; row < rowCount; row++) {
+      int length = text.getEntryLength(text.getEntryIndex(row));
+      lengths.putChar((char) length);
+      totalBytes += length;
     }
     byte[] bytes =
         new byte[PackedReader.requireAtMost("the unpacked size", totalBytes, maxTotalBytes)];
     int offset = 0;
-    for (long entryIndex : entryIndexes) {
-      int suffixLength = (int) suffixLengths[(int) entryIndex];
-      reader.copyBytes(prefixOffset, bytes, offset, prefixLength);
-      reader.copyBytes(suffixOffsets[(int) entryIndex], bytes, offset + prefixLength, suffixLength);
-      offset += prefixLength + suffixLength;
+    for (int row = 0; row < rowCount; row++) {
+      offset += text.copyEntry(text.getEntryIndex(row), bytes, offset);
     }
     return new TextColumn(lengths.rewind(), ByteBuffer.wrap(bytes));
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 
 /** Operations on {@link EventColumns} whose column lengths are consistent. */
 public final class Columns {
@@ -68,14 +69,22 @@ public final class Columns {
 
   /** Cuts {@code events} into consecutive slices of at most {@code maxRowCount} events. */
   public static List<EventColumns> splitEvents(EventColumns events, int maxRowCount) {
+    return splitEvents(events, firstRow -> maxRowCount);
+  }
+
+  /** Like {@link #splitEvents(EventColumns, int)}, with a limit for each slice's first row. */
+  public static List<EventColumns> splitEvents(
+      EventColumns events, IntUnaryOperator getMaxRowCount) {
     int eventCount = countEvents(events);
     List<EventColumns> slices = new ArrayList<>();
     int nameOffset = 0;
     int textIdOffset = 0;
-    for (int firstRow = 0; firstRow < eventCount; firstRow += maxRowCount) {
-      int rowCount = Math.min(maxRowCount, eventCount - firstRow);
+    int firstRow = 0;
+    while (firstRow < eventCount) {
+      int rowCount = Math.min(getMaxRowCount.applyAsInt(firstRow), eventCount - firstRow);
       EventColumns slice = sliceRows(events, firstRow, rowCount, nameOffset, textIdOffset);
       slices.add(slice);
+      firstRow += rowCount;
       nameOffset += slice.getStreamNames().size();
       textIdOffset += slice.getTextIds().size();
     }

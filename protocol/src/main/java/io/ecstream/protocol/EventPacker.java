@@ -133,7 +133,8 @@ public final class EventPacker {
         () -> TextColumnCodec.unpackColumn(packed.asReadOnlyByteBuffer(), rowCount, maxBytes));
   }
 
-  private static ByteString unpackIntegers(ByteString packed, int rowCount) {
+  /** Unpacks an integer column to little-endian int64 values. */
+  public static ByteString unpackIntegers(ByteString packed, int rowCount) {
     return wrapBuffer(
         IntegerColumnCodec.unpackColumn(packed.asReadOnlyByteBuffer(), rowCount), packed);
   }

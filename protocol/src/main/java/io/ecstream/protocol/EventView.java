@@ -75,7 +75,8 @@ public final class EventView {
     return bytes.substring(offsets[row], offsets[row + 1]).toStringUtf8();
   }
 
-  private static int[] computeOffsets(ByteString lengthColumn) {
+  /** Returns the start of each row's text, and then the end of the last. */
+  public static int[] computeOffsets(ByteString lengthColumn) {
     ByteBuffer lengths = Columns.viewColumn(lengthColumn);
     int[] offsets = new int[lengths.remaining() / Character.BYTES + 1];
     for (int row = 1; row < offsets.length; row++) {

@@ -59,9 +59,19 @@ public final class AdminClient implements AutoCloseable {
    */
   public Subscription createSubscription(String name, boolean startsAtEnd)
       throws InterruptedException {
-    return caller.callMethod(
-        AdminGrpc.getCreateSubscriptionMethod(),
+    return createSubscription(
         CreateSubscriptionRequest.newBuilder().setName(name).setStartAtEnd(startsAtEnd).build());
+  }
+
+  /**
+   * Creates a subscription that may have a stream filter and a lag limit, or returns the existing
+   * one.
+   *
+   * @throws ClientException if the existing one has other options or has expired
+   */
+  public Subscription createSubscription(CreateSubscriptionRequest request)
+      throws InterruptedException {
+    return caller.callMethod(AdminGrpc.getCreateSubscriptionMethod(), request);
   }
 
   /**

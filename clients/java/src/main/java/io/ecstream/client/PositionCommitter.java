@@ -4,6 +4,7 @@ import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Commits a subscription's position with one call in flight, and coalesces the rest. Thread-safe.
@@ -12,6 +13,7 @@ final class PositionCommitter {
   private final UnaryCaller caller;
   private final String subscription;
   private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Boolean> delay = CompletableFuture.completedFuture(true);
   private boolean isLastCommitQueued;
   private long requestedOffset;
 
@@ -21,13 +23,26 @@ final class PositionCommitter {
   }
 
   /** Returns a future that completes when the position is at least {@code nextOffset}. */
-  synchronized CompletableFuture<Void> commitPosition(long nextOffset) {
+  synchronized CompletableFuture<Void> commitPosition(long nextOffset, long delayMillis) {
     requestedOffset = Math.max(requestedOffset, nextOffset);
     if (!isLastCommitQueued) {
       isLastCommitQueued = true;
-      lastCommit = lastCommit.exceptionally(failure -> null).thenCompose(previous -> startCall());
+      if (delayMillis > 0) {
+        delay =
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS);
+      }
+      lastCommit =
+          CompletableFuture.allOf(lastCommit, delay)
+              .exceptionally(failure -> null)
+              .thenCompose(previous -> startCall());
     }
     return lastCommit.copy();
+  }
+
+  /** Lets a queued commit start without the rest of its {@code delayMillis}. */
+  synchronized void cancelDelay() {
+    delay.complete(true);
   }
 
   /** Returns a future that completes when the last requested commit has succeeded or failed. */

@@ -9,9 +9,16 @@ import org.jspecify.annotations.Nullable;
 final class ResultQueue {
   private static final long MAX_BYTES = 16L << 20;
 
+  /** The heap size of a ResultColumns without its rows. */
+  private static final int BATCH_OVERHEAD_BYTES = 768;
+
+  /** {@code nextOffset} follows {@code batches} and any later results that the filter excludes. */
+  record PolledResults(List<ResultColumns> batches, long nextOffset) {}
+
   private final Runnable onSpaceFreed;
   private List<ResultColumns> batches = new ArrayList<>();
   private long byteCount;
+  private long nextOffset;
   private @Nullable RuntimeException failure;
 
   /** Creates a queue that calls {@code onSpaceFreed} when it ceases to be full. */
@@ -21,8 +28,15 @@ final class ResultQueue {
 
   synchronized void addBatch(ResultColumns batch) {
     batches.add(batch);
-    byteCount += batch.getMessage().getSerializedSize();
+    byteCount += batch.getMessage().getSerializedSize() + BATCH_OVERHEAD_BYTES;
+    nextOffset = batch.getNextOffset();
     notifyAll();
+  }
+
+  /** Adds {@code runs}, which are the remaining matches below {@code scannedOffset}. */
+  synchronized void addFilteredRuns(List<ResultColumns> runs, long scannedOffset) {
+    runs.forEach(this::addBatch);
+    nextOffset = scannedOffset;
   }
 
   synchronized boolean isFull() {
@@ -36,7 +50,7 @@ final class ResultQueue {
   }
 
   /** Waits up to {@code timeoutNanos} for a batch, and returns all that are queued. */
-  synchronized List<ResultColumns> takeBatches(long timeoutNanos) throws InterruptedException {
+  synchronized PolledResults takeBatches(long timeoutNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (batches.isEmpty()) {
       if (failure != null) {
@@ -44,7 +58,7 @@ final class ResultQueue {
       }
       long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
       if (remainingNanos <= 0) {
-        return List.of();
+        return new PolledResults(List.of(), nextOffset);
       }
       TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
     }
@@ -54,6 +68,6 @@ final class ResultQueue {
     List<ResultColumns> taken = batches;
     batches = new ArrayList<>();
     byteCount = 0;
-    return taken;
+    return new PolledResults(taken, nextOffset);
   }
 }

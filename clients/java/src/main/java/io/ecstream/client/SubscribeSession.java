@@ -46,13 +46,18 @@ final class SubscribeSession {
   private int rejectionCount;
   private boolean isReceiving;
   private boolean isStopped;
+  private volatile boolean isFiltered;
   private volatile long failoverCount;
   private volatile String problem = "no response";
 
   SubscribeSession(NodeChannels channels, SubscribeRequest request) {
     this.channels = channels;
     this.queue = new ResultQueue(() -> channels.execute(this::requestResponse));
-    this.request = request.toBuilder().setAcceptsPackedEvents(true).setAcceptsTextIds(true);
+    this.request =
+        request.toBuilder()
+            .setAcceptsPackedEvents(true)
+            .setAcceptsTextIds(true)
+            .setAcceptsFilteredResults(true);
   }
 
   ResultQueue getQueue() {
@@ -62,6 +67,10 @@ final class SubscribeSession {
   /** Returns the offset of the first result, which completes when a sink accepts the call. */
   CompletableFuture<Long> getFirstOffset() {
     return firstOffset;
+  }
+
+  boolean isFiltered() {
+    return isFiltered;
   }
 
   long getFailoverCount() {
@@ -159,7 +168,9 @@ final class SubscribeSession {
 
   private void handleResponse(SubscribeResponse response) {
     isAwaitingResponse = false;
-    if (response.getIsHealthy() || response.getBatchesCount() > 0) {
+    if (response.getIsHealthy()
+        || response.getBatchesCount() > 0
+        || getStartOffset(response) < response.getNextOffset()) {
       acceptResponse(response);
       checkLag(response);
     } else if (channels.getClockMillis() - openedMillis >= NodeChannels.SILENCE_TIMEOUT_MILLIS
@@ -192,27 +203,45 @@ final class SubscribeSession {
     isReceiving = true;
     rejectionCount = 0;
     if (!request.hasFirstOffset()) {
-      request.setFirstOffset(
-          response.getBatchesCount() > 0
-              ? response.getBatches(0).getFirstOffset()
-              : response.getNextOffset());
+      request.setFirstOffset(getStartOffset(response));
     }
     firstOffset.complete(request.getFirstOffset());
+    if (response.hasFiltered() && verifyOffset(response.getFiltered().getStartOffset())) {
+      isFiltered = true;
+      request
+          .setFirstOffset(response.getNextOffset())
+          .setFilterHash(response.getFiltered().getFilterHash());
+      queue.addFilteredRuns(
+          FilteredResultsDecoder.decodeRuns(response.getFiltered()), response.getNextOffset());
+    }
     for (ResultBatch message : response.getBatchesList()) {
-      if (message.getFirstOffset() != request.getFirstOffset()) {
-        stop(
-            new ClientException(
-                "%s sent offset %d, expected %d"
-                    .formatted(
-                        channels.describeNode(nodeIndex),
-                        message.getFirstOffset(),
-                        request.getFirstOffset())));
+      if (!verifyOffset(message.getFirstOffset())) {
         return;
       }
       ResultColumns batch = new ResultColumns(EventPacker.unpackResults(message));
       request.setFirstOffset(batch.getNextOffset());
       queue.addBatch(batch);
     }
+  }
+
+  private static long getStartOffset(SubscribeResponse response) {
+    if (response.hasFiltered()) {
+      return response.getFiltered().getStartOffset();
+    }
+    return response.getBatchesCount() > 0
+        ? response.getBatches(0).getFirstOffset()
+        : response.getNextOffset();
+  }
+
+  /** Stops the session and returns false unless {@code offset} is the next one. */
+  private boolean verifyOffset(long offset) {
+    if (offset != request.getFirstOffset()) {
+      stop(
+          new ClientException(
+              "%s sent offset %d, expected %d"
+                  .formatted(channels.describeNode(nodeIndex), offset, request.getFirstOffset())));
+    }
+    return !isStopped;
   }
 
   /**

@@ -14,8 +14,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>Results are retained until they are committed. Commit an offset only after the results below
  * it are durable on your side. For exactly-once output, store the next offset atomically with the
  * output and reopen there.
+ *
+ * <p>A subscription with a stream filter returns only the matching results, with their global
+ * offsets. The cluster advances its position past the others.
  */
 public final class Subscriber implements AutoCloseable {
+  /**
+   * A cluster may have hundreds of filtered subscribers, so each coalesces its commits for longer.
+   */
+  private static final long FILTERED_COMMIT_DELAY_MILLIS = 100;
+
   private final NodeChannels channels;
   private final SubscribeSession session;
   private final PositionCommitter committer;
@@ -69,15 +77,15 @@ public final class Subscriber implements AutoCloseable {
    */
   public List<ResultColumns> poll(Duration timeout) throws InterruptedException {
     channels.checkMayBlock();
-    List<ResultColumns> batches =
+    ResultQueue.PolledResults results =
         session.getQueue().takeBatches(TimeUnit.NANOSECONDS.convert(timeout));
-    if (!batches.isEmpty()) {
-      nextOffset = batches.get(batches.size() - 1).getNextOffset();
+    if (results.nextOffset() > nextOffset) {
+      nextOffset = results.nextOffset();
     }
-    return batches;
+    return results.batches();
   }
 
-  /** Returns the offset of the first result that {@link #poll} has not returned. */
+  /** Returns the offset below which {@link #poll} has returned every result of the subscription. */
   public long getNextOffset() {
     return nextOffset;
   }
@@ -90,7 +98,9 @@ public final class Subscriber implements AutoCloseable {
   /** Records that every offset below {@code nextOffset} is durably consumed, and waits for that. */
   public void commit(long nextOffset) throws InterruptedException {
     channels.checkMayBlock();
-    UnaryCaller.awaitResult(commitAsync(nextOffset));
+    CompletableFuture<Void> commit = commitAsync(nextOffset);
+    committer.cancelDelay();
+    UnaryCaller.awaitResult(commit);
   }
 
   /**
@@ -106,7 +116,8 @@ public final class Subscriber implements AutoCloseable {
     if (isClosed.get()) {
       throw createClosedException();
     }
-    return committer.commitPosition(nextOffset);
+    return committer.commitPosition(
+        nextOffset, session.isFiltered() ? FILTERED_COMMIT_DELAY_MILLIS : 0);
   }
 
   /** Waits for the pending commits, which report through their futures, and disconnects. */
@@ -117,6 +128,7 @@ public final class Subscriber implements AutoCloseable {
       return;
     }
     channels.executeAndWait(() -> session.stop(createClosedException()));
+    committer.cancelDelay();
     committer.getLastCommit().exceptionally(failure -> null).join();
     channels.close();
   }

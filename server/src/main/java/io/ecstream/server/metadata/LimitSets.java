@@ -17,6 +17,7 @@ final class LimitSets {
   private static final long MAX_PRODUCER_BYTES = 20 << 20;
   private static final int MAX_DELETED_PRODUCERS = 1_000_000;
   private static final int MAX_SUBSCRIPTIONS = 1024;
+  private static final long MAX_FILTER_BYTES = 2 << 20;
   private static final long MAX_IMPORT_BYTES = 8 << 20;
   private static final long MAX_JOB_BYTES = 8 << 20;
   private static final long MAX_HISTORY_BYTES = 2 << 20;
@@ -46,6 +47,7 @@ final class LimitSets {
         .setMaxProducerBytes(MAX_PRODUCER_BYTES)
         .setMaxDeletedProducers(MAX_DELETED_PRODUCERS)
         .setMaxSubscriptions(MAX_SUBSCRIPTIONS)
+        .setMaxFilterBytes(MAX_FILTER_BYTES)
         .setMaxImportBytes(MAX_IMPORT_BYTES)
         .setMaxBatchesAtImport(BatchOrder.MAX_RETAINED_BATCHES)
         .setMaxBacklogBytesAtImport(maxBacklogBytes)

@@ -188,7 +188,7 @@ public final class MetadataState {
       definition = request.getDefinition();
       for (String name : definition.getSubscriptionsList()) {
         subscriptions.createSubscription(
-            CreateSubscriptionRequest.newBuilder().setName(name).build(), Integer.MAX_VALUE);
+            CreateSubscriptionRequest.newBuilder().setName(name).build(), LimitSets.FORMAT_1, 0);
       }
     }
     if (request.getExpectedIncarnation() == getSession(nodeId).getIncarnation()
@@ -231,7 +231,8 @@ public final class MetadataState {
       case COMMIT_POSITION -> subscriptions.commitPosition(command.getCommitPosition());
       case CREATE_SUBSCRIPTION ->
           subscriptions.createSubscription(
-              command.getCreateSubscription(), limits.getMaxSubscriptions());
+              command.getCreateSubscription(), limits, order.getCheckpoint().getNextOffset());
+      case SKIP_RESULTS -> subscriptions.skipResults(command.getSkipResults());
       case DELETE_SUBSCRIPTION ->
           subscriptions.deleteSubscription(command.getDeleteSubscription().getName());
       case IMPORT_MODEL ->
@@ -264,6 +265,7 @@ public final class MetadataState {
     if (areResultsSafe(report.getCheckpoint().getNextOffset())) {
       modelHistory.recordCheckpoint(order.getCheckpoint(), report.getCheckpoint(), limits);
       order.advanceCheckpoint(report.getCheckpoint());
+      subscriptions.expireLaggingSubscriptions(order.getCheckpoint().getNextOffset());
     }
     return Outcome.APPLIED;
   }

@@ -3,35 +3,48 @@ package io.ecstream.server.metadata;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.ResultSpan;
+import io.ecstream.server.wire.SkipResults;
 import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Subscription positions, and the range and size of the results that they retain. */
 public final class SubscriptionTable {
-  private final Map<String, Long> positions;
+  private final Map<String, SubscriptionState> subscriptions = new TreeMap<>();
   private final Deque<ResultSpan> spans;
   private long retainedOffset;
   private long chargedBytes;
 
   SubscriptionTable(MetadataSnapshot snapshot) {
-    positions = new TreeMap<>(snapshot.getSubscriptionPositionsMap());
+    snapshot
+        .getSubscriptionPositionsMap()
+        .forEach(
+            (name, position) ->
+                restoreSubscription(
+                    Subscription.newBuilder().setName(name).setPosition(position).build()));
+    snapshot.getSubscriptionsWithOptionsList().forEach(this::restoreSubscription);
     spans = new ArrayDeque<>(snapshot.getResultSpansList());
     retainedOffset = snapshot.getRetainedOffset();
     chargedBytes = spans.stream().mapToLong(ResultSpan::getChargedBytes).sum();
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
-    snapshot
-        .putAllSubscriptionPositions(positions)
-        .addAllResultSpans(spans)
-        .setRetainedOffset(retainedOffset);
+    for (SubscriptionState subscription : subscriptions.values()) {
+      if (subscription.getFilter() == null && subscription.getMaxLag() == 0) {
+        snapshot.putSubscriptionPositions(subscription.getName(), subscription.getPosition());
+      } else {
+        snapshot.addSubscriptionsWithOptions(subscription.toBuilder());
+      }
+    }
+    snapshot.addAllResultSpans(spans).setRetainedOffset(retainedOffset);
   }
 
   /** Returns the first offset that some subscription has not consumed. It never decreases. */
@@ -39,15 +52,50 @@ public final class SubscriptionTable {
     return retainedOffset;
   }
 
-  public OptionalLong findPosition(String name) {
-    Long position = positions.get(name);
-    return position == null ? OptionalLong.empty() : OptionalLong.of(position);
+  public Optional<SubscriptionState> findSubscription(String name) {
+    return Optional.ofNullable(subscriptions.get(name));
+  }
+
+  /** Returns OK, or the error for a subscription that does not exist or has expired. */
+  public Status checkActive(String name) {
+    SubscriptionState subscription = subscriptions.get(name);
+    if (subscription == null) {
+      return createNotFoundStatus(name);
+    }
+    return subscription.isExpired() ? subscription.createExpiredStatus() : Status.OK;
+  }
+
+  /** Returns OK, or the error for a call that reads {@code offset} under {@code filterHash}. */
+  public Status checkReadable(String name, long filterHash, long offset) {
+    SubscriptionState subscription = subscriptions.get(name);
+    if (subscription == null || subscription.isExpired()) {
+      return checkActive(name);
+    }
+    if (subscription.getFilterHash() != filterHash) {
+      return createReplacedStatus(name);
+    }
+    return subscription.resolveOffset(offset) >= retainedOffset
+        ? Status.OK
+        : Status.OUT_OF_RANGE.withDescription(
+            "offset %d is released: every subscription has consumed up to offset %d"
+                .formatted(offset, retainedOffset));
+  }
+
+  /** Returns the subscriptions that have not expired, by name. */
+  public Stream<SubscriptionState> streamActive() {
+    return subscriptions.values().stream().filter(subscription -> !subscription.isExpired());
   }
 
   public List<Subscription> listSubscriptions() {
-    return positions.entrySet().stream()
-        .map(entry -> describeSubscription(entry.getKey(), entry.getValue()))
+    return subscriptions.values().stream()
+        .map(subscription -> describeSubscription(subscription).build())
         .toList();
+  }
+
+  public static Status createReplacedStatus(String name) {
+    return Status.NOT_FOUND.withDescription(
+        "subscription '%s' was deleted and created with another filter; open it again"
+            .formatted(name));
   }
 
   public static Status createNotFoundStatus(String name) {
@@ -71,35 +119,62 @@ public final class SubscriptionTable {
     }
     spans.addLast(
         ResultSpan.newBuilder().setEndOffset(endOffset).setChargedBytes(spanBytes).build());
-    if (positions.isEmpty()) {
+    if (streamActive().findAny().isEmpty()) {
       releaseConsumedResults();
     }
   }
 
-  Outcome createSubscription(CreateSubscriptionRequest request, int maxCount) {
-    if (positions.size() >= maxCount && !positions.containsKey(request.getName())) {
+  Outcome createSubscription(
+      CreateSubscriptionRequest request, MetadataLimits limits, long checkpointOffset) {
+    Subscription.Builder fields =
+        Subscription.newBuilder()
+            .setName(request.getName())
+            .setPosition(request.getStartAtEnd() ? getEndOffset() : retainedOffset);
+    if (limits.getMaxFilterBytes() > 0) {
+      fields.setMaxLag(request.getMaxLag());
+      if (request.hasFilter()) {
+        fields.setFilter(request.getFilter());
+      }
+    }
+    SubscriptionState requested = new SubscriptionState(fields.build());
+    SubscriptionState existing = subscriptions.get(request.getName());
+    if (existing != null) {
+      return compareOptions(existing, requested);
+    }
+    int maxCount = limits.getMaxSubscriptions();
+    if (subscriptions.size() >= maxCount) {
       return LimitSets.createRefusal(
           "cannot create subscription '%s': the cluster has its limit of %d; delete unused ones with `ecstream subscription delete`"
               .formatted(request.getName(), maxCount));
     }
-    long start = request.getStartAtEnd() ? getEndOffset() : retainedOffset;
-    long position = positions.computeIfAbsent(request.getName(), name -> start);
-    return new Outcome.Answered(describeSubscription(request.getName(), position));
+    if (requested.getFilter() != null
+        && requested.getFilterBytes() + sumFilterBytes() > limits.getMaxFilterBytes()) {
+      return LimitSets.createRefusal(
+          "cannot create subscription '%s': the filters of all subscriptions would exceed %d bytes; use prefixes, or delete unused subscriptions"
+              .formatted(request.getName(), limits.getMaxFilterBytes()));
+    }
+    if (requested.exceedsMaxLag(checkpointOffset)) {
+      return LimitSets.createRefusal(
+          "cannot create subscription '%s': the retained results already exceed max_lag %d; raise it, or start at the end with --at-end"
+              .formatted(request.getName(), request.getMaxLag()));
+    }
+    subscriptions.put(request.getName(), requested);
+    return new Outcome.Answered(describeSubscription(requested).build());
   }
 
   Outcome deleteSubscription(String name) {
-    Long position = positions.remove(name);
-    if (position == null) {
+    SubscriptionState subscription = subscriptions.remove(name);
+    if (subscription == null) {
       return new Outcome.Failed(createNotFoundStatus(name));
     }
     releaseConsumedResults();
-    return new Outcome.Answered(describeSubscription(name, position));
+    return new Outcome.Answered(describeSubscription(subscription).build());
   }
 
   Outcome commitPosition(CommitPositionRequest request) {
-    String name = request.getSubscription();
-    if (!positions.containsKey(name)) {
-      return new Outcome.Failed(createNotFoundStatus(name));
+    SubscriptionState subscription = subscriptions.get(request.getSubscription());
+    if (subscription == null || subscription.isExpired()) {
+      return new Outcome.Failed(checkActive(request.getSubscription()));
     }
     if (Long.compareUnsigned(request.getNextOffset(), getEndOffset()) > 0) {
       return new Outcome.Failed(
@@ -107,13 +182,59 @@ public final class SubscriptionTable {
               "next_offset %d is past the %d committed events"
                   .formatted(request.getNextOffset(), getEndOffset())));
     }
-    long position = positions.merge(name, request.getNextOffset(), Math::max);
-    releaseConsumedResults();
-    return new Outcome.Answered(describeSubscription(name, position));
+    updatePosition(subscription, () -> subscription.commitPosition(request.getNextOffset()));
+    return new Outcome.Answered(describeSubscription(subscription).clearFilter().build());
+  }
+
+  Outcome skipResults(SkipResults command) {
+    SubscriptionState subscription = subscriptions.get(command.getSubscription());
+    if (subscription != null) {
+      updatePosition(subscription, () -> subscription.skipResults(command));
+    }
+    return Outcome.APPLIED;
+  }
+
+  /** The lag ends at {@code checkpointOffset}, so that events without a result yet do not count. */
+  void expireLaggingSubscriptions(long checkpointOffset) {
+    streamActive()
+        .filter(subscription -> subscription.exceedsMaxLag(checkpointOffset))
+        .forEach(subscription -> updatePosition(subscription, subscription::markExpired));
+  }
+
+  /** Recomputes retainedOffset only if {@code subscription} had the lowest position. */
+  private void updatePosition(SubscriptionState subscription, Runnable update) {
+    boolean wasLowest = subscription.getPosition() == retainedOffset;
+    update.run();
+    if (wasLowest) {
+      releaseConsumedResults();
+    }
+  }
+
+  private Outcome compareOptions(SubscriptionState existing, SubscriptionState requested) {
+    if (existing.isExpired()) {
+      return new Outcome.Failed(existing.createExpiredStatus());
+    }
+    if (existing.getFilterHash() != requested.getFilterHash()
+        || (requested.getMaxLag() != 0 && requested.getMaxLag() != existing.getMaxLag())) {
+      return new Outcome.Failed(
+          Status.ALREADY_EXISTS.withDescription(
+              "subscription '%s' exists with another stream filter or max_lag; delete it, or choose another name"
+                  .formatted(existing.getName())));
+    }
+    return new Outcome.Answered(describeSubscription(existing).build());
+  }
+
+  private void restoreSubscription(Subscription stored) {
+    subscriptions.put(stored.getName(), new SubscriptionState(stored));
+  }
+
+  private long sumFilterBytes() {
+    return subscriptions.values().stream().mapToLong(SubscriptionState::getFilterBytes).sum();
   }
 
   private void releaseConsumedResults() {
-    retainedOffset = positions.values().stream().reduce(getEndOffset(), Math::min);
+    retainedOffset =
+        streamActive().mapToLong(SubscriptionState::getPosition).reduce(getEndOffset(), Math::min);
     while (!spans.isEmpty() && spans.getFirst().getEndOffset() <= retainedOffset) {
       chargedBytes -= spans.removeFirst().getChargedBytes();
     }
@@ -123,11 +244,8 @@ public final class SubscriptionTable {
     return spans.isEmpty() ? retainedOffset : spans.getLast().getEndOffset();
   }
 
-  private Subscription describeSubscription(String name, long position) {
-    return Subscription.newBuilder()
-        .setName(name)
-        .setPosition(position)
-        .setLag(getEndOffset() - position)
-        .build();
+  private Subscription.Builder describeSubscription(SubscriptionState subscription) {
+    return subscription.toBuilder()
+        .setLag(subscription.isExpired() ? 0 : getEndOffset() - subscription.getPosition());
   }
 }

@@ -4,6 +4,7 @@ import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.SubscriptionFilter;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.wire.NodeMessage;
@@ -16,6 +17,8 @@ public final class ResultServer {
   private final LostResults lostResults;
   private final ResultRepair repair;
   private final SubscriberFeeds feeds;
+  private final FilteredFeeds filteredFeeds;
+  private final PositionAdvancer positionAdvancer;
 
   /** {@code peerId} is the other sink. It and {@code sourceIds} may supply missing results. */
   public ResultServer(
@@ -29,12 +32,25 @@ public final class ResultServer {
     lostResults = new LostResults(store);
     repair = new ResultRepair(environment, store, lostResults, peerId, sourceIds);
     feeds = new SubscriberFeeds(store, lostResults);
+    filteredFeeds = new FilteredFeeds(new ScanScheduler(environment, store), store, lostResults);
+    positionAdvancer = new PositionAdvancer(new ScanScheduler(environment, store), replica);
   }
 
   /** Sends the results from {@code firstOffset} on to {@code stream}, until it is closed. */
   public void addFeed(
       SubscribeRequest request, long firstOffset, ResponseStream<SubscribeResponse> stream) {
-    feeds.addFeed(request, firstOffset, stream);
+    SubscriptionFilter filter =
+        replica
+            .getState()
+            .getSubscriptions()
+            .findSubscription(request.getSubscription())
+            .orElseThrow()
+            .getFilter();
+    if (filter == null) {
+      feeds.addFeed(request, firstOffset, stream);
+    } else {
+      filteredFeeds.addFeed(request.getSubscription(), filter, firstOffset, stream);
+    }
   }
 
   /** Handles FetchResults and FetchedResults, and ignores other messages. */
@@ -56,6 +72,8 @@ public final class ResultServer {
         checkpointOffset,
         state.getOrder().getNextOffset(),
         nowNanos);
+    filteredFeeds.poll(state, isHealthy, checkpointOffset, nowNanos);
+    positionAdvancer.poll(nowNanos);
   }
 
   /** Fetches the missing results below {@code computedOffset}, which either sink has reached. */

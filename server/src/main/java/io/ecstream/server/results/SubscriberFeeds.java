@@ -14,7 +14,7 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Sends each subscriber the results at its offset, as fast as it reads them. */
+/** Sends each subscriber without a filter the results at its offset, as fast as it reads them. */
 final class SubscriberFeeds {
   /** Bounds a response whose micro-batches are unpacked for the subscriber. */
   private static final int MAX_UNPACKED_RESPONSE_BYTES = 4 << 20;
@@ -61,13 +61,9 @@ final class SubscriberFeeds {
       long nowNanos) {
     feeds.removeIf(feed -> feed.stream.isClosed());
     for (Feed feed : feeds) {
-      if (subscriptions.findPosition(feed.subscription).isEmpty()) {
-        feed.stream.close(SubscriptionTable.createNotFoundStatus(feed.subscription));
-      } else if (feed.nextOffset < subscriptions.getRetainedOffset()) {
-        feed.stream.close(
-            Status.OUT_OF_RANGE.withDescription(
-                "offset %d is released: every subscription has consumed up to offset %d"
-                    .formatted(feed.nextOffset, subscriptions.getRetainedOffset())));
+      Status status = subscriptions.checkReadable(feed.subscription, 0, feed.nextOffset);
+      if (!status.isOk()) {
+        feed.stream.close(status);
       } else {
         feed.endOffset = endOffset;
         sendResults(feed, nowNanos);

@@ -38,6 +38,20 @@ public final class Timeouts {
   public static final long LIVENESS_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   public static final long CLIENT_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
+  /**
+   * A filtered subscriber that has caught up gets at most one response with results per interval.
+   */
+  public static final long FILTER_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Exceeds FILTER_SCAN_INTERVAL_NANOS, so that no heartbeat is sent between consecutive scans. */
+  public static final long FILTERED_HEARTBEAT_INTERVAL_NANOS = FILTER_SCAN_INTERVAL_NANOS * 3 / 2;
+
+  /** Limits how often the role thread iterates over all filtered subscriptions. */
+  public static final long FILTER_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
+  /** How often a sink advances the positions that are followed by results of other streams. */
+  public static final long POSITION_ADVANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
   // Metadata
 
   /** Without a controller's message, until a source or sink reports itself unhealthy. */

@@ -16,13 +16,14 @@ import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.SubscriptionState;
 import io.ecstream.server.metadata.SubscriptionTable;
 import io.ecstream.server.results.ResultServer;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.wire.Command;
 import io.grpc.Status;
-import java.util.OptionalLong;
 
 /** The calls about subscriptions and producer ids. Every method runs on the role thread. */
 public final class SinkRequests {
@@ -45,20 +46,22 @@ public final class SinkRequests {
       return;
     }
     // A subscriber that switches sinks names a valid offset, and must not wait for a commit.
-    if (request.hasFirstOffset() && validateSubscribe(request).isOk()) {
+    // Its filter_hash shows that this replica does not have the filter of a deleted subscription.
+    if (request.hasFirstOffset()
+        && validateSubscribe(request).isOk()
+        && getSubscription(request).getFilterHash() == request.getFilterHash()) {
       resultServer.addFeed(request, request.getFirstOffset(), stream);
       return;
     }
     replica.readCurrentState(
         stream::close,
-        state -> {
+        _ -> {
           Status status = validateSubscribe(request);
           if (!status.isOk()) {
             stream.close(status);
             return;
           }
-          long position =
-              state.getSubscriptions().findPosition(request.getSubscription()).orElseThrow();
+          long position = getSubscription(request).getPosition();
           resultServer.addFeed(
               request, request.hasFirstOffset() ? request.getFirstOffset() : position, stream);
         });
@@ -86,7 +89,7 @@ public final class SinkRequests {
 
   public void createSubscription(
       CreateSubscriptionRequest request, Responder<Subscription> responder) {
-    if (responder.validateRequest(() -> Names.validateName("name", request.getName()))) {
+    if (responder.validateRequest(() -> validateCreation(request))) {
       submitCommand(
           Command.newBuilder().setCreateSubscription(request), Subscription.class, responder);
     }
@@ -137,11 +140,39 @@ public final class SinkRequests {
     }
   }
 
+  private static void validateCreation(CreateSubscriptionRequest request) {
+    Names.validateName("name", request.getName());
+    if (request.hasFilter()) {
+      SubscriptionFilter.validateFilter(request.getFilter());
+    }
+    if (request.getMaxLag() < 0) {
+      throw new IllegalArgumentException(
+          "max_lag must be 0 to 2^63 - 1, found " + request.getMaxLag());
+    }
+  }
+
+  private SubscriptionState getSubscription(SubscribeRequest request) {
+    return replica
+        .getState()
+        .getSubscriptions()
+        .findSubscription(request.getSubscription())
+        .orElseThrow();
+  }
+
   private Status validateSubscribe(SubscribeRequest request) {
     MetadataState state = replica.getState();
-    OptionalLong position = state.getSubscriptions().findPosition(request.getSubscription());
-    if (position.isEmpty()) {
-      return SubscriptionTable.createNotFoundStatus(request.getSubscription());
+    Status status = state.getSubscriptions().checkActive(request.getSubscription());
+    if (!status.isOk()) {
+      return status;
+    }
+    long filterHash = getSubscription(request).getFilterHash();
+    if (filterHash != 0 && !request.getAcceptsFilteredResults()) {
+      return Status.UNIMPLEMENTED.withDescription(
+          "subscription '%s' has a stream filter, and this subscriber did not set accepts_filtered_results; upgrade its client"
+              .formatted(request.getSubscription()));
+    }
+    if (request.getFilterHash() != 0 && request.getFilterHash() != filterHash) {
+      return SubscriptionTable.createReplacedStatus(request.getSubscription());
     }
     if (Long.compareUnsigned(request.getFirstOffset(), state.getOrder().getNextOffset()) > 0) {
       return Status.OUT_OF_RANGE.withDescription(

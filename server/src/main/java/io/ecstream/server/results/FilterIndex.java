@@ -1,0 +1,63 @@
+package io.ecstream.server.results;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.protocol.v1.StreamFilter;
+import io.ecstream.server.metadata.SubscriptionFilter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the filters that match a stream, with one lookup for its name and one per prefix length.
+ * Immutable.
+ */
+final class FilterIndex {
+  private static final int[] NO_MATCHES = {};
+
+  private final List<SubscriptionFilter> filters;
+  private final Map<ByteString, int[]> indexesByName = new HashMap<>();
+  private final Map<ByteString, int[]> indexesByPrefix = new HashMap<>();
+  private final int[] prefixLengths;
+
+  FilterIndex(List<SubscriptionFilter> filters) {
+    this.filters = filters;
+    for (int index = 0; index < filters.size(); index++) {
+      StreamFilter filter = filters.get(index).getMessage();
+      int[] indexes = {index};
+      filter
+          .getNamesList()
+          .forEach(
+              name -> indexesByName.merge(ByteString.copyFromUtf8(name), indexes, Ints::concat));
+      filter
+          .getPrefixesList()
+          .forEach(
+              prefix ->
+                  indexesByPrefix.merge(ByteString.copyFromUtf8(prefix), indexes, Ints::concat));
+    }
+    prefixLengths =
+        indexesByPrefix.keySet().stream().mapToInt(ByteString::size).distinct().sorted().toArray();
+  }
+
+  List<SubscriptionFilter> getFilters() {
+    return filters;
+  }
+
+  /**
+   * Returns the indexes of the filters that match the first {@code length} bytes of {@code stream},
+   * once for each of a filter's entries that matches. The caller must not modify them.
+   */
+  int[] findMatches(byte[] stream, int length) {
+    int[] matches =
+        indexesByName.getOrDefault(UnsafeByteOperations.unsafeWrap(stream, 0, length), NO_MATCHES);
+    for (int index = 0; index < prefixLengths.length && prefixLengths[index] <= length; index++) {
+      int[] indexes =
+          indexesByPrefix.get(UnsafeByteOperations.unsafeWrap(stream, 0, prefixLengths[index]));
+      if (indexes != null) {
+        matches = matches.length == 0 ? indexes : Ints.concat(matches, indexes);
+      }
+    }
+    return matches;
+  }
+}

@@ -1,0 +1,104 @@
+package io.ecstream.server.results;
+
+import io.ecstream.packing.PackedText;
+import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.v1.FilteredResults;
+import io.ecstream.protocol.v1.PackedEvents;
+import io.ecstream.protocol.v1.ResultBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One pass over consecutive micro-batches for many filters. Runs on a worker thread. */
+final class FilterScan {
+  /** A scan ends with the micro-batch at which the rows of all its selections exceed this size. */
+  private static final int MAX_SELECTED_BYTES = 4 << 20;
+
+  /** With {@code stopsAtMatch}, the selection has no rows and ends at the first matching offset. */
+  record Query(long startOffset, boolean stopsAtMatch) {}
+
+  /** {@code results} has every match from the query's start offset up to {@code endOffset}. */
+  record Selection(FilteredResults results, long endOffset, boolean isStoppedAtMatch) {}
+
+  private final FilterIndex filterIndex;
+  private final List<Query> queries;
+  private final FilteredResultsBuilder[] builders;
+  private final byte[] streamBuffer = new byte[PackedText.MAX_ENTRY_BYTES];
+
+  /**
+   * For each query, the lowest offset that it can still select, or the match at which it stopped.
+   */
+  private final long[] nextOffsets;
+
+  private final boolean[] isStopped;
+  private long selectedBytes;
+
+  /** {@code queries} has an element for each filter of {@code filterIndex}. */
+  FilterScan(FilterIndex filterIndex, List<Query> queries) {
+    this.filterIndex = filterIndex;
+    this.queries = queries;
+    builders = new FilteredResultsBuilder[queries.size()];
+    Arrays.setAll(builders, _ -> new FilteredResultsBuilder());
+    nextOffsets = queries.stream().mapToLong(Query::startOffset).toArray();
+    isStopped = new boolean[queries.size()];
+  }
+
+  /** Returns a selection for each query. Call it once. */
+  List<Selection> scanBatches(List<ResultBatch> batches) {
+    long endOffset = 0;
+    for (int index = 0; index < batches.size() && selectedBytes < MAX_SELECTED_BYTES; index++) {
+      endOffset = ResultStore.getEndOffset(batches.get(index));
+      if (hasQueryBelow(endOffset)) {
+        scanBatch(batches.get(index));
+      }
+    }
+    List<Selection> selections = new ArrayList<>();
+    for (int index = 0; index < queries.size(); index++) {
+      FilteredResults results = builders[index].buildResults();
+      selections.add(
+          new Selection(
+              results,
+              isStopped[index] ? nextOffsets[index] : Math.max(nextOffsets[index], endOffset),
+              isStopped[index]));
+    }
+    return selections;
+  }
+
+  private boolean hasQueryBelow(long endOffset) {
+    return IntStream.range(0, queries.size())
+        .anyMatch(index -> !isStopped[index] && nextOffsets[index] < endOffset);
+  }
+
+  /** Matches each distinct stream once, and unpacks the other columns only if a row is selected. */
+  private void scanBatch(ResultBatch batch) {
+    PackedEvents events =
+        batch.hasPackedEvents()
+            ? batch.getPackedEvents()
+            : EventPacker.packEvents(batch.getEvents());
+    PackedText streams =
+        new PackedText(events.getStreams().asReadOnlyByteBuffer(), events.getEventCount());
+    int[][] matchesByEntry = new int[streams.getEntryCount()][];
+    for (int entry = 0; entry < matchesByEntry.length; entry++) {
+      matchesByEntry[entry] =
+          filterIndex.findMatches(streamBuffer, streams.copyEntry(entry, streamBuffer, 0));
+    }
+    FilteredResultsBuilder.SourceRows rows = null;
+    for (int row = 0; row < events.getEventCount(); row++) {
+      long offset = batch.getFirstOffset() + row;
+      for (int index : matchesByEntry[streams.getEntryIndex(row)]) {
+        if (isStopped[index] || offset < nextOffsets[index]) {
+          continue;
+        }
+        if (queries.get(index).stopsAtMatch()) {
+          isStopped[index] = true;
+          nextOffsets[index] = offset;
+        } else {
+          rows = rows == null ? new FilteredResultsBuilder.SourceRows(batch) : rows;
+          selectedBytes += builders[index].addRow(rows, row);
+          nextOffsets[index] = offset + 1;
+        }
+      }
+    }
+  }
+}

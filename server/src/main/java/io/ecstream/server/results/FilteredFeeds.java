@@ -1,0 +1,127 @@
+package io.ecstream.server.results;
+
+import static io.ecstream.server.runtime.Timeouts.FILTERED_HEARTBEAT_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.FILTER_POLL_INTERVAL_NANOS;
+
+import io.ecstream.protocol.v1.FilteredResults;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.SubscriptionTable;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.ResponseStream;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sends each subscriber with a filter the matching results, and the offset that was scanned. */
+final class FilteredFeeds {
+  private static final class Feed extends ScanCursor {
+    final String subscription;
+    final ResponseStream<SubscribeResponse> stream;
+    final Interval heartbeatInterval = Interval.ofNanos(FILTERED_HEARTBEAT_INTERVAL_NANOS);
+
+    /** The next_offset of the last response. No result from here up to nextOffset matches. */
+    long sentOffset;
+
+    long endOffset;
+
+    Feed(
+        String subscription,
+        SubscriptionFilter filter,
+        long firstOffset,
+        ResponseStream<SubscribeResponse> stream) {
+      super(filter, firstOffset);
+      this.subscription = subscription;
+      this.stream = stream;
+      sentOffset = firstOffset;
+    }
+
+    @Override
+    boolean isReady() {
+      return stream.isReady();
+    }
+
+    @Override
+    FilterScan.Query createQuery() {
+      return new FilterScan.Query(nextOffset, false);
+    }
+
+    @Override
+    void handleSelection(FilterScan.Selection selection, long nowNanos) {
+      heartbeatInterval.restart(nowNanos);
+      sendResponse(
+          selection.results().toBuilder(),
+          SubscribeResponse.newBuilder().setIsHealthy(true).setEndOffset(endOffset));
+    }
+
+    void sendResponse(FilteredResults.Builder results, SubscribeResponse.Builder response) {
+      stream.send(
+          response
+              .setFiltered(results.setStartOffset(sentOffset).setFilterHash(filter.getHash()))
+              .setNextOffset(nextOffset)
+              .build());
+      sentOffset = nextOffset;
+    }
+  }
+
+  private final ScanScheduler scheduler;
+  private final ResultStore store;
+  private final LostResults lostResults;
+  private final List<Feed> feeds = new ArrayList<>();
+  private final Interval pollInterval = Interval.ofNanos(FILTER_POLL_INTERVAL_NANOS);
+
+  FilteredFeeds(ScanScheduler scheduler, ResultStore store, LostResults lostResults) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.lostResults = lostResults;
+  }
+
+  void addFeed(
+      String subscription,
+      SubscriptionFilter filter,
+      long firstOffset,
+      ResponseStream<SubscribeResponse> stream) {
+    feeds.add(new Feed(subscription, filter, firstOffset, stream));
+  }
+
+  /** A feed at a gap below {@code computedOffset} reports this sink as unhealthy. */
+  void poll(MetadataState state, boolean isHealthy, long computedOffset, long nowNanos) {
+    if (feeds.isEmpty() || !pollInterval.tryRestart(nowNanos)) {
+      return;
+    }
+    feeds.removeIf(feed -> feed.stream.isClosed());
+    for (Feed feed : feeds) {
+      feed.endOffset = state.getOrder().getNextOffset();
+      if (!feed.isScanning) {
+        checkOffset(feed, state.getSubscriptions());
+      }
+      if (feed.heartbeatInterval.tryRestart(nowNanos) && feed.isReady()) {
+        boolean isAtGap =
+            !feed.isScanning
+                && feed.nextOffset < computedOffset
+                && !store.containsOffset(feed.nextOffset);
+        feed.sendResponse(
+            FilteredResults.newBuilder(),
+            SubscribeResponse.newBuilder().setIsHealthy(isHealthy && !isAtGap));
+      }
+    }
+    scheduler.startScans(feeds, nowNanos);
+  }
+
+  /** Moves {@code feed} past skipped results, or closes it if it cannot continue. */
+  private void checkOffset(Feed feed, SubscriptionTable subscriptions) {
+    Status status =
+        subscriptions.checkReadable(feed.subscription, feed.filter.getHash(), feed.nextOffset);
+    if (status.isOk()) {
+      feed.nextOffset =
+          subscriptions
+              .findSubscription(feed.subscription)
+              .orElseThrow()
+              .resolveOffset(feed.nextOffset);
+      lostResults.findError(feed.nextOffset).ifPresent(feed.stream::close);
+    } else {
+      feed.stream.close(status);
+    }
+  }
+}

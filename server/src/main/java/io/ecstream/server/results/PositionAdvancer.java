@@ -1,0 +1,110 @@
+package io.ecstream.server.results;
+
+import static io.ecstream.server.runtime.Timeouts.FILTER_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.POSITION_ADVANCE_INTERVAL_NANOS;
+
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.SubscriptionState;
+import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.SkipResults;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advances the position of each filtered subscription to its next matching result, so that it
+ * retains nothing while its streams have no events, even if it has no subscriber.
+ */
+final class PositionAdvancer {
+  /** No result from {@code startOffset} up to {@code nextOffset} matches the filter. */
+  private static final class Search extends ScanCursor {
+    final long startOffset;
+    boolean isStarted;
+    boolean isAtMatch;
+
+    Search(SubscriptionFilter filter, long startOffset) {
+      super(filter, startOffset);
+      this.startOffset = startOffset;
+    }
+
+    @Override
+    boolean isReady() {
+      return isStarted && !isAtMatch;
+    }
+
+    @Override
+    FilterScan.Query createQuery() {
+      return new FilterScan.Query(nextOffset, true);
+    }
+
+    @Override
+    void handleSelection(FilterScan.Selection selection, long nowNanos) {
+      isAtMatch = selection.isStoppedAtMatch();
+    }
+
+    boolean coversPosition(SubscriptionState subscription) {
+      return filter.getHash() == subscription.getFilterHash()
+          && startOffset <= subscription.getPosition()
+          && subscription.getPosition() <= nextOffset;
+    }
+  }
+
+  private final ScanScheduler scheduler;
+  private final MetadataReplica replica;
+  private final Interval pollInterval = Interval.ofNanos(FILTER_POLL_INTERVAL_NANOS);
+  private final Interval advanceInterval = Interval.ofNanos(POSITION_ADVANCE_INTERVAL_NANOS);
+  private Map<String, Search> searches = Map.of();
+  private int pendingCommandCount;
+
+  PositionAdvancer(ScanScheduler scheduler, MetadataReplica replica) {
+    this.scheduler = scheduler;
+    this.replica = replica;
+  }
+
+  void poll(long nowNanos) {
+    if (pendingCommandCount == 0 && advanceInterval.tryRestart(nowNanos)) {
+      Map<String, Search> previous = searches;
+      searches = new LinkedHashMap<>();
+      replica
+          .getState()
+          .getSubscriptions()
+          .streamActive()
+          .forEach(
+              subscription -> updateSearch(subscription, previous.get(subscription.getName())));
+    }
+    if (!searches.isEmpty() && pollInterval.tryRestart(nowNanos)) {
+      scheduler.startScans(searches.values(), nowNanos);
+    }
+  }
+
+  private void updateSearch(SubscriptionState subscription, @Nullable Search search) {
+    SubscriptionFilter filter = subscription.getFilter();
+    if (filter == null) {
+      return;
+    }
+    if (search == null || !search.coversPosition(subscription)) {
+      // After a commit, the search waits one interval: a subscriber that keeps committing needs
+      // none.
+      Search newSearch = new Search(filter, subscription.getPosition());
+      newSearch.isStarted = subscription.getSkippedCount() > 0;
+      searches.put(subscription.getName(), newSearch);
+      return;
+    }
+    search.isStarted = true;
+    searches.put(subscription.getName(), search);
+    if (search.nextOffset > subscription.getPosition()) {
+      pendingCommandCount++;
+      replica.submitCommand(
+          Command.newBuilder()
+              .setSkipResults(
+                  SkipResults.newBuilder()
+                      .setSubscription(subscription.getName())
+                      .setFilterHash(filter.getHash())
+                      .setStartOffset(search.startOffset)
+                      .setEndOffset(search.nextOffset)),
+          _ -> pendingCommandCount--);
+    }
+  }
+}

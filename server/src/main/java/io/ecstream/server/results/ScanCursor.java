@@ -1,0 +1,30 @@
+package io.ecstream.server.results;
+
+import io.ecstream.server.metadata.SubscriptionFilter;
+
+/** The progress of one filter through the results, which a {@link ScanScheduler} advances. */
+abstract class ScanCursor {
+  final SubscriptionFilter filter;
+
+  /** The owner may change this only while {@code isScanning} is false. */
+  long nextOffset;
+
+  // Only the scheduler writes these two.
+  boolean isScanning;
+  long dueNanos = Long.MIN_VALUE;
+
+  ScanCursor(SubscriptionFilter filter, long nextOffset) {
+    this.filter = filter;
+    this.nextOffset = nextOffset;
+  }
+
+  /** Returns whether the owner can accept another selection. */
+  abstract boolean isReady();
+
+  abstract FilterScan.Query createQuery();
+
+  /**
+   * Called on the role thread, after {@code nextOffset} has moved to the end of {@code selection}.
+   */
+  abstract void handleSelection(FilterScan.Selection selection, long nowNanos);
+}
