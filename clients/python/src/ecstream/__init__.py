@@ -1,6 +1,6 @@
 """Client of ecstream: events in, predictions out, exactly once."""
 
-from ecstream.admin import AdminClient, Model, ProducerDescription, Subscription
+from ecstream.admin import AdminClient, Model, ProducerDescription, Subscription, SubscriptionOptions
 from ecstream.config import ClientConfig, TlsFiles
 from ecstream.errors import (
     ClientError,
@@ -29,6 +29,7 @@ __all__ = [
     "Results",
     "Subscriber",
     "Subscription",
+    "SubscriptionOptions",
     "TlsFiles",
     "UnknownOutcomeError",
     "UnknownSubscriptionError",

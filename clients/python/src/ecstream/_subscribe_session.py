@@ -8,8 +8,8 @@ from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status
 from ecstream._streaming import SILENCE_TIMEOUT_SECONDS, Clock, ResponseReader
 from ecstream._timeouts import AdaptiveTimeout, LagMeter
 from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
-from ecstream.results import count_results
-from ecstream.v1.ecstream_pb2 import ResultBatch, SubscribeRequest, SubscribeResponse
+from ecstream.results import ResultPart, count_results
+from ecstream.v1.ecstream_pb2 import SubscribeRequest, SubscribeResponse
 
 _LOGGER = logging.getLogger("ecstream")
 _MAX_QUEUED_RESPONSES = 64
@@ -35,20 +35,18 @@ class SubscribeSession:
         self._lag_meter = LagMeter()
         self._reader = self._open_call()
 
-    def receive_batches(self, timeout_seconds: float) -> list[ResultBatch]:
+    def receive_batches(self, timeout_seconds: float) -> list[ResultPart]:
         """Returns the next batches, or none after `timeout_seconds`, which is at most a tick."""
         # Read first: if nothing is queued afterwards, no result preceded this heartbeat.
         heartbeat = self._reader.heartbeat
         responses = self._reader.take_responses(timeout_seconds)
         self._clock.advance_time()
-        batches = [batch for response in responses for batch in response.batches]
-        if batches:
-            self._accept_offset(batches[0].first_offset)
-            self._advance_offset(batches)
+        if responses:
+            parts = [part for response in responses for part in self._accept_response(response)]
             if len(responses) >= _MAX_QUEUED_RESPONSES:  # The application causes the lag.
                 self._lag_meter.clear_target()
             self._check_lag(responses[-1].end_offset)
-            return batches
+            return parts
         if heartbeat is not None and heartbeat.is_healthy:
             self._accept_offset(heartbeat.next_offset)
         self._check_call(is_unhealthy=heartbeat is not None and not heartbeat.is_healthy)
@@ -65,16 +63,23 @@ class SubscribeSession:
         if not self.request.HasField("first_offset"):
             self.request.first_offset = offset
 
-    def _advance_offset(self, batches: list[ResultBatch]) -> None:
-        offset = self.request.first_offset
-        for batch in batches:
-            if batch.first_offset != offset:
-                raise ClientError(
-                    f"{self._nodes.describe_node(self._index)} sent offset {batch.first_offset}, "
-                    f"expected {offset}"
-                )
-            offset += count_results(batch)
-        self.request.first_offset = offset
+    def _accept_response(self, response: SubscribeResponse) -> list[ResultPart]:
+        if response.HasField("filtered"):
+            self._advance_offset(response.filtered.start_offset, response.next_offset)
+            self.request.filter_hash = response.filtered.filter_hash
+            return [response.filtered] if response.filtered.HasField("rows") else []
+        for batch in response.batches:
+            self._advance_offset(batch.first_offset, batch.first_offset + count_results(batch))
+        return list(response.batches)
+
+    def _advance_offset(self, start_offset: int, end_offset: int) -> None:
+        self._accept_offset(start_offset)
+        if start_offset != self.request.first_offset:
+            raise ClientError(
+                f"{self._nodes.describe_node(self._index)} sent offset {start_offset}, "
+                f"expected {self.request.first_offset}"
+            )
+        self.request.first_offset = end_offset
 
     def _check_lag(self, end_offset: int) -> None:
         """Leaves a sink that delivers more slowly than events commit."""
@@ -141,6 +146,12 @@ class SubscribeSession:
         return ResponseReader(
             subscribe(self.request, metadata=self._nodes.call_metadata),
             self._clock,
-            lambda response: not response.batches,
+            _is_heartbeat,
             _MAX_QUEUED_RESPONSES,
         )
+
+
+def _is_heartbeat(response: SubscribeResponse) -> bool:
+    if response.HasField("filtered"):
+        return response.filtered.start_offset == response.next_offset
+    return not response.batches

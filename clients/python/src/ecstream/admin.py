@@ -1,5 +1,6 @@
 """Managing subscriptions, producer ids and the model."""
 
+from collections.abc import Iterable
 from typing import NamedTuple, Self
 
 import grpc
@@ -14,11 +15,23 @@ from ecstream.v1 import ecstream_pb2 as messages
 
 
 class Subscription(NamedTuple):
-    """`position` is the first offset not yet consumed, and `lag` counts the events from there."""
+    """`position` is the first offset not yet consumed, and `lag` counts the events from there.
+
+    It is a tuple of these three; `AdminClient.describe_subscription` returns the options.
+    """
 
     name: str
     position: int
     lag: int
+
+
+class SubscriptionOptions(NamedTuple):
+    """The arguments of `create_subscription`, and whether `max_lag` was exceeded."""
+
+    streams: list[str]
+    stream_prefixes: list[str]
+    max_lag: int
+    is_expired: bool
 
 
 class ProducerDescription(NamedTuple):
@@ -46,16 +59,40 @@ class AdminClient:
         self._nodes = Nodes("sink", config.sink_addresses, config)
 
     def list_subscriptions(self) -> list[Subscription]:
-        response = self._nodes.call_method(
-            "Results/ListSubscriptions",
-            messages.ListSubscriptionsRequest(),
-            messages.ListSubscriptionsResponse,
-        )
-        return [_convert_subscription(message) for message in response.subscriptions]
+        return [_convert_subscription(message) for message in self._fetch_subscriptions()]
 
-    def create_subscription(self, name: str, start_at_end: bool = False) -> Subscription:
-        """Creates a subscription at the first retained offset, or returns the existing one."""
-        request = messages.CreateSubscriptionRequest(name=name, start_at_end=start_at_end)
+    def describe_subscription(self, name: str) -> SubscriptionOptions:
+        for message in self._fetch_subscriptions():
+            if message.name == name:
+                streams, prefixes = list(message.filter.names), list(message.filter.prefixes)
+                return SubscriptionOptions(streams, prefixes, message.max_lag, message.is_expired)
+        raise UnknownSubscriptionError(name)
+
+    def create_subscription(
+        self,
+        name: str,
+        start_at_end: bool = False,
+        *,
+        streams: str | Iterable[str] | None = None,
+        stream_prefixes: str | Iterable[str] | None = None,
+        max_lag: int = 0,
+    ) -> Subscription:
+        """Creates a subscription at the first retained offset, or returns the existing one.
+
+        Args:
+            streams: with this or `stream_prefixes`, it has only the results of matching streams.
+            max_lag: unless 0, it expires once it is more than this many offsets behind.
+
+        Raises:
+            ClientError: the existing subscription has other options or has expired.
+        """
+        request = messages.CreateSubscriptionRequest(
+            name=name, start_at_end=start_at_end, max_lag=max_lag
+        )
+        if streams is not None or stream_prefixes is not None:
+            request.filter.SetInParent()
+            request.filter.names.extend(_list_names(streams))
+            request.filter.prefixes.extend(_list_names(stream_prefixes))
         return _convert_subscription(
             self._nodes.call_method("Admin/CreateSubscription", request, messages.Subscription)
         )
@@ -143,6 +180,19 @@ class AdminClient:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _fetch_subscriptions(self) -> Iterable[messages.Subscription]:
+        return self._nodes.call_method(
+            "Results/ListSubscriptions",
+            messages.ListSubscriptionsRequest(),
+            messages.ListSubscriptionsResponse,
+        ).subscriptions
+
+
+def _list_names(names: str | Iterable[str] | None) -> list[str]:
+    if names is None:
+        return []
+    return [names] if isinstance(names, str) else list(names)
 
 
 def _convert_subscription(message: messages.Subscription) -> Subscription:

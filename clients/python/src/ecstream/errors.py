@@ -45,4 +45,4 @@ class UnknownSubscriptionError(ClientError):
 
 
 class OffsetReleasedError(ClientError):
-    """The requested offset is no longer retained, because every subscription has consumed it."""
+    """The requested offset is no longer retained: it was consumed, or the subscription expired."""

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from functools import cached_property
-from itertools import chain, pairwise
+from itertools import accumulate, chain, pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,39 +10,43 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from ecstream._packing.decoding import unpack_integers, unpack_matrix, unpack_text
-from ecstream.v1.ecstream_pb2 import ResultBatch
+from ecstream.v1.ecstream_pb2 import FilteredResults, ResultBatch
+
+ResultPart = ResultBatch | FilteredResults
 
 
-def count_results(batch: ResultBatch) -> int:
-    return len(batch.predictions) // 8
+def count_results(part: ResultPart) -> int:
+    return len(_get_rows(part).predictions) // 8
+
+
+def _get_rows(part: ResultPart) -> ResultBatch:
+    return part if isinstance(part, ResultBatch) else part.rows
 
 
 class Results:
-    """Consecutive results, as arrays of equal length.
+    """Results in offset order, as arrays of equal length.
 
     `event_ids` has the dtype int64, or object if any id is a str. A label or a served prediction is
     NaN if the event had none. A prediction is the probability, or the estimate under the squared
     loss. `next_offset` is the offset to commit once these results are consumed.
     """
 
-    def __init__(self, first_offset: int, batches: Sequence[ResultBatch]) -> None:
-        row_counts = np.array([count_results(batch) for batch in batches], np.int64)
-        self.next_offset = first_offset + int(row_counts.sum())
-        self.offsets: NDArray[np.int64] = np.arange(first_offset, self.next_offset)
-        self.batches = np.array([batch.batch for batch in batches], np.int64).repeat(row_counts)
-        self.model_versions = np.array([batch.model_version for batch in batches], np.int64).repeat(
-            row_counts
-        )
+    def __init__(self, next_offset: int, parts: Sequence[ResultPart]) -> None:
+        bounds = [0, *accumulate(map(count_results, parts))]
+        self.next_offset = next_offset
+        self.offsets: NDArray[np.int64] = np.empty(bounds[-1], np.int64)
+        self.batches = np.empty(len(self), np.int64)
+        self.model_versions = np.empty(len(self), np.int64)
         self.predictions: NDArray[np.float64] = np.frombuffer(
-            bytearray().join(batch.predictions for batch in batches), "<f8"
+            bytearray().join(_get_rows(part).predictions for part in parts), "<f8"
         )
         self.event_ids: NDArray[Any] = np.empty(len(self), np.int64)
         self.labels = np.empty(len(self))
         self.served_predictions = np.full(len(self), np.nan)
         self._encoded_streams: list[_EncodedText] = []
-        bounds = pairwise([0, *row_counts.cumsum().tolist()])
-        for batch, (start, end) in zip(batches, bounds, strict=True):
-            self._decode_events(batch, start, end)
+        for part, (start, end) in zip(parts, pairwise(bounds), strict=True):
+            self._decode_order(part, start, end)
+            self._decode_events(_get_rows(part), start, end)
 
     def __len__(self) -> int:
         return len(self.offsets)
@@ -64,6 +68,17 @@ class Results:
                 "prediction": self.predictions,
             }
         )
+
+    def _decode_order(self, part: ResultPart, start: int, end: int) -> None:
+        count = end - start
+        if isinstance(part, ResultBatch):
+            self.offsets[start:end] = np.arange(part.first_offset, part.first_offset + count)
+            self.batches[start:end] = part.batch
+            self.model_versions[start:end] = part.model_version
+        else:
+            self.offsets[start:end] = unpack_integers(part.offsets, count)
+            self.batches[start:end] = unpack_integers(part.batches, count)
+            self.model_versions[start:end] = unpack_integers(part.model_versions, count)
 
     def _decode_events(self, batch: ResultBatch, start: int, end: int) -> None:
         count = end - start

@@ -11,7 +11,7 @@ from ecstream._streaming import TICK_SECONDS
 from ecstream._subscribe_session import SubscribeSession
 from ecstream.config import ClientConfig
 from ecstream.errors import ClientError, UnknownSubscriptionError
-from ecstream.results import Results
+from ecstream.results import ResultPart, Results, count_results
 from ecstream.v1 import ecstream_pb2 as messages
 
 
@@ -20,11 +20,12 @@ class Subscriber:
 
     It starts at `first_offset`, or else at the subscription's committed position. Results are
     retained until they are committed, so commit an offset only after the results below it are
-    durable on your side.
+    durable on your side. A subscription with a stream filter returns only the matching results,
+    with their global offsets, and the cluster advances its position past the others.
 
     Raises:
         UnknownSubscriptionError: `subscription` does not exist.
-        OffsetReleasedError: `first_offset` is no longer retained.
+        OffsetReleasedError: `first_offset` is no longer retained, or the subscription has expired.
     """
 
     def __init__(
@@ -35,10 +36,12 @@ class Subscriber:
             first_offset=first_offset,
             accepts_packed_events=True,
             accepts_text_ids=True,
+            accepts_filtered_results=True,
         )
         self._nodes = Nodes("sink", config.sink_addresses, config)
         self._session = SubscribeSession(self._nodes, request)
-        self._batches: list[messages.ResultBatch] = []
+        self._parts: list[ResultPart] = []
+        self._result_count = 0
         self._is_closed = False
         try:
             self._await_acceptance(config.timeout_seconds)
@@ -48,8 +51,11 @@ class Subscriber:
 
     @property
     def next_offset(self) -> int:
-        """The offset of the first result that `poll` has not returned."""
-        return (self._batches[0] if self._batches else self._session.request).first_offset
+        """The offset below which `poll` has returned every result of the subscription."""
+        first = self._parts[0] if self._parts else self._session.request
+        if isinstance(first, messages.FilteredResults):
+            return first.start_offset
+        return first.first_offset
 
     @property
     def failover_count(self) -> int:
@@ -63,14 +69,14 @@ class Subscriber:
         """
         self._check_open()
         deadline = time.monotonic() + timeout_seconds
-        first_offset = self.next_offset
-        while self._session.request.first_offset - first_offset < min_count:
+        while self._result_count < min_count:
             remaining_seconds = max(0.0, deadline - time.monotonic())
             self._receive_batches(min(TICK_SECONDS, remaining_seconds))
             if remaining_seconds == 0:
                 break
-        results = Results(first_offset, self._batches)
-        self._batches = []
+        results = Results(self._session.request.first_offset, self._parts)
+        self._parts = []
+        self._result_count = 0
         return results
 
     def commit(self, next_offset: int) -> None:
@@ -107,7 +113,9 @@ class Subscriber:
 
     def _receive_batches(self, timeout_seconds: float) -> None:
         try:
-            self._batches += self._session.receive_batches(timeout_seconds)
+            parts = self._session.receive_batches(timeout_seconds)
+            self._parts += parts
+            self._result_count += sum(map(count_results, parts))
         except BaseException:
             # An interruption may have dropped received results, which would leave a gap.
             self.close()

@@ -8,6 +8,8 @@ import io.ecstream.client.Result;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.format.ResultJson;
+import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,19 +66,23 @@ public final class KafkaExporter {
       try (Subscriber subscriber = Subscriber.open(cluster, subscription)) {
         long position = subscriber.getNextOffset();
         nextOffset = lastResult == null ? position : ResultJson.decodeOffset(lastResult) + 1;
-        checkPosition(cluster, position);
+        checkPosition(cluster);
         copyResults(subscriber, writer, endOffset);
       }
     }
   }
 
-  private void checkPosition(ClientConfig cluster, long position) throws InterruptedException {
-    if (position > nextOffset) {
-      throw createMismatchException(
-          "another consumer has advanced the subscription to offset " + position);
-    }
+  private void checkPosition(ClientConfig cluster) throws InterruptedException {
     try (AdminClient admin = new AdminClient(cluster)) {
-      long resultCount = admin.listSubscriptions().getNextOffset();
+      ListSubscriptionsResponse response = admin.listSubscriptions();
+      for (Subscription entry : response.getSubscriptionsList()) {
+        if (entry.getName().equals(subscription)
+            && entry.getPosition() - entry.getSkippedCount() > nextOffset) {
+          throw createMismatchException(
+              "another consumer has advanced the subscription to offset " + entry.getPosition());
+        }
+      }
+      long resultCount = response.getNextOffset();
       if (resultCount < nextOffset) {
         throw createMismatchException("the cluster has only " + resultCount + " results");
       }
@@ -86,7 +92,7 @@ public final class KafkaExporter {
   // A lost commit of the subscription only delays the release of results until the next one.
   @SuppressWarnings("FutureReturnValueIgnored")
   private void copyResults(Subscriber subscriber, TransactionWriter writer, long endOffset)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     while (subscriber.getNextOffset() < Math.max(endOffset, nextOffset)) {
       List<ResultColumns> batches = subscriber.poll(POLL_TIMEOUT);
       for (ResultColumns batch : batches) {
@@ -98,9 +104,9 @@ public final class KafkaExporter {
       Iterator<ProducerRecord<byte[], byte[]>> records =
           encodeBatches(batches, nextOffset, endOffset);
       while (records.hasNext()) {
-        int recordCount = writer.writeTransaction(records);
-        nextOffset += recordCount;
-        listener.onCommit(recordCount);
+        TransactionWriter.Transaction transaction = writer.writeTransaction(records);
+        nextOffset = ResultJson.decodeOffset(transaction.lastRecord().value()) + 1;
+        listener.onCommit(transaction.recordCount());
         subscriber.commitAsync(nextOffset);
       }
     }

@@ -12,6 +12,8 @@ final class TransactionWriter implements AutoCloseable {
   /** Bounds the abort of an open transaction, which otherwise waits for a broker indefinitely. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
+  record Transaction(int recordCount, ProducerRecord<byte[], byte[]> lastRecord) {}
+
   private record Segment(
       long startNanos,
       int recordCount,
@@ -43,10 +45,10 @@ final class TransactionWriter implements AutoCloseable {
   }
 
   /**
-   * Commits at least one of {@code records}, and returns their count. A commit stalls the writes
-   * for far longer than a flush does, so a fast transaction has several segments.
+   * Commits at least one of {@code records}. A commit stalls the writes for far longer than a flush
+   * does, so a fast transaction has several segments.
    */
-  int writeTransaction(Iterator<ProducerRecord<byte[], byte[]>> records)
+  Transaction writeTransaction(Iterator<ProducerRecord<byte[], byte[]>> records)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     int recordCount = 0;
@@ -62,7 +64,7 @@ final class TransactionWriter implements AutoCloseable {
       ParallelSender.sendRecord(producer, positionTopic.createRecord(segment.lastRecord().value()));
       producer.commitTransaction();
       limit.recordSegment(segment.byteCount(), System.nanoTime() - segment.startNanos());
-      return recordCount + segment.recordCount();
+      return new Transaction(recordCount + segment.recordCount(), segment.lastRecord());
     } catch (TimeoutException e) {
       throw new TimeoutException(
           "a transaction on topic '%s' timed out; check that the brokers are reachable and that the topic exists"

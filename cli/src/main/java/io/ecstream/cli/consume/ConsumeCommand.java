@@ -1,6 +1,7 @@
 package io.ecstream.cli.consume;
 
 import io.ecstream.cli.ConfigOption;
+import io.ecstream.cli.ControlCharacters;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.ResultFormat;
@@ -94,7 +95,10 @@ public final class ConsumeCommand implements Callable<Integer> {
                       "subscription '%s' does not exist; pass one of %s with --subscription, or run 'ecstream subscription create'"
                           .formatted(
                               subscriptionOptions.getName(),
-                              subscriptions.stream().map(Subscription::getName).toList())));
+                              subscriptions.stream()
+                                  .map(Subscription::getName)
+                                  .map(ControlCharacters::escapeText)
+                                  .toList())));
     }
   }
 
@@ -121,8 +125,8 @@ public final class ConsumeCommand implements Callable<Integer> {
     long endOffset = getEndOffset(initialSubscription);
     Subscription subscription = initialSubscription;
     while (true) {
-      try (ResultFile file = ResultFile.open(path, subscription, getFormat());
-          Subscriber subscriber = openSubscriber(config, subscription)) {
+      try (Subscriber subscriber = openSubscriber(config, subscription);
+          ResultFile file = ResultFile.open(path, subscription, getFormat())) {
         if (new ResultCopier(subscriber, file, getFormat()).copyResults(endOffset, progress)
             >= endOffset) {
           return;

@@ -25,7 +25,13 @@ final class ResultCopier {
   private final Queue<ResultColumns> polledBatches = new ArrayDeque<>();
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final ResultCsvWriter writer;
+
+  /** Follows the last written row. Only this is committed, so that a file's end can be verified. */
   private long writtenOffset;
+
+  /** Follows the last row in {@code buffer}. */
+  private long bufferedOffset;
+
   private volatile long committedOffset;
 
   ResultCopier(Subscriber subscriber, ResultOutput output, ResultFormat format) {
@@ -37,19 +43,26 @@ final class ResultCopier {
   }
 
   /**
-   * Copies the results below {@code endOffset}, and returns the committed position. That is below
-   * {@code endOffset} only if the output was rotated.
+   * Copies the results below {@code endOffset}, and returns the first unwritten offset. That is
+   * below {@code endOffset} only if the output was rotated.
    */
   long copyResults(long endOffset, ProgressReporter progress)
       throws IOException, InterruptedException, ExecutionException {
     Future<?> commit = startCommit();
     long commitNanos = System.nanoTime();
-    while (writtenOffset < endOffset) {
-      int rowCount = fillBuffer(endOffset - writtenOffset);
-      if (rowCount > 0 && !output.tryWriteRows(buffer.toByteArray(), writtenOffset + rowCount)) {
-        break;
+    long nextOffset = writtenOffset;
+    while (nextOffset < endOffset) {
+      int rowCount = fillBuffer(endOffset);
+      if (rowCount > 0) {
+        if (!output.tryWriteRows(buffer.toByteArray(), bufferedOffset)) {
+          break;
+        }
+        writtenOffset = bufferedOffset;
       }
-      writtenOffset += rowCount;
+      nextOffset =
+          polledBatches.isEmpty()
+              ? subscriber.getNextOffset()
+              : polledBatches.element().getFirstOffset();
       progress.addCount(rowCount);
       if (commit.isDone() && System.nanoTime() - commitNanos >= COMMIT_INTERVAL.toNanos()) {
         commit.get();
@@ -63,11 +76,11 @@ final class ResultCopier {
       tryCommit(deliveredOffset);
     }
     subscriber.commit(writtenOffset);
-    return writtenOffset;
+    return nextOffset;
   }
 
-  /** Replaces the buffer's content with up to {@code maxRowCount} rows, and returns their count. */
-  private int fillBuffer(long maxRowCount) throws IOException, InterruptedException {
+  /** Replaces the buffer's content with rows below {@code endOffset}, and returns their count. */
+  private int fillBuffer(long endOffset) throws IOException, InterruptedException {
     if (polledBatches.isEmpty()) {
       polledBatches.addAll(subscriber.poll(COMMIT_INTERVAL));
     }
@@ -75,7 +88,10 @@ final class ResultCopier {
     int rowCount = 0;
     while (!polledBatches.isEmpty() && buffer.size() < TARGET_WRITE_BYTES) {
       ResultColumns batch = polledBatches.remove();
-      int batchRowCount = Math.clamp(maxRowCount - rowCount, 0, batch.getRowCount());
+      int batchRowCount = Math.clamp(endOffset - batch.getFirstOffset(), 0, batch.getRowCount());
+      if (batchRowCount > 0) {
+        bufferedOffset = batch.getFirstOffset() + batchRowCount;
+      }
       writer.writeResults(batch, batchRowCount);
       writer.flush();
       rowCount += batchRowCount;

@@ -60,7 +60,7 @@ final class ResultFile implements ResultOutput, Closeable {
         throw new IOException("another process is writing to %s; stop it first".formatted(file));
       }
       ResultFile resultFile = new ResultFile(file, subscription, channel);
-      resultFile.seekPosition(subscription.getPosition(), subscription.getLag(), format);
+      resultFile.seekPosition(subscription, format);
       FileSync.syncPath(file.toRealPath().resolveSibling("."));
       return resultFile;
     } catch (IOException | RuntimeException e) {
@@ -69,22 +69,28 @@ final class ResultFile implements ResultOutput, Closeable {
     }
   }
 
-  private void seekPosition(long position, long lag, ResultFormat format) throws IOException {
+  private void seekPosition(Subscription subscription, ResultFormat format) throws IOException {
+    // The skipped offsets have no row, so a file must reach only the offset before them.
+    long position = subscription.getPosition() - subscription.getSkippedCount();
+    long resultCount = subscription.getPosition() + subscription.getLag();
     ResultFileLayout layout;
     try {
-      layout = ResultFileLayout.scanFile(Channels.newInputStream(channel), position, format);
+      layout =
+          ResultFileLayout.scanFile(
+              Channels.newInputStream(channel), position, subscription.hasFilter(), format);
     } catch (IllegalArgumentException e) {
       throw createMismatchException(String.valueOf(e.getMessage()));
     }
-    if (position < layout.firstOffset() || position > layout.nextOffset()) {
+    if ((position < layout.firstOffset() && !subscription.hasFilter())
+        || position > layout.nextOffset()) {
       throw createMismatchException(
           "it holds offsets %d to %d, but the subscription continues at offset %d"
               .formatted(layout.firstOffset(), layout.nextOffset() - 1, position));
     }
-    if (layout.nextOffset() > position + lag) {
+    if (layout.nextOffset() > resultCount) {
       throw createMismatchException(
           "it ends with offset %d, but the cluster has only %d results"
-              .formatted(layout.nextOffset() - 1, position + lag));
+              .formatted(layout.nextOffset() - 1, resultCount));
     }
     completeBytes = layout.completeBytes();
     channel.position(layout.committedBytes());

@@ -20,9 +20,11 @@ record ResultFileLayout(
   /**
    * Scans the whole file, since only a forward scan can tell a quoted line break from a row's end.
    *
-   * @throws IllegalArgumentException if the content is not consecutive results
+   * @throws IllegalArgumentException if the content is not results with consecutive offsets, or
+   *     with ascending ones if {@code allowsGaps}
    */
-  static ResultFileLayout scanFile(InputStream content, long position, ResultFormat format)
+  static ResultFileLayout scanFile(
+      InputStream content, long position, boolean allowsGaps, ResultFormat format)
       throws IOException {
     byte[] expectedHeader = format.getHeaderLine().getBytes(StandardCharsets.UTF_8);
     byte[] header = content.readNBytes(expectedHeader.length);
@@ -40,7 +42,7 @@ record ResultFileLayout(
     if (mismatch >= 0) {
       throw new IllegalArgumentException("its first line is not the header of a result CSV");
     }
-    RowScanner scanner = new RowScanner(position, header.length);
+    RowScanner scanner = new RowScanner(position, allowsGaps, header.length);
     byte[] buffer = new byte[1 << 16];
     int byteCount = content.read(buffer);
     while (byteCount >= 0 && scanner.scanBytes(buffer, byteCount)) {
@@ -52,6 +54,7 @@ record ResultFileLayout(
 
   private static final class RowScanner {
     private final long position;
+    private final boolean allowsGaps;
     private final int headerBytes;
     private long firstOffset;
     private long nextOffset;
@@ -62,7 +65,8 @@ record ResultFileLayout(
     private boolean isInOffset = true;
     private boolean isInQuotes;
 
-    RowScanner(long position, int headerBytes) {
+    RowScanner(long position, boolean allowsGaps, int headerBytes) {
+      this.allowsGaps = allowsGaps;
       this.headerBytes = headerBytes;
       this.committedBytes = headerBytes;
       this.completeBytes = headerBytes;
@@ -100,7 +104,7 @@ record ResultFileLayout(
     private void endRow(long endBytes) {
       if (!hasRows()) {
         firstOffset = rowOffset;
-      } else if (rowOffset != nextOffset) {
+      } else if (allowsGaps ? rowOffset < nextOffset : rowOffset != nextOffset) {
         throw new IllegalArgumentException(
             "the row at byte %d does not have offset %d".formatted(completeBytes, nextOffset));
       }

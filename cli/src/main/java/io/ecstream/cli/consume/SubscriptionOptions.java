@@ -20,7 +20,7 @@ public final class SubscriptionOptions {
   @Option(
       names = "--count",
       paramLabel = "N",
-      description = "Exit after offset N-1 is written. Default: run until stopped.")
+      description = "Exit once the results below offset N are written. Default: run until stopped.")
   void setEndOffset(long count) {
     if (count < 0) {
       throw new ParameterException(

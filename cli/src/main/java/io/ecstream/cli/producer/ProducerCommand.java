@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.cli.ConfigOption;
+import io.ecstream.cli.ControlCharacters;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.client.AdminClient;
 import io.ecstream.launcher.ClientConfigs;
@@ -115,7 +116,7 @@ public final class ProducerCommand {
   private static String formatTable(List<ProducerDescription> producers) {
     int idWidth =
         producers.stream()
-            .mapToInt(producer -> producer.getProducerId().length())
+            .mapToInt(producer -> ControlCharacters.escapeText(producer.getProducerId()).length())
             .reduce(2, Math::max);
     String rowFormat = "%-" + idWidth + "s  %18s  %12s\n";
     StringBuilder table =
@@ -123,7 +124,7 @@ public final class ProducerCommand {
     for (ProducerDescription producer : producers) {
       table.append(
           rowFormat.formatted(
-              producer.getProducerId(),
+              ControlCharacters.escapeText(producer.getProducerId()),
               producer.getCommittedSequence(),
               producer.getCursorBytes()));
     }
@@ -145,6 +146,6 @@ public final class ProducerCommand {
           .put("committed_sequence", producer.getCommittedSequence())
           .put("cursor_bytes", producer.getCursorBytes());
     }
-    return document.toPrettyString() + "\n";
+    return ControlCharacters.escapeJson(document.toPrettyString()) + "\n";
   }
 }

@@ -4,13 +4,16 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.cli.ConfigOption;
+import io.ecstream.cli.ControlCharacters;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.client.AdminClient;
 import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,6 +27,8 @@ import picocli.CommandLine.Spec;
     description = "List, create and delete subscriptions.",
     synopsisSubcommandLabel = "COMMAND")
 public final class SubscriptionCommand {
+  private static final int MAX_PRINTED_FILTER_ENTRIES = 3;
+
   @Spec private CommandSpec spec;
 
   @Command(name = "list", description = "Print each subscription's position and lag.")
@@ -50,10 +55,38 @@ public final class SubscriptionCommand {
               names = "--at-end",
               description = "Start after the last event. Default: at the first retained offset.")
           boolean startsAtEnd,
+      @Option(
+              names = "--stream",
+              paramLabel = "STREAM",
+              description = "Deliver the results of STREAM. Repeatable. Default: every stream.")
+          @Nullable List<String> streams,
+      @Option(
+              names = "--stream-prefix",
+              paramLabel = "TEXT",
+              description = "Deliver the results of streams that start with TEXT. Repeatable.")
+          @Nullable List<String> prefixes,
+      @Option(
+              names = "--max-lag",
+              paramLabel = "N",
+              defaultValue = "0",
+              description =
+                  "Expire when more than N offsets behind, instead of filling the backlog. Default: no limit.")
+          long maxLag,
       @Parameters(paramLabel = "NAME", description = "The name, of 1 to 256 bytes.") String name)
       throws IOException, InterruptedException {
+    CreateSubscriptionRequest.Builder request =
+        CreateSubscriptionRequest.newBuilder()
+            .setName(name)
+            .setStartAtEnd(startsAtEnd)
+            .setMaxLag(maxLag);
+    if (streams != null) {
+      request.getFilterBuilder().addAllNames(streams);
+    }
+    if (prefixes != null) {
+      request.getFilterBuilder().addAllPrefixes(prefixes);
+    }
     try (AdminClient admin = openAdminClient(configOption)) {
-      StandardOutput.writeText(formatTable(List.of(admin.createSubscription(name, startsAtEnd))));
+      StandardOutput.writeText(formatTable(List.of(admin.createSubscription(request.build()))));
     }
   }
 
@@ -75,15 +108,40 @@ public final class SubscriptionCommand {
   }
 
   private static String formatTable(List<Subscription> subscriptions) {
-    int nameWidth = subscriptions.stream().mapToInt(s -> s.getName().length()).reduce(4, Math::max);
-    String rowFormat = "%-" + nameWidth + "s  %14s  %14s\n";
-    StringBuilder table = new StringBuilder(rowFormat.formatted("NAME", "POSITION", "LAG"));
+    int nameWidth =
+        subscriptions.stream()
+            .mapToInt(s -> ControlCharacters.escapeText(s.getName()).length())
+            .reduce(4, Math::max);
+    String rowFormat = "%-" + nameWidth + "s  %14s  %14s%s\n";
+    StringBuilder table = new StringBuilder(rowFormat.formatted("NAME", "POSITION", "LAG", ""));
     for (Subscription subscription : subscriptions) {
       table.append(
           rowFormat.formatted(
-              subscription.getName(), subscription.getPosition(), subscription.getLag()));
+              ControlCharacters.escapeText(subscription.getName()),
+              subscription.getPosition(),
+              subscription.getIsExpired() ? "expired" : Long.toString(subscription.getLag()),
+              ControlCharacters.escapeText(formatOptions(subscription))));
     }
     return table.toString();
+  }
+
+  private static String formatOptions(Subscription subscription) {
+    return formatEntries("streams", subscription.getFilter().getNamesList())
+        + formatEntries("prefixes", subscription.getFilter().getPrefixesList())
+        + (subscription.getMaxLag() == 0 ? "" : "  max lag: " + subscription.getMaxLag());
+  }
+
+  private static String formatEntries(String label, List<String> entries) {
+    int printedCount = Math.min(entries.size(), MAX_PRINTED_FILTER_ENTRIES);
+    return entries.isEmpty()
+        ? ""
+        : "  %s: '%s'%s"
+            .formatted(
+                label,
+                String.join("', '", entries.subList(0, printedCount)),
+                printedCount < entries.size()
+                    ? " and " + (entries.size() - printedCount) + " more"
+                    : "");
   }
 
   private static String formatJson(ListSubscriptionsResponse response) {
@@ -95,12 +153,22 @@ public final class SubscriptionCommand {
             .put("backlog_bytes", response.getBacklogBytes());
     ArrayNode entries = document.putArray("subscriptions");
     for (Subscription subscription : response.getSubscriptionsList()) {
-      entries
-          .addObject()
-          .put("name", subscription.getName())
-          .put("position", subscription.getPosition())
-          .put("lag", subscription.getLag());
+      ObjectNode entry =
+          entries
+              .addObject()
+              .put("name", subscription.getName())
+              .put("position", subscription.getPosition())
+              .put("lag", subscription.getLag());
+      if (subscription.hasFilter()) {
+        subscription.getFilter().getNamesList().forEach(entry.putArray("streams")::add);
+        subscription.getFilter().getPrefixesList().forEach(entry.putArray("stream_prefixes")::add);
+      }
+      if (subscription.getMaxLag() > 0) {
+        entry
+            .put("max_lag", subscription.getMaxLag())
+            .put("is_expired", subscription.getIsExpired());
+      }
     }
-    return document.toPrettyString() + "\n";
+    return ControlCharacters.escapeJson(document.toPrettyString()) + "\n";
   }
 }

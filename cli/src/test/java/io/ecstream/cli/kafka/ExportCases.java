@@ -69,6 +69,30 @@ abstract class ExportCases extends KafkaFixture {
   }
 
   @Test
+  void resumesAFilteredSubscriptionAfterSkippedResults() throws Exception {
+    runSuccessfully("subscription", "delete", cluster.getConfigOption(), outputTopic);
+    runSuccessfully(
+        "subscription",
+        "create",
+        cluster.getConfigOption(),
+        "--at-end",
+        "--stream=stream-1",
+        outputTopic);
+    for (long round = 0; round < 2; round++) {
+      for (int partition = 0; partition < 3; partition++) {
+        sendEvent(partition, 3 * round + partition);
+        producer.flush();
+        runSuccessfully(listImportArguments("--until-end"));
+      }
+      assertThat(listEventIds(exportRemainingResults()))
+          .isEqualTo(round == 0 ? List.of(1L) : List.of(1L, 4L));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> cluster.getPosition(outputTopic) == cluster.countEvents());
+    }
+  }
+
+  @Test
   void trustsThePositionInKafkaOverTheSubscription() throws Exception {
     sendEvent(0, 1);
     sendEvent(0, 2);

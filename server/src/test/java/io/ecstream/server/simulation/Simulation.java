@@ -55,6 +55,11 @@ final class Simulation {
         Workload.Variant.PACKABLE_EVENTS);
   }
 
+  /** Returns the run of {@code seed} with {@link FilteredSubscriber}s. */
+  static Simulation createWithStreamFilters(long seed) {
+    return new Simulation(seed, Scenario::drawScenario, Workload.Variant.STREAM_FILTERS);
+  }
+
   private Simulation(
       long seed, Function<RandomGenerator, Scenario> drawScenario, Workload.Variant variant) {
     this.seed = seed;
@@ -134,6 +139,10 @@ final class Simulation {
         Invariant.OUTPUT_RESUMES,
         "the delivery of every result",
         () -> workload.getConsumedOffset() == cluster.history.getExpectedResults().getEndOffset());
+    awaitCondition(
+        Invariant.OUTPUT_RESUMES,
+        "the end of every filtered subscription",
+        () -> workload.filteredSubscribers.stream().allMatch(FilteredSubscriber::isFinished));
     awaitCondition(
         Invariant.BACKLOG_IS_BOUNDED, "the release of all space", retention::isAllSpaceReleased);
   }

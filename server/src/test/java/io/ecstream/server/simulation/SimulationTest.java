@@ -43,6 +43,11 @@ final class SimulationTest {
     runSeeds("0..19", Simulation::createWithPackableEvents);
   }
 
+  @Test
+  void keepsEveryPromiseWithStreamFiltersAndLagLimits() throws InterruptedException {
+    runSeeds("0..29", Simulation::createWithStreamFilters);
+  }
+
   private static void runSeeds(String defaultSeeds, LongFunction<Simulation> createSimulation)
       throws InterruptedException {
     String[] bounds = System.getProperty("simulation.seeds", defaultSeeds).split("\\.\\.", -1);

@@ -1,5 +1,6 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.server.simulation.Scenario.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +13,13 @@ final class Workload {
   enum Variant {
     BASIC,
     JOB_UPDATES,
+    STREAM_FILTERS,
     PACKABLE_EVENTS
   }
 
   final List<ModelProducer> producers = new ArrayList<>();
   final List<ModelSubscriber> subscribers = new ArrayList<>();
+  final List<FilteredSubscriber> filteredSubscribers = new ArrayList<>();
   private final Administrator administrator;
 
   Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing) {
@@ -26,6 +29,7 @@ final class Workload {
   Workload(SimulatedCluster cluster, Kind kind, TimingChecker timing, Variant variant) {
     EventGenerator generator =
         variant == Variant.PACKABLE_EVENTS
+                || (variant == Variant.STREAM_FILTERS && kind == Kind.CHAOS)
             ? new PackableEventGenerator(cluster.random, cluster.config.job())
             : new EventGenerator(cluster.random, cluster.config.job());
     if (kind == Kind.BACKPRESSURE) {
@@ -42,6 +46,9 @@ final class Workload {
     }
     for (String name : cluster.config.subscriptions()) {
       subscribers.add(new ModelSubscriber(cluster, name, () -> timing.recordOutput(name)));
+    }
+    if (variant == Variant.STREAM_FILTERS) {
+      addFilteredSubscribers(cluster);
     }
     administrator =
         variant == Variant.JOB_UPDATES
@@ -66,5 +73,27 @@ final class Workload {
 
   boolean isInputFinished() {
     return producers.stream().allMatch(ModelProducer::isFinished) && administrator.isFinished();
+  }
+
+  private void addFilteredSubscribers(SimulatedCluster cluster) {
+    filteredSubscribers.addAll(
+        List.of(
+            new FilteredSubscriber(
+                cluster,
+                "overlapping",
+                StreamFilter.newBuilder()
+                    .addPrefixes("s1")
+                    .addPrefixes("s12")
+                    .addNames("s12")
+                    .addNames("s7"),
+                0),
+            new FilteredSubscriber(cluster, "sparse", StreamFilter.newBuilder().addNames("s1"), 0),
+            new FilteredSubscriber(
+                cluster, "unmatched", StreamFilter.newBuilder().addPrefixes("t"), 0),
+            new FilteredSubscriber(
+                cluster,
+                "limited",
+                StreamFilter.newBuilder().addPrefixes("s"),
+                1L << cluster.random.nextInt(6, 14))));
   }
 }

@@ -1,0 +1,62 @@
+"""Stream filters and lag limits on a real cluster."""
+
+import time
+from collections.abc import Callable, Iterator
+
+import pandas as pd
+import pytest
+from local_cluster import generate_frame, start_cluster
+
+from ecstream import AdminClient, ClientConfig, ClientError, OffsetReleasedError, Producer, Subscriber
+
+TIMEOUT_SECONDS = 120
+
+
+@pytest.fixture(scope="module")
+def config(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ClientConfig]:
+    with start_cluster(tmp_path_factory.mktemp("subscriptions")) as cluster:
+        yield cluster.read_config()
+
+
+def send_events(config: ClientConfig, streams: list[str]) -> None:
+    with Producer(config, "producer") as producer:
+        producer.send(generate_frame(len(streams)).assign(stream=streams))
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_filter_returns_matching_results_and_advances_past_the_others(config: ClientConfig) -> None:
+    with AdminClient(config) as admin:
+        admin.create_subscription("depot", streams="hub", stream_prefixes=["köln/"])
+        send_events(config, ["köln/1", "hub", "hub2", "bonn/1"] * 500 + ["bonn/2"] * 100)
+        with Subscriber(config) as subscriber:
+            frame = subscriber.poll(TIMEOUT_SECONDS, min_count=2100).to_frame()
+            subscriber.commit(2100)
+        expected = frame[frame["stream"].isin(["köln/1", "hub"])].reset_index(drop=True)
+        with Subscriber(config, "depot") as subscriber:
+            results = subscriber.poll(TIMEOUT_SECONDS, min_count=1000)
+            pd.testing.assert_frame_equal(results.to_frame(), expected, check_exact=True)
+            subscriber.commit(1998)
+        wait_until(lambda: all(entry.lag == 0 for entry in admin.list_subscriptions()))
+        send_events(config, ["hub"])
+        with Subscriber(config, "depot", first_offset=1998) as subscriber:
+            assert subscriber.poll(TIMEOUT_SECONDS).offsets.tolist() == [2100]
+
+
+def test_empty_stream_list_is_rejected(config: ClientConfig) -> None:
+    with AdminClient(config) as admin, pytest.raises(ClientError, match="filter has 0 names"):
+        admin.create_subscription("empty", streams=[])
+
+
+def test_expired_subscription_fails_when_it_is_opened(config: ClientConfig) -> None:
+    with AdminClient(config) as admin:
+        admin.create_subscription("limited", start_at_end=True, max_lag=10)
+        send_events(config, ["hub"] * 11)
+        wait_until(lambda: admin.describe_subscription("limited").is_expired)
+    with pytest.raises(OffsetReleasedError, match="max_lag of 10"):
+        Subscriber(config, "limited")
