@@ -20,7 +20,7 @@ def config(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ClientConfig]:
 
 def send_events(config: ClientConfig, streams: list[str]) -> None:
     with Producer(config, "producer") as producer:
-        producer.send(generate_frame(len(streams)).assign(stream=streams))
+        producer.send(generate_frame(len(streams), seed=1).assign(stream=streams))
 
 
 def wait_until(condition: Callable[[], bool]) -> None:

@@ -123,7 +123,7 @@ class SubscriptionCommandsTest {
       events.addEvent(Event.createUnlabelled(stream, stream.length(), 0, 0));
     }
     try (Producer producer = openProducer("producer")) {
-      producer.send(events.build()).get();
+      producer.send(events.takeColumns()).get();
     }
   }
 

@@ -40,6 +40,7 @@ public final class MetadataReplica {
   private static final int MAX_EARLY_MESSAGES = 16;
   private static final long WARNING_DELAY_NANOS = 10_000_000_000L;
 
+  private final long maxBacklogBytes;
   private final Environment environment;
   private final List<String> controllerIds;
   private final String jobFingerprint;
@@ -64,6 +65,7 @@ public final class MetadataReplica {
   private long lastContactNanos;
 
   public MetadataReplica(Environment environment, ClusterConfig config, RecordLog historyLog) {
+    maxBacklogBytes = config.settings().maxBacklogBytes();
     this.environment = environment;
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
     jobFingerprint = config.job().computeFingerprint();
@@ -88,6 +90,10 @@ public final class MetadataReplica {
   /** Returns a prefix of the committed history, possibly empty. A snapshot replaces the object. */
   public MetadataState getState() {
     return state;
+  }
+
+  public long getMaxBacklogBytes() {
+    return maxBacklogBytes;
   }
 
   public JobCatalog getJobs() {

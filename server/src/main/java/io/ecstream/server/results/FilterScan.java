@@ -12,8 +12,9 @@ import java.util.stream.IntStream;
 
 /** One pass over consecutive micro-batches for many filters. Runs on a worker thread. */
 final class FilterScan {
-  /** A scan ends with the micro-batch at which the rows of all its selections exceed this size. */
-  private static final int MAX_SELECTED_BYTES = 4 << 20;
+  // A scan ends with the micro-batch at which one selection, or their total, reaches its limit.
+  private static final int MAX_SELECTION_BYTES = 640 << 10;
+  private static final int MAX_TOTAL_BYTES = 4 << 20;
 
   /** With {@code stopsAtMatch}, the selection has no rows and ends at the first matching offset. */
   record Query(long startOffset, boolean stopsAtMatch) {}
@@ -32,7 +33,9 @@ final class FilterScan {
   private final long[] nextOffsets;
 
   private final boolean[] isStopped;
-  private long selectedBytes;
+  private final long[] selectionBytes;
+  private long totalBytes;
+  private boolean isFull;
 
   /** {@code queries} has an element for each filter of {@code filterIndex}. */
   FilterScan(FilterIndex filterIndex, List<Query> queries) {
@@ -42,12 +45,13 @@ final class FilterScan {
     Arrays.setAll(builders, _ -> new FilteredResultsBuilder());
     nextOffsets = queries.stream().mapToLong(Query::startOffset).toArray();
     isStopped = new boolean[queries.size()];
+    selectionBytes = new long[queries.size()];
   }
 
   /** Returns a selection for each query. Call it once. */
   List<Selection> scanBatches(List<ResultBatch> batches) {
     long endOffset = 0;
-    for (int index = 0; index < batches.size() && selectedBytes < MAX_SELECTED_BYTES; index++) {
+    for (int index = 0; index < batches.size() && !isFull; index++) {
       endOffset = ResultStore.getEndOffset(batches.get(index));
       if (hasQueryBelow(endOffset)) {
         scanBatch(batches.get(index));
@@ -95,7 +99,10 @@ final class FilterScan {
           nextOffsets[index] = offset;
         } else {
           rows = rows == null ? new FilteredResultsBuilder.SourceRows(batch) : rows;
-          selectedBytes += builders[index].addRow(rows, row);
+          int rowBytes = builders[index].addRow(rows, row);
+          selectionBytes[index] += rowBytes;
+          totalBytes += rowBytes;
+          isFull |= selectionBytes[index] >= MAX_SELECTION_BYTES || totalBytes >= MAX_TOTAL_BYTES;
           nextOffsets[index] = offset + 1;
         }
       }

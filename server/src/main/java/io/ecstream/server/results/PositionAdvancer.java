@@ -1,11 +1,13 @@
 package io.ecstream.server.results;
 
 import static io.ecstream.server.runtime.Timeouts.FILTER_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.FILTER_SCAN_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.POSITION_ADVANCE_INTERVAL_NANOS;
 
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.SubscriptionFilter;
 import io.ecstream.server.metadata.SubscriptionState;
+import io.ecstream.server.metadata.SubscriptionTable;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.SkipResults;
@@ -55,10 +57,16 @@ final class PositionAdvancer {
   private final MetadataReplica replica;
   private final Interval pollInterval = Interval.ofNanos(FILTER_POLL_INTERVAL_NANOS);
   private final Interval advanceInterval = Interval.ofNanos(POSITION_ADVANCE_INTERVAL_NANOS);
-  private Map<String, Search> searches = Map.of();
+  private final Interval urgentInterval = Interval.ofNanos(FILTER_SCAN_INTERVAL_NANOS);
+
+  /** Above this backlog, the lowest positions also advance once per {@code urgentInterval}. */
+  private final long urgentBacklogBytes;
+
+  private Map<String, Search> searches = new LinkedHashMap<>();
   private int pendingCommandCount;
 
   PositionAdvancer(ScanScheduler scheduler, MetadataReplica replica) {
+    urgentBacklogBytes = replica.getMaxBacklogBytes() / 8;
     this.scheduler = scheduler;
     this.replica = replica;
   }
@@ -74,9 +82,20 @@ final class PositionAdvancer {
           .forEach(
               subscription -> updateSearch(subscription, previous.get(subscription.getName())));
     }
-    if (!searches.isEmpty() && pollInterval.tryRestart(nowNanos)) {
-      scheduler.startScans(searches.values(), nowNanos);
+    if (searches.isEmpty() || !pollInterval.tryRestart(nowNanos)) {
+      return;
     }
+    if (pendingCommandCount == 0
+        && replica.getState().getBacklogBytes() > urgentBacklogBytes
+        && urgentInterval.tryRestart(nowNanos)) {
+      SubscriptionTable subscriptions = replica.getState().getSubscriptions();
+      subscriptions
+          .streamActive()
+          .filter(subscription -> subscription.getPosition() == subscriptions.getRetainedOffset())
+          .forEach(
+              subscription -> updateSearch(subscription, searches.get(subscription.getName())));
+    }
+    scheduler.startScans(searches.values(), nowNanos);
   }
 
   private void updateSearch(SubscriptionState subscription, @Nullable Search search) {
