@@ -7,7 +7,14 @@ import pandas as pd
 import pytest
 from local_cluster import generate_frame, start_cluster
 
-from ecstream import AdminClient, ClientConfig, ClientError, OffsetReleasedError, Producer, Subscriber
+from ecstream import (
+    AdminClient,
+    ClientConfig,
+    ClientError,
+    OffsetReleasedError,
+    Producer,
+    Subscriber,
+)
 
 TIMEOUT_SECONDS = 120
 

@@ -1,6 +1,12 @@
 """Client of ecstream: events in, predictions out, exactly once."""
 
-from ecstream.admin import AdminClient, Model, ProducerDescription, Subscription, SubscriptionOptions
+from ecstream.admin import (
+    AdminClient,
+    Model,
+    ProducerDescription,
+    Subscription,
+    SubscriptionOptions,
+)
 from ecstream.config import ClientConfig, TlsFiles
 from ecstream.errors import (
     ClientError,
