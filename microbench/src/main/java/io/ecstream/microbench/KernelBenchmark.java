@@ -8,7 +8,9 @@ import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
-import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.packing.ColumnReader;
+import io.ecstream.packing.FloatMatrix;
+import io.ecstream.packing.FloatMatrixCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -81,8 +83,19 @@ public class KernelBenchmark {
   }
 
   @Benchmark
+  public ByteBuffer packRows() {
+    return FloatMatrixCodec.packMatrix(getNextBatch().rows, ROW_COUNT, featureCount);
+  }
+
+  @Benchmark
+  public List<ByteBuffer> splitRows() {
+    return new FloatMatrix(getNextBatch().packedRows, ROW_COUNT, featureCount)
+        .splitRows(CODE.computeFirstRows(ROW_COUNT));
+  }
+
+  @Benchmark
   public List<ByteBuffer> encodeParity() {
-    return CODE.encodeParity(LittleEndian.readColumns(getNextBatch().rows, featureCount));
+    return CODE.encodeParity(readStandardizedColumns(getNextBatch().packedRows, ROW_COUNT));
   }
 
   @Benchmark
@@ -90,7 +103,7 @@ public class KernelBenchmark {
   public ByteBuffer computeDataProducts() {
     SampleBatch batch = getNextBatch();
     return PieceProducts.computeDataProducts(
-        LittleEndian.readColumns(batch.pieces[1], featureCount), batch.coefficients);
+        readStandardizedColumns(batch.pieces[1], PIECE_ROW_COUNT), batch.coefficients);
   }
 
   @Benchmark
@@ -127,6 +140,11 @@ public class KernelBenchmark {
   public Model trainOnTwoPercent() {
     SampleBatch batch = getNextBatch();
     return updateModel(batch.rows, batch.sparseLabels);
+  }
+
+  private ColumnReader readStandardizedColumns(ByteBuffer packedRows, int rowCount) {
+    return learner.standardizeColumns(
+        new FloatMatrix(packedRows, rowCount, featureCount).readColumns());
   }
 
   private Model updateModel(ByteBuffer rows, ByteBuffer labels) {

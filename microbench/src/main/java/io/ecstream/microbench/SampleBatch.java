@@ -5,6 +5,8 @@ import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.packing.FloatMatrix;
+import io.ecstream.packing.FloatMatrixCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +22,7 @@ final class SampleBatch {
 
   final double[] coefficients;
   final ByteBuffer rows;
+  final ByteBuffer packedRows;
   final ByteBuffer labels;
   final ByteBuffer sparseLabels;
   final ByteBuffer[] pieces = new ByteBuffer[CODE.getPieceCount()];
@@ -37,14 +40,16 @@ final class SampleBatch {
                 .map(draw -> random.nextGaussian() * (draw < outlierShare ? 1e12 : 1)));
     labels = createView(random.ints(ROW_COUNT, 0, 2).asDoubleStream());
     sparseLabels = createView(random.doubles(ROW_COUNT).map(draw -> draw < 0.02 ? 1 : Double.NaN));
-    int rowBytes = featureCount * Double.BYTES;
+    packedRows = FloatMatrixCodec.packMatrix(rows, ROW_COUNT, featureCount).asReadOnlyBuffer();
+    int[] firstRows = CODE.computeFirstRows(ROW_COUNT);
     int piece = 0;
-    for (; piece < CODE.getDataPieceCount(); piece++) {
-      int start = CODE.getFirstRow(piece, ROW_COUNT) * rowBytes;
-      pieces[piece] = rows.slice(start, CODE.getFirstRow(piece + 1, ROW_COUNT) * rowBytes - start);
-      replies[piece] =
-          PieceProducts.computeDataProducts(
-              LittleEndian.readColumns(pieces[piece], featureCount), coefficients);
+    for (ByteBuffer dataPiece :
+        new FloatMatrix(packedRows, ROW_COUNT, featureCount).splitRows(firstRows)) {
+      pieces[piece] = dataPiece.asReadOnlyBuffer();
+      FloatMatrix matrix =
+          new FloatMatrix(dataPiece, firstRows[piece + 1] - firstRows[piece], featureCount);
+      replies[piece] = PieceProducts.computeDataProducts(matrix.readColumns(), coefficients);
+      piece++;
     }
     List<ByteBuffer> parityPieces = CODE.encodeParity(LittleEndian.readColumns(rows, featureCount));
     for (ByteBuffer parityPiece : parityPieces) {
