@@ -14,6 +14,7 @@ from ecstream.v1.ecstream_pb2 import SubscribeRequest, SubscribeResponse
 _LOGGER = logging.getLogger("ecstream")
 _MAX_QUEUED_RESPONSES = 64
 _MAX_SILENCE_DOUBLINGS = 3
+_MAX_CATCH_UP_TIMEOUTS = 20
 _BACKOFF_RESET_SECONDS = 3
 _MIN_LAG_TIMEOUT_SECONDS = 0.4
 
@@ -33,6 +34,8 @@ class SubscribeSession:
         self._silence_doubling_count = 0
         self._lag_timeout = AdaptiveTimeout(_MIN_LAG_TIMEOUT_SECONDS, 3, decay_seconds=10)
         self._lag_meter = LagMeter()
+        self._end_offset = 0
+        self._start_backlog_count = 0
         self._reader = self._open_call()
 
     def receive_batches(self, timeout_seconds: float) -> list[ResultPart]:
@@ -82,12 +85,20 @@ class SubscribeSession:
         self.request.first_offset = end_offset
 
     def _check_lag(self, end_offset: int) -> None:
-        """Leaves a sink that delivers more slowly than events commit."""
+        """Leaves a sink that lags, unless it is reducing the backlog."""
         now = self._clock.seconds
+        self._end_offset = max(self._end_offset, end_offset)
+        backlog_count = self._end_offset - self.request.first_offset
         lag_seconds = self._lag_meter.measure_lag_seconds(
-            self.request.first_offset, end_offset, now
+            self.request.first_offset, self._end_offset, now
         )
-        if lag_seconds >= self._lag_timeout.get_seconds(now) and len(self._nodes) > 1:
+        if lag_seconds == 0:
+            self._start_backlog_count = backlog_count
+        if lag_seconds < self._lag_timeout.get_seconds(now) or len(self._nodes) == 1:
+            return
+        if backlog_count < self._start_backlog_count * (1 - 1 / _MAX_CATCH_UP_TIMEOUTS):
+            self._lag_meter.clear_target()
+        else:
             self._lag_timeout.record_expiry(now)
             self._switch_sink("results lag behind the commits")
 

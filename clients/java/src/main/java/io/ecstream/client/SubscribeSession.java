@@ -1,6 +1,5 @@
 package io.ecstream.client;
 
-import io.ecstream.protocol.AdaptiveTimeout;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.ResultsGrpc;
@@ -29,14 +28,12 @@ final class SubscribeSession {
   private static final long REOPEN_DELAY_MILLIS = 20;
   private static final int MAX_SILENCE_DOUBLINGS = 3;
   private static final long BACKOFF_RESET_MILLIS = 3_000;
-  private static final long MIN_LAG_TIMEOUT_MILLIS = 400;
 
   private final NodeChannels channels;
   private final ResultQueue queue;
   private final SubscribeRequest.Builder request;
   private final CompletableFuture<Long> firstOffset = new CompletableFuture<>();
-  private final AdaptiveTimeout lagTimeout = new AdaptiveTimeout(MIN_LAG_TIMEOUT_MILLIS, 3, 10_000);
-  private final LagMeter lagMeter = new LagMeter();
+  private final SinkLagDetector lagDetector = new SinkLagDetector();
   private @Nullable ClientCall<SubscribeRequest, SubscribeResponse> call;
   private int nodeIndex;
   private boolean isAwaitingResponse;
@@ -150,7 +147,7 @@ final class SubscribeSession {
     var newCall =
         channels.createCall(nodeIndex, ResultsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
     call = newCall;
-    lagMeter.clearTarget();
+    lagDetector.restartMeasurement();
     openedMillis = channels.getClockMillis();
     newCall.start(new CallListener(newCall), new Metadata());
     newCall.sendMessage(request.build());
@@ -189,12 +186,11 @@ final class SubscribeSession {
   private void checkLag(SubscribeResponse response) {
     long nowMillis = channels.getClockMillis();
     if (queue.isFull() || isStopped) {
-      lagMeter.clearTarget();
-    } else if (lagMeter.measureLagMillis(
-                request.getFirstOffset(), response.getEndOffset(), nowMillis)
-            >= lagTimeout.getTimeout(nowMillis)
+      lagDetector.restartMeasurement();
+    } else if (lagDetector.recordResponse(
+            request.getFirstOffset(), response.getEndOffset(), nowMillis)
         && hasAlternative()) {
-      lagTimeout.recordExpiry(nowMillis);
+
       switchSink("results lag behind the commits");
     }
   }
