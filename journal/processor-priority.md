@@ -1,6 +1,6 @@
 # A lower priority for processors that share cores
 
-**Decision: every node keeps the default priority.** The rejected change is in
+**Decision: every node keeps the default priority, and processors [exit on one core](#exiting-on-one-core).** The rejected change is in
 [experiments/processor-priority](../experiments/processor-priority/README.md).
 
 All runs had 400 processors, 8+2 and label share 0.02 on a 32-vCPU AMD EPYC virtual machine with ext4.
@@ -55,6 +55,26 @@ hedges suggest that live processors then wait for a core.
 The independent checks point the other way: with `nice` they missed P5 in 3 of 11 kills (up to 81 ms),
 and without it in 7 of 11 (up to 101 ms). Those runs did not alternate. So `nice` may help on a machine
 where the gaps are long, but it does not keep P5 there either, and it costs the highest rate.
+
+## Exiting on one core
+
+The last thread of a process frees its memory. So only that thread needs other treatment, and the
+threads that score can keep their priority. A JVM has several threads that never run. If they have a low
+priority, or queue for one core, one of them exits last.
+
+A quiet machine, `freight` at 1.5 million events/s, three clusters, each with the default first and
+then the variants. Only the victims' idle threads were changed:
+
+| Idle threads | Gap at the kill, ms | Worst latency, ms | Sending the 80 signals, ms | Until all had exited, ms |
+| --- | --- | --- | --- | --- |
+| Default | 21, 43, 24 | 69, 118, 85 | 87, 59, 45 | 125, 146, 105 |
+| `SCHED_IDLE` | 20, 25 | 60, 69 | 27, 22 | 110, 96 |
+| Pinned to one core (chosen) | 22, 25, 16 | 51, 62, 42 | 9, 11, 8 | 669, 755, 571 |
+
+The order favours the variants, whose JVMs were warmer, so the first two columns are weak evidence. The
+time to send the signals does not depend on that: it shows how long an unrelated process waited for a
+core. The price is a slower exit, about 8 ms per processor, also in `cluster stop`. The launcher pins the
+threads where processors outnumber cores; `ecstream node` does not.
 
 ## Left open
 

@@ -62,6 +62,19 @@ class DegradedControllerTest {
     group.waitForConvergence();
   }
 
+  /** A sudden delay also looks like silence, so only this case needs the leader to resign. */
+  @Test
+  void replacesALeaderWhoseLinkSlowsDownGradually() throws InterruptedException {
+    for (int delayMillis = 5; delayMillis <= 150; delayMillis += 5) {
+      group.setSendDelay(leaderId, Duration.ofMillis(delayMillis));
+      Thread.sleep(20);
+    }
+
+    waitUntil(
+        "another controller leads",
+        () -> followerIds.stream().anyMatch(id -> group.getController(id).isLeader()));
+  }
+
   @Test
   void reportsAHungDiskThatNoOtherControllerCanReplace() {
     group.stopController(followerIds.getFirst());
