@@ -3,13 +3,17 @@ package io.ecstream.server.source;
 import static io.ecstream.server.runtime.Timeouts.THROTTLE_TIMEOUT_NANOS;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.wire.ProducerRange;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * Delays the accepted requests of flooding producers while the {@link FloodWindow} is full. Results
@@ -22,6 +26,7 @@ final class FloodThrottle {
 
   private final ProducerShares shares;
   private final FloodWindow window;
+  private final Function<ProducerRange, Optional<ProduceResponse>> findFinalResponse;
   private final BiConsumer<PendingRequest, ByteString> output;
 
   /** The queues that are not empty, in the order of their last release. */
@@ -29,10 +34,15 @@ final class FloodThrottle {
 
   private long scoredBatchCount;
 
+  /** {@code findFinalResponse} returns the response to a range that is committed or fenced. */
   FloodThrottle(
-      ProducerShares shares, FloodWindow window, BiConsumer<PendingRequest, ByteString> output) {
+      ProducerShares shares,
+      FloodWindow window,
+      Function<ProducerRange, Optional<ProduceResponse>> findFinalResponse,
+      BiConsumer<PendingRequest, ByteString> output) {
     this.shares = shares;
     this.window = window;
+    this.findFinalResponse = findFinalResponse;
     this.output = output;
   }
 
@@ -69,10 +79,7 @@ final class FloodThrottle {
 
   private boolean tryReleaseRequest(String producerId, long endOffset, long nowNanos) {
     ProducerQueue queue = Objects.requireNonNull(queuesByProducer.get(producerId));
-    // A producer that has failed over resends these, so they would fill the window with duplicates.
-    while (!queue.requests().isEmpty() && queue.requests().element().request().call().isClosed()) {
-      shares.removeRequest(queue.requests().remove().request());
-    }
+    removeDuplicates(queue.requests());
     if (queue.requests().isEmpty()) {
       queuesByProducer.remove(producerId);
       return false;
@@ -90,6 +97,24 @@ final class FloodThrottle {
     window.recordRelease(delayed.request(), nowNanos);
     output.accept(delayed.request(), delayed.payload());
     return true;
+  }
+
+  /**
+   * Removes the leading requests that are committed, fenced or cancelled. After a refusal or a
+   * failover a producer resends every unacknowledged request, and duplicates would fill the window.
+   */
+  private void removeDuplicates(Queue<DelayedRequest> requests) {
+    while (!requests.isEmpty()) {
+      PendingRequest request = requests.element().request();
+      if (!request.call().isClosed()) {
+        Optional<ProduceResponse> response = findFinalResponse.apply(request.range());
+        if (response.isEmpty()) {
+          return;
+        }
+        request.call().answerRequest(response.get());
+      }
+      shares.removeRequest(requests.remove().request());
+    }
   }
 
   private long findScoredOffset(BatchOrder order) {

@@ -76,6 +76,7 @@ public final class SourceRole implements Role {
             shares,
             new FloodWindow(
                 config.job().getBatchEventLimit(), sourceCount, environment.getNanoTime()),
+            range -> replica.getState().getProducers().findFinalResponse(range),
             batcher::addRequest);
   }
 

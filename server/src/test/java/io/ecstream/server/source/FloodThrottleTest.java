@@ -12,6 +12,7 @@ import io.ecstream.server.wire.ProducerRange;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,10 +23,12 @@ class FloodThrottleTest {
   private final BatchOrder order = new MetadataState().getOrder();
   private final ProducerShares shares = new ProducerShares();
   private final List<String> releasedIds = new ArrayList<>();
+  private Optional<ProduceResponse> finalResponse = Optional.empty();
   private final FloodThrottle throttle =
       new FloodThrottle(
           shares,
           new FloodWindow(REQUEST_EVENTS, 1, 0),
+          _ -> finalResponse,
           (request, _) -> releasedIds.add(request.range().getProducerId()));
   private final ProduceCall floodCall = new ProduceCall(new DiscardingStream());
 
@@ -61,6 +64,28 @@ class FloodThrottleTest {
 
     throttle.poll(order, THROTTLE_TIMEOUT_NANOS);
 
+    assertThat(releasedIds).isEmpty();
+    assertThat(shares.getUncommittedBytes()).isEqualTo(WINDOW_REQUESTS);
+  }
+
+  @Test
+  void answersCommittedDuplicatesWhileTheWindowIsFull() {
+    ProduceCall duplicateCall = new ProduceCall(new DiscardingStream());
+    var _ =
+        duplicateCall.beginRequest(
+            createRange("flood", REQUEST_EVENTS), new MetadataState().getProducers());
+    addRequest(duplicateCall, "flood");
+    duplicateCall.finishInput();
+    assertThat(duplicateCall.isClosed()).isFalse();
+    finalResponse =
+        Optional.of(
+            ProduceResponse.newBuilder()
+                .setStatus(ProduceResponse.Status.STATUS_COMMITTED)
+                .build());
+
+    throttle.poll(order, 0);
+
+    assertThat(duplicateCall.isClosed()).as("every request of the call is answered").isTrue();
     assertThat(releasedIds).isEmpty();
     assertThat(shares.getUncommittedBytes()).isEqualTo(WINDOW_REQUESTS);
   }
