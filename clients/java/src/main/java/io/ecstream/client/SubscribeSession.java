@@ -87,6 +87,10 @@ final class SubscribeSession {
     if (nowMillis - openedMillis >= BACKOFF_RESET_MILLIS) {
       silenceDoublingCount = 0;
     }
+    if (isFiltered) {
+      // Heartbeats are less frequent, and hundreds of subscribers would reconnect at once.
+      silenceDoublingCount = Math.max(1, silenceDoublingCount);
+    }
     long silenceMillis = isAwaitingResponse ? nowMillis - requestedMillis : 0;
     if (silenceMillis >= NodeChannels.CONNECTION_TIMEOUT_MILLIS) {
       channels.replaceConnection(nodeIndex);
