@@ -60,8 +60,41 @@ flights, 30 processors, 8+2, 97% labelled, three runs at a load average of about
 | `consume --output` | 1.17, 1.55 and 1.62 million results/s | 8.4 to 9.7 |
 | `replay` (one run) | 380,000 results/s | 20.2 |
 
-`produce` ran far below its reader, while the cluster competed for the same cores and disk. These need
-measuring again on an idle machine.
+`produce` ran far below its reader, while the cluster competed for the same cores and disk.
+
+On an idle 32-core machine with ext4, `bench/csv/run.sh` sends 40 features with 2% labels to a newly
+started cluster of 20 processors. Three alternating runs, in millions a second, without the JVM's start:
+
+| | 0.2.0 | Packed requests |
+| --- | --- | --- |
+| `produce`, 12 million `freight` rows | 0.98, 1.28, 1.55 | 1.38, 1.35, 1.35 |
+| Its last whole interval of 2 s | 1.61, 1.66, 2.16 | 1.80, 1.79, 1.65 |
+| Its user CPU seconds | 63, 62, 60 | 80, 83, 81 |
+| `produce`, 4 million `gaussian` rows | not run | 0.70, 0.67, 0.79 |
+| `consume` of the `freight` results | 1.90, 2.05, 2.05 | 2.10, 1.82, 2.31 |
+
+The new version hashes on one thread, and parses and packs on up to 12 each. That pays for the packing
+but shows no gain over 0.2.0, and misses the goal of 2 million. The rate rises for most of the run while
+the new nodes compile, so these runs do not show whether the command or the cluster is the limit; a warm
+cluster is still to be measured. On a loaded machine, the reading and the hashing thread each took 0.5 us
+per `freight` row, so they would be next.
+
+Tried and removed: parsing decimals of up to 15 digits by one division, and reusing the column builders.
+The parsers took 17.3 and 17.6 CPU seconds for 4 million rows, against 16.5 and 18.7 before.
+
+## `run` in one process
+
+Wall seconds on the idle machine, with the JVM's start and both passes over the file:
+
+| | 100 flights | 336,776 flights, gzip |
+| --- | --- | --- |
+| As built, with an ahead-of-time cache of its own | 0.63, 0.65, 0.62 | 1.74, 1.84, 1.75 |
+| No cache | 0.94, 0.89, 0.68 | 2.48, 2.22, 2.08 |
+| C1 only | 0.58, 0.57, 0.56 | 1.87, 1.81, 1.57 |
+| ParallelGC | 0.69, 0.60, 0.60 | 1.78, 1.62, 1.43 |
+
+C1 alone halves the CPU time here, but took 1.6 times as long on 4 million rows. Standardizing and
+hashing rows on the worker threads cut that larger run from about 7 s to 5.
 
 ## The default producer id
 
