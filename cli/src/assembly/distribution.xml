@@ -60,5 +60,21 @@
         <include>org.rocksdb:*</include>
       </includes>
     </dependencySet>
+    <!-- Netty would otherwise extract these to the temporary directory, which may be mounted noexec. -->
+    <dependencySet>
+      <outputDirectory>lib/netty</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>io.netty:netty-tcnative-boringssl-static</include>
+        <include>io.netty:netty-transport-native-epoll</include>
+        <include>org.apache.ratis:ratis-thirdparty-misc</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>META-INF/native/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>

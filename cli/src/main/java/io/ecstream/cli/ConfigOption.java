@@ -19,7 +19,12 @@ public final class ConfigOption {
   private Path file;
 
   public Path getFile() {
-    return Files.isDirectory(file) ? new ClusterDirectory(file).getConfigFile() : file;
+    return resolveFile(file);
+  }
+
+  /** Returns {@code path}, or its {@code cluster.yaml} if it is a directory. */
+  public static Path resolveFile(Path path) {
+    return Files.isDirectory(path) ? new ClusterDirectory(path).getConfigFile() : path;
   }
 
   public ClusterConfig readConfig() {

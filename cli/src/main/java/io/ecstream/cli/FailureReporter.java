@@ -1,5 +1,6 @@
 package io.ecstream.cli;
 
+import com.google.common.base.Throwables;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -16,8 +17,9 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /**
- * Prints a failure to standard error as one line. Only an exception that indicates a defect, or
- * {@code --stack-trace}, adds the stack trace. The exit code is 2 for a usage error, else 1.
+ * Prints a failure to standard error as one line, with its root cause. Only an exception that
+ * indicates a defect, or {@code --stack-trace}, adds the stack trace. The exit code is 2 for a
+ * usage error, else 1.
  */
 final class FailureReporter implements IExecutionExceptionHandler, IParameterExceptionHandler {
   private final BooleanSupplier isStackTraceRequested;
@@ -43,7 +45,7 @@ final class FailureReporter implements IExecutionExceptionHandler, IParameterExc
   public int handleExecutionException(
       Exception exception, CommandLine command, ParseResult parseResult) {
     Throwable failure = unwrapFailure(exception);
-    command.getErr().println("ecstream: " + describeFailure(failure));
+    command.getErr().println("ecstream: " + describeFailure(failure) + describeRootCause(failure));
     if (isStackTraceRequested.getAsBoolean() || isDefect(failure)) {
       exception.printStackTrace(command.getErr());
     }
@@ -60,6 +62,20 @@ final class FailureReporter implements IExecutionExceptionHandler, IParameterExc
     return isWrapper && cause != null && cause.toString().equals(failure.getMessage())
         ? unwrapFailure(cause)
         : failure;
+  }
+
+  /** Returns the root cause as a suffix, or "" if the message of {@code failure} includes it. */
+  private static String describeRootCause(Throwable failure) {
+    if (failure.getCause() == null) {
+      return "";
+    }
+    Throwable cause = Throwables.getRootCause(failure);
+    // The message of a rejected value already names the value and what was expected.
+    if (cause instanceof NumberFormatException) {
+      return "";
+    }
+    String description = describeFailure(cause).lines().findFirst().orElse("");
+    return describeFailure(failure).contains(description) ? "" : " (cause: " + description + ")";
   }
 
   private static String describeFailure(Throwable failure) {

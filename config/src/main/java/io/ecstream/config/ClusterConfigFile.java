@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes {@code cluster.yaml}, which docs/configuration.md describes. */
@@ -38,6 +39,7 @@ public final class ClusterConfigFile {
           "api_address",
           "raft_address",
           "http_address",
+          "listen_host",
           "data_directory");
 
   private ClusterConfigFile() {}
@@ -112,7 +114,8 @@ public final class ClusterConfigFile {
       return Optional.empty();
     }
     return config.nodes().stream()
-        .flatMap(node -> node.getListenAddresses().stream())
+        .flatMap(
+            node -> Stream.concat(node.getAddresses().stream(), node.getListenAddresses().stream()))
         .filter(address -> !HostPort.parse(address).isLoopback())
         .findFirst();
   }
@@ -139,7 +142,8 @@ public final class ClusterConfigFile {
         parseOptionalAddress(node, "raft_address"),
         parseOptionalAddress(node, "http_address"),
         node.getRequired("data_directory").asPath(),
-        node.getOptional("group").map(YamlValue::asInt).orElse(null));
+        node.getOptional("group").map(YamlValue::asInt).orElse(null),
+        node.getOptional("listen_host").map(YamlValue::asText).orElse(null));
   }
 
   private static @Nullable String parseOptionalAddress(YamlMapping node, String key) {
@@ -180,6 +184,7 @@ public final class ClusterConfigFile {
     entry.put("api_address", node.apiAddress());
     entry.put("raft_address", node.raftAddress());
     entry.put("http_address", node.httpAddress());
+    entry.put("listen_host", node.listenHost());
     entry.put("data_directory", formatPath(node.dataDirectory(), directory));
     entry.values().removeIf(Objects::isNull);
     return entry;

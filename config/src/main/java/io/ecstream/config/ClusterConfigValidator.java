@@ -69,7 +69,8 @@ public final class ClusterConfigValidator {
       requireCondition(
           !RESERVED_IDS.contains(id), "node id '%s' is reserved for a certificate file", id);
       requireCondition(ids.add(id), "node id '%s' is used twice", id);
-      for (String address : node.getListenAddresses()) {
+      validateHosts(node, config.tlsDirectory() != null);
+      for (String address : node.getAddresses()) {
         requireCondition(
             addresses.add(HostPort.parse(address)), "node %s: %s is used twice", id, address);
       }
@@ -83,6 +84,26 @@ public final class ClusterConfigValidator {
       validatePresence(
           node, "raft_address", node.raftAddress() != null, node.role() == NodeRole.CONTROLLER);
       validatePresence(node, "group", node.group() != null, node.role() == NodeRole.PROCESSOR);
+    }
+  }
+
+  private static void validateHosts(NodeConfig node, boolean usesTls) {
+    for (String address : node.getAddresses()) {
+      boolean usesGrpc = address.equals(node.apiAddress()) || address.equals(node.raftAddress());
+      HostPort parsed = HostPort.parse(address);
+      requireCondition(
+          parsed.hasStandardHost() || !(usesGrpc || usesTls),
+          "node %s: gRPC and TLS reject the host '%s'; use an IP address, or a name of letters, digits, '-' and '.' only",
+          node.id(),
+          parsed.host());
+    }
+    String listenHost = node.listenHost();
+    if (listenHost != null) {
+      requireCondition(
+          !listenHost.isBlank() && new HostPort(listenHost, 1).hasStandardHost(),
+          "node %s: listen_host '%s' must be a host name or an IP address without a port, such as 0.0.0.0",
+          node.id(),
+          listenHost);
     }
   }
 

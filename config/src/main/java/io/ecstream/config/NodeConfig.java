@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node of the cluster. Addresses are {@code host:port}.
  *
- * @param address where it listens for other nodes
+ * @param address where other nodes connect to it
  * @param apiAddress the public gRPC API of a source or sink
  * @param raftAddress the Raft endpoint of a controller
  * @param httpAddress metrics and health
  * @param group the group of a processor
+ * @param listenHost the host on which every port is bound, or null for the host of its address
  */
 public record NodeConfig(
     String id,
@@ -23,10 +24,36 @@ public record NodeConfig(
     @Nullable String raftAddress,
     @Nullable String httpAddress,
     Path dataDirectory,
-    @Nullable Integer group) {
+    @Nullable Integer group,
+    @Nullable String listenHost) {
 
-  /** Returns every address on which the node listens. */
+  /** Creates a node that listens on its advertised addresses. */
+  public NodeConfig(
+      String id,
+      NodeRole role,
+      String address,
+      @Nullable String apiAddress,
+      @Nullable String raftAddress,
+      @Nullable String httpAddress,
+      Path dataDirectory,
+      @Nullable Integer group) {
+    this(id, role, address, apiAddress, raftAddress, httpAddress, dataDirectory, group, null);
+  }
+
+  /** Returns the address to bind for {@code advertisedAddress}, one of {@link #getAddresses}. */
+  public String toListenAddress(String advertisedAddress) {
+    return listenHost == null
+        ? advertisedAddress
+        : new HostPort(listenHost, HostPort.parse(advertisedAddress).port()).toString();
+  }
+
+  /** Returns every address that the node binds. */
   public List<String> getListenAddresses() {
+    return getAddresses().stream().map(this::toListenAddress).toList();
+  }
+
+  /** Returns every advertised address, to which other nodes and clients connect. */
+  public List<String> getAddresses() {
     return Stream.of(address, apiAddress, raftAddress, httpAddress)
         .filter(Objects::nonNull)
         .toList();

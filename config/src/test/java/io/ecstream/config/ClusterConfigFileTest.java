@@ -76,6 +76,29 @@ class ClusterConfigFileTest {
     assertThat(readConfig(text + "allow_plaintext: true").tlsDirectory()).isNull();
   }
 
+  @Test
+  void acceptsAnUnderscoreInAProcessorHostOnlyWithoutTls() throws IOException {
+    String text = VALID_TEXT.replace("127.0.0.2", "worker_1");
+
+    assertThat(readConfig(text + "allow_plaintext: true").getNode("p0").getHost())
+        .isEqualTo("worker_1");
+    assertThatThrownBy(() -> readConfig(text + "tls_directory: tls"))
+        .hasMessageContaining("reject the host 'worker_1'");
+  }
+
+  @Test
+  void aListenHostReplacesOnlyTheBoundHostAndRequiresTlsBeyondLoopback() throws IOException {
+    String text = VALID_TEXT.replace("id: s1,", "id: s1, listen_host: '::',");
+    assertThatThrownBy(() -> readConfig(text)).hasMessageContaining("[::]:9 is not a loopback");
+
+    Path file = directory.resolve("written.yaml");
+    ClusterConfigFile.write(readConfig(text + "tls_directory: tls"), file);
+
+    NodeConfig node = ClusterConfigFile.read(file).getNode("s1");
+    assertThat(node.getListenAddresses()).containsExactly("[::]:9", "[::]:10");
+    assertThat(node.getAddresses()).containsExactly("localhost:9", "localhost:10");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -92,6 +115,9 @@ class ClusterConfigFileTest {
           127.0.0.2:16      | 127.0.0.2:15       | 127.0.0.2:15 is used twice
           127.0.0.2:16      | 127.0.0.2          | line 15: nodes[8].address: expected host:port
           127.0.0.2:16      | 127.0.0.2:70000    | port from 1 to 65535
+          localhost:2       | db_1:2             | node c0: gRPC and TLS reject the host 'db_1'
+          localhost:10      | db_1:10            | node s1: gRPC and TLS reject the host 'db_1'
+          id: p1            | "id: p1, listen_host: 'a:1'" | listen_host 'a:1' must be a host name
           directory: p1     | directory: p0      | belongs to another node
           "group: 0,"       | ""                 | a processor must have the key group
           - {id: c2         | "# "               | exactly 3 controllers, found 2

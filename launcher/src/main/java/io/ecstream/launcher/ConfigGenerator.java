@@ -89,7 +89,8 @@ public final class ConfigGenerator {
         role == NodeRole.CONTROLLER ? addresses.get() : null,
         addresses.get(),
         dataRoot.resolve(id),
-        group);
+        group,
+        placement.getListenHost());
   }
 
   private static int getNodeCount(ClusterSpec spec, NodeRole role) {

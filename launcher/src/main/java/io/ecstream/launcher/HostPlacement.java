@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places nodes on named hosts in round-robin order, with consecutive ports on each host. A group's
@@ -24,6 +25,7 @@ public final class HostPlacement implements NodePlacement {
   private final List<String> sharedHosts;
   private final Map<NodeRole, List<String>> roleHosts;
   private final int firstPort;
+  private final @Nullable String listenHost;
   private final Map<String, Integer> nextPorts = new HashMap<>();
   private int sharedNodeCount;
 
@@ -34,10 +36,19 @@ public final class HostPlacement implements NodePlacement {
    *     continues from role to role, so sources and sinks get different hosts
    */
   public HostPlacement(
-      List<String> sharedHosts, Map<NodeRole, List<String>> roleHosts, int firstPort) {
+      List<String> sharedHosts,
+      Map<NodeRole, List<String>> roleHosts,
+      int firstPort,
+      @Nullable String listenHost) {
     this.sharedHosts = List.copyOf(sharedHosts);
     this.roleHosts = Map.copyOf(roleHosts);
     this.firstPort = firstPort;
+    this.listenHost = listenHost;
+  }
+
+  @Override
+  public @Nullable String getListenHost() {
+    return listenHost;
   }
 
   @Override

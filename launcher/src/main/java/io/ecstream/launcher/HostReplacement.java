@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record HostReplacement(ClusterConfig config, String newHost) {
 
+  private static final List<String> WILDCARD_HOSTS = List.of("0.0.0.0", "::", "[::]");
+
   /** Rewrites {@code cluster.yaml} and the moved nodes' certificates. Starts and stops no node. */
   public static HostReplacement replaceHost(Path directory, String oldHost, String newHost)
       throws IOException {
@@ -113,7 +115,11 @@ public record HostReplacement(ClusterConfig config, String newHost) {
         mapAddress(node.raftAddress(), moveAddress),
         mapAddress(node.httpAddress(), moveAddress),
         node.dataDirectory(),
-        node.group());
+        node.group(),
+        // Any other listen_host is an address of the old machine.
+        node.listenHost() != null && WILDCARD_HOSTS.contains(node.listenHost())
+            ? node.listenHost()
+            : null);
   }
 
   private static @Nullable String mapAddress(

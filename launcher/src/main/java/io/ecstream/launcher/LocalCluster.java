@@ -4,6 +4,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.EnumNames;
+import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.Settings;
@@ -67,7 +68,9 @@ public final class LocalCluster {
   /** Returns a view that manages only the nodes whose address names {@code host}. */
   public LocalCluster selectHost(String host) {
     List<LocalNode> hostNodes =
-        nodes.stream().filter(node -> node.config().getHost().equals(host)).toList();
+        nodes.stream()
+            .filter(node -> node.config().getHost().equals(HostPort.stripBrackets(host)))
+            .toList();
     if (hostNodes.isEmpty()) {
       throw new ConfigException(getConfigFile() + " has no node on host '" + host + "'");
     }
@@ -126,7 +129,18 @@ public final class LocalCluster {
    */
   public void startStoppedNodes(Consumer<String> progress)
       throws IOException, InterruptedException {
-    launchNodes(nodes.stream().filter(node -> node.findProcess().isEmpty()).toList(), progress);
+    // A process that does not answer may be exiting, so its existence alone does not count.
+    List<LocalNode> nodesWithProcess =
+        nodes.stream().filter(node -> node.findProcess().isPresent()).toList();
+    List<NodeStatus> statuses = queryStatuses(nodesWithProcess);
+    List<LocalNode> selectedNodes = new ArrayList<>(nodes);
+    for (int index = 0; index < statuses.size(); index++) {
+      if (statuses.get(index).pid() != null
+          && statuses.get(index).state() != NodeState.UNREACHABLE) {
+        selectedNodes.remove(nodesWithProcess.get(index));
+      }
+    }
+    launchNodes(selectedNodes, progress);
   }
 
   /**

@@ -84,6 +84,7 @@ public final class MonitoringClient {
   private synchronized SSLSocketFactory getTlsSocketFactory(Path tlsDirectory) {
     if (tlsSocketFactory == null) {
       TlsFiles files = findReadableIdentity(tlsDirectory);
+      files.checkValidityPeriods();
       SslContextBuilder builder =
           SslContextBuilder.forClient()
               .sslProvider(SslProvider.JDK)

@@ -16,6 +16,8 @@ public final class NodeCommandLine {
 
     List<String> command = new ArrayList<>();
     command.add(Installation.getJavaExecutable().toString());
+    // bin/ecstream sets it to the installed native libraries.
+    command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
     command.addAll(AotCaches.createOptions(config, node));
     command.addAll(JvmOptions.createOptions(config, node));
     command.addAll(List.of("-cp", Installation.getClassPath(), NodeMain.class.getName()));

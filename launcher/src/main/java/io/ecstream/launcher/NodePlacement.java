@@ -1,6 +1,7 @@
 package io.ecstream.launcher;
 
 import io.ecstream.config.NodeRole;
+import org.jspecify.annotations.Nullable;
 
 /** Assigns hosts and ports to the nodes of a generated configuration. */
 public interface NodePlacement {
@@ -9,4 +10,9 @@ public interface NodePlacement {
 
   /** Returns a port of {@code host} that no earlier call has returned. */
   int allocatePort(String host);
+
+  /** Returns the {@code listen_host} of every node, or null to listen on the assigned hosts. */
+  default @Nullable String getListenHost() {
+    return null;
+  }
 }

@@ -8,8 +8,8 @@ import io.ecstream.launcher.process.IdleThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -44,7 +44,8 @@ final class NodeStarter {
   }
 
   /**
-   * Starts the nodes that have no process, and returns when each answers on its health endpoint.
+   * Starts the nodes that have no process or whose earlier process exits, and returns when each
+   * answers on its health endpoint.
    *
    * @throws IOException if a node exits or does not answer in time
    */
@@ -55,7 +56,7 @@ final class NodeStarter {
         processors.add(node);
       } else {
         // Not throttled, because these roles wait for each other.
-        startIfStopped(node, createCommand(node));
+        startingNodes.add(startIfStopped(node));
       }
     }
 
@@ -63,7 +64,7 @@ final class NodeStarter {
     int concurrency = mayBeUnderLoad ? Math.max(1, coreCount / CORES_PER_RESTART) : coreCount;
     for (int index = 0; index < processors.size(); index++) {
       waitForStartingCount(concurrency - 1);
-      startIfStopped(processors.get(index), createCommand(processors.get(index)));
+      startingNodes.add(startIfStopped(processors.get(index)));
       reportProgress("starting processor " + (index + 1) + " of " + processors.size());
     }
     waitForStartingCount(0);
@@ -76,25 +77,27 @@ final class NodeStarter {
     }
   }
 
-  private List<String> createCommand(LocalNode node) {
-    return NodeCommandLine.create(directory.getConfigFile(), config, node.getId());
-  }
-
-  private void startIfStopped(LocalNode node, List<String> command) throws IOException {
+  private StartingNode startIfStopped(LocalNode node) throws IOException {
+    List<String> command = NodeCommandLine.create(directory.getConfigFile(), config, node.getId());
     try (var _ = ExclusiveFileLock.acquire(directory.getLockFile())) {
-      if (node.findProcess().isEmpty()) {
+      boolean isStopped = node.findProcess().isEmpty();
+      if (isStopped) {
         node.startProcess(command);
       }
+      return new StartingNode(node, System.nanoTime(), isStopped);
     }
-    startingNodes.add(new StartingNode(node, System.nanoTime()));
   }
 
   private void waitForStartingCount(int maxCount) throws IOException, InterruptedException {
     while (startingNodes.size() > maxCount) {
       Thread.sleep(POLL_INTERVAL);
-      for (Iterator<StartingNode> iterator = startingNodes.iterator(); iterator.hasNext(); ) {
+      for (ListIterator<StartingNode> iterator = startingNodes.listIterator();
+          iterator.hasNext(); ) {
         StartingNode starting = iterator.next();
-        if (starting.hasAnswered()) {
+        NodeStatus status = starting.node().queryStatus();
+        if (status.pid() == null && !starting.isNewProcess()) {
+          iterator.set(startIfStopped(starting.node()));
+        } else if (starting.hasAnswered(status)) {
           iterator.remove();
           pinIdleThreads(starting.node());
         }
@@ -109,9 +112,9 @@ final class NodeStarter {
     }
   }
 
-  private record StartingNode(LocalNode node, long startNanos) {
-    boolean hasAnswered() throws IOException {
-      NodeStatus status = node.queryStatus();
+  /** {@code isNewProcess} is false for a process that already existed, and may be exiting. */
+  private record StartingNode(LocalNode node, long startNanos, boolean isNewProcess) {
+    boolean hasAnswered(NodeStatus status) throws IOException {
       if (status.pid() == null) {
         throw node.createFailure("exited during its start");
       }

@@ -56,8 +56,23 @@ class AotCachesTest {
     assertThat(getCacheDirectory()).isNotEqualTo(cacheDirectory);
   }
 
+  @Test
+  void selectsAnotherDirectoryAfterTheJdkIsUpdatedInPlace() throws Exception {
+    Path modules = Files.createDirectories(directory.resolve("jdk/lib")).resolve("modules");
+    String command = "JAVA_HOME=jdk get_cache_directory .";
+    Files.writeString(modules, "25");
+    String cacheDirectory = readShellOutput(command);
+
+    Files.writeString(modules, "25.0.1");
+    assertThat(readShellOutput(command)).isNotEqualTo(cacheDirectory);
+  }
+
   private String getCacheDirectory() throws IOException {
-    Process shell = startShell("get_cache_directory \"$PWD\"");
+    return readShellOutput("get_cache_directory \"$PWD\"");
+  }
+
+  private String readShellOutput(String command) throws IOException {
+    Process shell = startShell(command);
     return new String(shell.getInputStream().readAllBytes(), UTF_8).strip();
   }
 

@@ -116,13 +116,16 @@ class ConfigGeneratorTest {
       throws IOException {
     ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
     ConfigGenerator.writeConfig(
-        clusterDirectory, SPEC, new HostPlacement(hosts, roleHosts, 9000), Path.of("/srv/data"));
+        clusterDirectory,
+        SPEC,
+        new HostPlacement(hosts, roleHosts, 9000, null),
+        Path.of("/srv/data"));
     return ClusterConfigFile.read(clusterDirectory.getConfigFile());
   }
 
   private static List<Integer> getPorts(LocalCluster cluster) {
     return cluster.getConfig().nodes().stream()
-        .flatMap(node -> node.getListenAddresses().stream())
+        .flatMap(node -> node.getAddresses().stream())
         .map(address -> HostPort.parse(address).port())
         .toList();
   }

@@ -35,7 +35,7 @@ class HostReplacementTest {
     HostReplacement.replaceHost(directory, "in0", "new");
 
     ClusterConfig config = LocalCluster.open(directory).getConfig();
-    assertThat(config.getNode("source-0").getListenAddresses())
+    assertThat(config.getNode("source-0").getAddresses())
         .containsExactly("new:9000", "new:9001", "new:9002");
     assertThat(config.nodes())
         .filteredOn(node -> !oldConfig.nodes().contains(node))
@@ -93,7 +93,7 @@ class HostReplacementTest {
     return ConfigGenerator.writeConfig(
         new ClusterDirectory(directory),
         new ClusterSpec(JOB, 3, CODE, 2, List.of(), true),
-        new HostPlacement(List.of("p0"), roleHosts, 9000),
+        new HostPlacement(List.of("p0"), roleHosts, 9000, null),
         Path.of("/srv/data"));
   }
 

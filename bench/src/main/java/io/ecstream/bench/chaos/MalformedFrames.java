@@ -21,7 +21,7 @@ record MalformedFrames(FaultContext context) {
     String processorId = context.chooseNode(NodeRole.PROCESSOR);
     for (NodeConfig node : context.getConfig().nodes()) {
       if (node.role() != NodeRole.PROCESSOR || node.id().equals(processorId)) {
-        for (String address : node.getListenAddresses()) {
+        for (String address : node.getAddresses()) {
           sendInputs(node, HostPort.parse(address));
         }
       }

@@ -4,6 +4,7 @@ import io.ecstream.bench.run.BenchReport;
 import io.ecstream.bench.run.Benchmark;
 import io.ecstream.bench.run.FaultSpec;
 import io.ecstream.bench.run.LoadSpec;
+import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
@@ -112,7 +113,7 @@ public final class BenchCommand implements Callable<Integer> {
     } else if (configFile != null) {
       rejectOptions("--config", CLUSTER_OPTIONS);
       rejectOptions("--config", List.of("--sources", "--features"));
-      printReport(measureRunningCluster(configFile));
+      printReport(measureRunningCluster(ConfigOption.resolveFile(configFile)));
     } else {
       measureNewCluster();
     }

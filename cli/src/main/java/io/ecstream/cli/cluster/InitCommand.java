@@ -78,6 +78,13 @@ final class InitCommand implements Callable<Integer> {
   private int firstPort = HostPlacement.DEFAULT_FIRST_PORT;
 
   @Option(
+      names = "--listen-host",
+      paramLabel = "HOST",
+      description =
+          "The host on which every node binds its ports, such as 0.0.0.0 behind NAT. Default: the node's host.")
+  private @Nullable String listenHost;
+
+  @Option(
       names = "--data-root",
       paramLabel = "PATH",
       description = "The parent of the data directories on every host. Default: DIR/data.")
@@ -101,7 +108,7 @@ final class InitCommand implements Callable<Integer> {
         ConfigGenerator.writeConfig(
             directory,
             specOptions.createSpec(!disablesTls),
-            new HostPlacement(sharedHosts, roleHosts, firstPort),
+            new HostPlacement(sharedHosts, roleHosts, firstPort, listenHost),
             Objects.requireNonNullElse(dataRoot, directory.getDataRoot()));
     PrintWriter errors = spec.commandLine().getErr();
     HostPlacement.findRisks(config).forEach(risk -> errors.println("warning: " + risk));

@@ -1,5 +1,6 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.launcher.HostReplacement;
 import java.io.IOException;
@@ -33,7 +34,9 @@ final class ReplaceHostCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    HostReplacement replacement = HostReplacement.replaceHost(directory, oldHost, newHost);
+    HostReplacement replacement =
+        HostReplacement.replaceHost(
+            directory, HostPort.stripBrackets(oldHost), HostPort.stripBrackets(newHost));
     PrintWriter errors = spec.commandLine().getErr();
     errors.printf("Moved to %s: %s. Next:%n", newHost, formatIds(replacement.getMovedNodes()));
     errors.println("- Copy cluster.yaml to every host.");

@@ -66,7 +66,7 @@ class BenchCommandTest {
       cluster.startNodes();
       Path config = cluster.getCluster().getConfigFile();
       runBench("--config", config, "--fault", "pause", "--fault-node", "sink-0");
-      runBench("--config", config, "--label-share", 1);
+      runBench("--config", config.resolveSibling("."), "--label-share", 1);
 
       JsonNode figures =
           runBench(

@@ -1,6 +1,8 @@
 package io.ecstream.client;
 
 import com.google.common.base.Throwables;
+import com.google.common.net.UrlEscapers;
+import io.ecstream.protocol.CertificateValidity;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -104,7 +106,12 @@ final class NodeChannels implements AutoCloseable {
     Throwable cause = status.getCause();
     return status.getCode()
         + (status.getDescription() == null ? "" : ": " + status.getDescription())
-        + (cause == null ? "" : " (" + Throwables.getRootCause(cause).getMessage() + ")");
+        + (cause == null ? "" : " (" + describeCause(cause) + ")");
+  }
+
+  private static String describeCause(Throwable cause) {
+    return CertificateValidity.findHandshakeError(cause)
+        .orElseGet(() -> String.valueOf(Throwables.getRootCause(cause).getMessage()));
   }
 
   int getNodeCount() {
@@ -184,7 +191,9 @@ final class NodeChannels implements AutoCloseable {
   }
 
   private ManagedChannel createChannel(String address, ChannelCredentials credentials) {
-    return NettyChannelBuilder.forTarget("dns:///" + address, credentials)
+    // The address is the path of a URI, where the brackets of an IPv6 literal must be escaped.
+    String target = "dns:///" + UrlEscapers.urlPathSegmentEscaper().escape(address);
+    return NettyChannelBuilder.forTarget(target, credentials)
         .eventLoopGroup(eventLoopGroup)
         .channelType(NioSocketChannel.class)
         .executor(eventLoop)

@@ -1,9 +1,18 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.CertificateValidity;
 import io.grpc.ChannelCredentials;
 import io.grpc.TlsChannelCredentials;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * The PEM files of a client for mutual TLS.
@@ -15,12 +24,30 @@ import java.nio.file.Path;
 public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
   ChannelCredentials loadCredentials() {
     try {
+      checkValidityPeriod(caCertificate);
+      checkValidityPeriod(certificate);
       return TlsChannelCredentials.newBuilder()
           .trustManager(caCertificate.toFile())
           .keyManager(certificate.toFile(), privateKey.toFile())
           .build();
     } catch (IOException e) {
       throw new ClientException("cannot read a TLS file: " + e.getMessage(), e);
+    }
+  }
+
+  private static void checkValidityPeriod(Path file) throws IOException {
+    List<X509Certificate> certificates;
+    try (InputStream input = new FileInputStream(file.toFile())) {
+      certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+    } catch (CertificateException e) {
+      throw new IOException(file + " is not a certificate: " + e.getMessage(), e);
+    }
+    Optional<String> error = CertificateValidity.findFileError(file, certificates, Instant.now());
+    if (error.isPresent()) {
+      throw new ClientException(error.get());
     }
   }
 }

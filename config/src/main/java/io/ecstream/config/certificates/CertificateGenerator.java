@@ -56,7 +56,7 @@ public final class CertificateGenerator {
     for (NodeConfig node : config.nodes()) {
       identities.put(
           Identity.forNode(node.id()),
-          node.getListenAddresses().stream()
+          node.getAddresses().stream()
               .map(address -> HostPort.parse(address).host())
               .distinct()
               .toList());

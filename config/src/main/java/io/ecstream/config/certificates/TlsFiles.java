@@ -2,7 +2,11 @@ package io.ecstream.config.certificates;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ConfigException;
+import io.ecstream.protocol.CertificateValidity;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,17 @@ public record TlsFiles(Path authorityFile, Path certificateFile, Path keyFile) {
   public static @Nullable TlsFiles findFiles(ClusterConfig config, String name) {
     Path tlsDirectory = config.tlsDirectory();
     return tlsDirectory == null ? null : locate(tlsDirectory, name);
+  }
+
+  /** Throws {@link ConfigException} if the clock is outside the validity period of a file. */
+  public void checkValidityPeriods() {
+    for (Path file : List.of(authorityFile, certificateFile)) {
+      Optional<String> error =
+          CertificateValidity.findFileError(file, Credential.readCertificates(file), Instant.now());
+      if (error.isPresent()) {
+        throw new ConfigException(error.get());
+      }
+    }
   }
 
   /** Returns the error for files from which no TLS context can be built. */

@@ -62,7 +62,8 @@ record RaftSettings(
   }
 
   String getListenAddress() {
-    return getAddress(config.getNode(nodeId));
+    NodeConfig node = config.getNode(nodeId);
+    return node.toListenAddress(getAddress(node));
   }
 
   Parameters createParameters(AdmissionGate gate) {

@@ -117,7 +117,7 @@ final class NodeAssembly {
   private void startApi(List<BindableService> services) {
     ApiServer.start(
         EventLoops.createGroup("api", NodeProcess.getIoThreadCount(node.role())),
-        Objects.requireNonNull(node.apiAddress()),
+        node.toListenAddress(Objects.requireNonNull(node.apiAddress())),
         config.clusterId(),
         process.getTlsFiles(),
         environment.getMeterRegistry(),

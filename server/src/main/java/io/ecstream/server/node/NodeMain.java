@@ -3,6 +3,7 @@ package io.ecstream.server.node;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.certificates.TlsFiles;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,10 @@ public final class NodeMain {
     LogRotator.startIfConfigured();
     ClusterConfig config = ClusterConfigFile.read(configFile);
     NodeConfig node = config.getNode(nodeId);
+    TlsFiles tlsFiles = TlsFiles.findFiles(config, nodeId);
+    if (tlsFiles != null) {
+      tlsFiles.checkValidityPeriods();
+    }
     NodeAssembly.startNode(new NodeProcess(config, node, failureHandler), configFile);
     LoggerFactory.getLogger(NodeMain.class)
         .info(

@@ -94,7 +94,7 @@ final class NodeProcess {
     executors.role().start(role);
     String httpAddress = node.httpAddress();
     if (httpAddress != null) {
-      startMonitoring(role, httpAddress, roleEndpoints);
+      startMonitoring(role, node.toListenAddress(httpAddress), roleEndpoints);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.ecstream.server.transport;
 
+import io.ecstream.protocol.CertificateValidity;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -37,7 +38,9 @@ final class ConnectionErrorHandler extends ChannelInboundHandlerAdapter {
     Throwable cause = exception.getCause();
     Throwable error = exception instanceof DecoderException && cause != null ? cause : exception;
     String description =
-        error instanceof HandshakeException ? error.getMessage() : error.toString();
+        error instanceof HandshakeException
+            ? error.getMessage()
+            : CertificateValidity.findHandshakeError(error).orElseGet(error::toString);
     context.channel().attr(ERROR).setIfAbsent(description);
     if (error instanceof CorruptedFrameException) {
       metrics.corruptFrames.increment();

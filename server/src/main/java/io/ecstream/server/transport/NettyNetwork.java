@@ -56,7 +56,7 @@ public final class NettyNetwork implements Network {
   /** Listens and dials. {@code messageHandler} receives sender and message on the role thread. */
   public void start(BiConsumer<String, NodeMessage> messageHandler) {
     this.messageHandler = messageHandler;
-    EventLoops.bindListener(group, localNode.address(), acceptor);
+    EventLoops.bindListener(group, localNode.toListenAddress(localNode.address()), acceptor);
     for (NodeConfig peer : config.nodes()) {
       if (!peer.equals(localNode) && LinkType.isDialing(localNode.role(), peer.role())) {
         dialPeer(peer);

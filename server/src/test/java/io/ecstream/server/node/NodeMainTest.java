@@ -68,6 +68,21 @@ class NodeMainTest {
   }
 
   @Test
+  void aNodeBindsItsListenHostInsteadOfTheAdvertisedHost() throws Exception {
+    Path file = directory.resolve("cluster.yaml");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace(httpAddress, httpAddress.replace("127.0.0.1", "127.0.0.2"))
+            .replace("id: p0,", "id: p0, listen_host: 127.0.0.1,"));
+
+    Process processor = startNode("p0");
+
+    SocketFixtures.waitUntil("p0 is healthy on its listen_host", this::isHealthy);
+    assertThat(processor.isAlive()).isTrue();
+  }
+
+  @Test
   void anUnknownNodeIdFailsWithAMessage() throws Exception {
     assertFails(startNode("p9"), "ecstream: the configuration has no node with id 'p9'");
   }

@@ -1,0 +1,95 @@
+package io.ecstream.cli;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.launcher.ClusterSpec;
+import io.ecstream.launcher.CodeParameters;
+import io.ecstream.launcher.LocalCluster;
+import io.ecstream.protocol.CertificateValidity;
+import io.ecstream.server.node.NodeMain;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateExpiredException;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CertificateValidityTest {
+  private static final String KEY_STORE_PASSWORD = "unprotected";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"+2d, ca.pem is not valid before", "-2d, ca.pem expired at"})
+  void nodesAndClientsNameTheValidityPeriodAndTheClock(String startDate, String expectedMessage)
+      throws Exception {
+    LocalCluster cluster =
+        LocalCluster.create(
+            directory,
+            new ClusterSpec(SmallCluster.JOB, 1, new CodeParameters(1, 0), 2, List.of(), true));
+    Files.write(directory.resolve("tls/ca.pem"), createOneDayCertificate(startDate));
+
+    assertThat(runForFailure("subscription", "list", "--config", directory))
+        .contains(expectedMessage, "clock reads");
+    assertThat(runForFailure("cluster", "status", directory))
+        .contains(expectedMessage, "clock reads");
+    Process node =
+        JavaProcess.createProcessBuilder(
+                List.of(),
+                NodeMain.class.getName(),
+                List.of(cluster.getConfigFile().toString(), "controller-0"))
+            .redirectErrorStream(true)
+            .start();
+    try {
+      assertThat(node.waitFor(LocalCluster.SERVING_TIMEOUT)).isTrue();
+      assertThat(node.getInputStream())
+          .asString(StandardCharsets.UTF_8)
+          .contains(expectedMessage, "clock reads");
+    } finally {
+      node.destroyForcibly();
+    }
+  }
+
+  @Test
+  void aHandshakeErrorNamesTheClockOnlyIfAValidityPeriodCausedIt() {
+    Exception failure =
+        new SSLException("failed", new CertificateExpiredException("NotAfter: 2020"));
+
+    assertThat(CertificateValidity.findHandshakeError(failure).orElseThrow())
+        .contains("NotAfter: 2020", "clock reads");
+    assertThat(CertificateValidity.findHandshakeError(new SSLException("failed"))).isEmpty();
+  }
+
+  private byte[] createOneDayCertificate(String startDate) throws Exception {
+    Path keyStore = directory.resolve("authority.p12");
+    Process keytool =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                "-genkeypair",
+                "-keyalg",
+                "EC",
+                "-alias",
+                "ca",
+                "-dname",
+                "CN=ca",
+                "-startdate",
+                startDate,
+                "-validity",
+                "1",
+                "-keystore",
+                keyStore.toString(),
+                "-storepass",
+                KEY_STORE_PASSWORD)
+            .start();
+    assertThat(keytool.waitFor()).isZero();
+    return KeyStore.getInstance(keyStore.toFile(), KEY_STORE_PASSWORD.toCharArray())
+        .getCertificate("ca")
+        .getEncoded();
+  }
+}
