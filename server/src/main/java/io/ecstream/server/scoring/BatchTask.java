@@ -3,6 +3,7 @@ package io.ecstream.server.scoring;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Model;
+import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.wire.Manifest;
@@ -11,6 +12,7 @@ import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +47,11 @@ final class BatchTask {
   private Stage stage;
   private int replyCount;
   private int attemptCount;
+  private int failedAttemptCount;
   private @Nullable Attempt attempt;
   private long waitStartNanos;
   private boolean isModelSent;
+  private OptionalLong firstModelSentNanos = OptionalLong.empty();
   private @Nullable PackedEvents events;
   private @Nullable ResultBatch results;
   private @Nullable PackedRows trainingRows;
@@ -92,6 +96,14 @@ final class BatchTask {
     return attemptCount;
   }
 
+  /**
+   * Returns the number of replaced attempts, except coded ones that only waited for the scoring
+   * model: such a wait can outlast several processor failures without any congestion.
+   */
+  int getFailedAttemptCount() {
+    return failedAttemptCount;
+  }
+
   /** Returns the time since the latest attempt started, sent the model, or got its k-th reply. */
   long getWaitNanos(long nowNanos) {
     return nowNanos - waitStartNanos;
@@ -100,6 +112,11 @@ final class BatchTask {
   /** Returns whether the processors of the latest attempt have been sent the scoring model. */
   boolean isModelSent() {
     return isModelSent;
+  }
+
+  /** Returns the time since any attempt first sent the scoring model, or 0 if none has. */
+  long getModelAgeNanos(long nowNanos) {
+    return nowNanos - firstModelSentNanos.orElse(nowNanos);
   }
 
   int getPieceCount() {
@@ -170,6 +187,10 @@ final class BatchTask {
   void startAttempt(Attempt newAttempt, long nowNanos) {
     if (attemptCount++ == 0) {
       enterStage(Stage.UNDISPATCHED, Stage.DISPATCHED);
+    } else if (getAttempt().plan != Plan.CODED
+        || !getAttempt().hasManifests
+        || scoringModel != null) {
+      failedAttemptCount++;
     }
     attempt = newAttempt;
     waitStartNanos = nowNanos;
@@ -178,6 +199,7 @@ final class BatchTask {
 
   void recordModelSent(long nowNanos) {
     isModelSent = true;
+    firstModelSentNanos = OptionalLong.of(firstModelSentNanos.orElse(nowNanos));
     waitStartNanos = nowNanos;
   }
 

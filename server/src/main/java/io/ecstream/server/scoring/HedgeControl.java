@@ -119,7 +119,7 @@ final class HedgeControl {
       long backoffNanos =
           budgetBatches < 1 && !hasNoSlack
               ? maxDelayNanos << MAX_BACKOFF_SHIFT
-              : delayNanos << Math.min(task.getAttemptCount() - 1, MAX_BACKOFF_SHIFT);
+              : delayNanos << Math.min(task.getFailedAttemptCount(), MAX_BACKOFF_SHIFT);
       boolean isOverdue =
           isOutputStopped
               && task.getWaitNanos(nowNanos) >= backoffNanos
@@ -147,7 +147,8 @@ final class HedgeControl {
   private long computeMinWaitNanos(BatchTask task, long nowNanos) {
     long congestionNanos =
         (long) (MIN_WAIT_ROUND_TRIPS * latency.getLatencyNanos(nowNanos)) - maxDelayNanos;
-    int shift = Math.min(task.getAttemptCount() - IMMEDIATE_ATTEMPT_COUNT, MAX_MIN_WAIT_SHIFT);
+    int shift =
+        Math.min(task.getFailedAttemptCount() + 1 - IMMEDIATE_ATTEMPT_COUNT, MAX_MIN_WAIT_SHIFT);
     return Math.clamp(
         congestionNanos,
         shift < 0 ? 0 : maxDelayNanos << shift,

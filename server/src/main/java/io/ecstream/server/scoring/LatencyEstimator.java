@@ -45,9 +45,12 @@ final class LatencyEstimator {
   }
 
   void recordDecodable(BatchTask task, long nowNanos) {
-    Attempt attempt = task.getAttempt();
+    // An earlier attempt's round trip excludes the wait for the update chain, which is no
+    // congestion.
     long waitNanos =
-        attempt.hasReplies ? task.getWaitNanos(nowNanos) : nowNanos - attempt.firstStartNanos;
+        task.getAttempt().hasReplies
+            ? task.getWaitNanos(nowNanos)
+            : task.getModelAgeNanos(nowNanos);
     roundTripNanos = addSample(roundTripNanos, waitNanos, nowNanos);
   }
 

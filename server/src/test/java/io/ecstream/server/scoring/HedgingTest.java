@@ -103,6 +103,56 @@ class HedgingTest {
         .isEqualTo(listBatches(dispatch));
   }
 
+  @Test
+  void doesNotCountTheWaitForAModelAsCongestion() {
+    ScriptedPipeline handoffSink = new ScriptedPipeline(Plan.HANDOFF);
+    handoffSink.measureShortLatency();
+    long firstBatch = handoffSink.commitBatch(FIRST_HOLDER).getBatch();
+    handoffSink.commitBatch(SECOND_HOLDER);
+    Dispatch first = handoffSink.awaitDispatch(FIRST_HOLDER, 1);
+    Dispatch second = handoffSink.awaitDispatch(SECOND_HOLDER, 1);
+    handoffSink.sendManifests(first);
+    handoffSink.sendManifests(second);
+    handoffSink.sendReplies(first, firstBatch, 0, 1);
+    handoffSink.pauseFor(200);
+    handoffSink.sendTrainedModel(first, firstBatch);
+    handoffSink.sendTrainedModel(second, firstBatch + 1);
+    handoffSink.runFor(1);
+    // The first attempt's replies arrive just after a hedge.
+    second.getProcessorIdsList().subList(0, 2).forEach(handoffSink.network::disconnectNode);
+    var _ = handoffSink.awaitDispatch(SECOND_HOLDER, 1);
+    handoffSink.sendReplies(second, firstBatch + 1, 0, 1);
+    assertThat(handoffSink.countFinishedBatches()).isEqualTo(firstBatch + 2);
+
+    handoffSink.commitBatch(FIRST_HOLDER);
+    handoffSink.reportMissingPayload(handoffSink.awaitDispatch(FIRST_HOLDER, 1));
+
+    assertThat(listBatches(handoffSink.awaitDispatch(SECOND_HOLDER, 1)))
+        .containsExactly(firstBatch + 2);
+  }
+
+  @Test
+  void doesNotBackOffWhileACodedBatchWaitsForItsModel() {
+    ScriptedPipeline codedSink = new ScriptedPipeline(Plan.CODED);
+    codedSink.measureShortLatency();
+    long firstBatch = codedSink.commitBatch(FIRST_HOLDER).getBatch();
+    codedSink.commitBatch(SECOND_HOLDER);
+    codedSink.answerDispatch(codedSink.awaitDispatch(FIRST_HOLDER, 1));
+    // The update chain waits for the training rows that this dispatch requests.
+    var _ = codedSink.awaitDispatch(FIRST_HOLDER, 3);
+    Dispatch dispatch = codedSink.awaitDispatch(SECOND_HOLDER, 1);
+    for (int hedgeIndex = 0; hedgeIndex < 2; hedgeIndex++) {
+      codedSink.sendManifests(dispatch);
+      dispatch.getProcessorIdsList().subList(0, 2).forEach(codedSink.network::disconnectNode);
+      dispatch = codedSink.awaitDispatch(SECOND_HOLDER, 1);
+    }
+
+    codedSink.reportMissingPayload(dispatch);
+
+    assertThat(listBatches(codedSink.awaitDispatch(FIRST_HOLDER, 1)))
+        .containsExactly(firstBatch + 1);
+  }
+
   /** Text with a shared prefix packs into a small payload, but may not in a manifest. */
   @Test
   void countsTheUnpackedResultsAgainstTheWindow() {

@@ -113,7 +113,12 @@ final class ScriptedPipeline {
   void measureShortLatency() {
     for (int batch = 0; batch < 40; batch++) {
       commitBatch(FIRST_HOLDER);
-      answerDispatch(awaitDispatch(FIRST_HOLDER, 1));
+      Dispatch dispatch = awaitDispatch(FIRST_HOLDER, 1);
+      answerDispatch(dispatch);
+      if (dispatch.getTrainer() == Trainer.TRAINER_PROCESSORS) {
+        // The replies have no gradients, so the pipeline requests the training rows.
+        sendManifests(awaitDispatch(FIRST_HOLDER, 3));
+      }
     }
     assertThat(countFinishedBatches()).isEqualTo(40);
   }
