@@ -164,7 +164,7 @@ class DashboardStatesTest {
         });
     browser.waitForText("#output[data-severity=error]", "Results have stopped", "waited 95 s");
     assertThat(browser.readTexts("#latency b")).containsExactly("stalled", "stalled", "≥ 95 s");
-    assertThat(browser.countElements("#latency .series-2 .dot")).isOne();
+    assertThat(browser.readNumber("#latency .series-2 .dot", "computedStyleMap().get('stroke').toString().indexOf('rgb')")).as("index of a colour in the stroke of the maximum").isZero();
   }
 
   @Test

@@ -3,7 +3,7 @@
 import { renderCharts } from "./charts.js";
 import { diagnoseCluster, listFeatures } from "./diagnosis.js";
 import { createElement, replaceContent } from "./elements.js";
-import { formatCount, formatDuration, formatPercent } from "./formats.js";
+import { formatCount, formatDrift, formatDuration, formatPercent } from "./formats.js";
 import { renderNodes } from "./nodes.js";
 
 const POLL_INTERVAL_MS = 400;
@@ -44,7 +44,7 @@ function renderStatus(status) {
   const omittedCount = status.subscription_count - MAX_TABLE_ROW_COUNT;
   replaceContent("omitted-subscriptions", omittedCount > 0 ? `${formatCount(omittedCount)} more have no higher lag` : "");
   renderTable("features", listFeatures(status).map((feature) => [
-    feature.name, feature.drift.toFixed(2), formatPercent(feature.clipped_ratio), formatPercent(feature.missing_ratio),
+    feature.name, formatDrift(feature.drift), formatPercent(feature.clipped_ratio), formatPercent(feature.missing_ratio),
   ]));
 }
 

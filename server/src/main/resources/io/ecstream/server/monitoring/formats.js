@@ -1,8 +1,11 @@
 const countFormat = new Intl.NumberFormat("en-US");
 const compactFormat = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+const driftFormat = new Intl.NumberFormat("en-US",
+  { minimumFractionDigits: 2, maximumFractionDigits: 2, signDisplay: "negative" });
 const percentFormat = new Intl.NumberFormat("en-US", { style: "percent", maximumFractionDigits: 1 });
 
 export const formatCount = (value) => countFormat.format(value);
+export const formatDrift = (value) => driftFormat.format(value);
 export const formatRate = (value) => compactFormat.format(value);
 export const formatPercent = (value) => percentFormat.format(value);
 export const formatNumber = (value) => Number(value).toPrecision(3);
