@@ -94,6 +94,17 @@ class DashboardStatesTest {
   }
 
   @Test
+  void showsAnExpiredSubscriptionButNotAsACause() {
+    showState(
+        state -> {
+          state.subscription = new SubscriptionLag("depot", 5, 0, true);
+          state.backlogBytes = 80;
+        });
+    browser.waitForText("#input", "events to score");
+    assertThat(browser.readTexts("#subscriptions td")).containsExactly("depot", "5", "expired");
+  }
+
+  @Test
   void namesSourcesThatAreUpButCannotCommit() {
     showState(state -> state.sourceFailure = "its disk is full or failing");
     browser.waitForText(
@@ -164,7 +175,12 @@ class DashboardStatesTest {
         });
     browser.waitForText("#output[data-severity=error]", "Results have stopped", "waited 95 s");
     assertThat(browser.readTexts("#latency b")).containsExactly("stalled", "stalled", "≥ 95 s");
-    assertThat(browser.readNumber("#latency .series-2 .dot", "computedStyleMap().get('stroke').toString().indexOf('rgb')")).as("index of a colour in the stroke of the maximum").isZero();
+    assertThat(
+            browser.readNumber(
+                "#latency .series-2 .dot",
+                "computedStyleMap().get('stroke').toString().indexOf('rgb')"))
+        .as("index of a colour in the stroke of the maximum")
+        .isZero();
   }
 
   @Test
@@ -198,7 +214,7 @@ class DashboardStatesTest {
     String name = MARKUP + "w".repeat(200);
     showState(
         state -> {
-          state.subscription = new SubscriptionLag(name, 1_000_000_000, 4_000_000_000L);
+          state.subscription = new SubscriptionLag(name, 1_000_000_000, 4_000_000_000L, false);
           state.feature = new FeatureState(name, -12.5, 0.25, 0);
           state.backlogBytes = 80;
         });

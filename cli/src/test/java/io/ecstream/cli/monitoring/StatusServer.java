@@ -39,7 +39,8 @@ final class StatusServer implements AutoCloseable {
     Latency latency = new Latency(12, 30, 45, 50);
     Quality quality = new Quality(0.484, 0.573, 1, 0.26, 0.26, 0, 0);
     FeatureState feature = new FeatureState("distance", 0.1, 0, 0);
-    SubscriptionLag subscription = new SubscriptionLag("depot", 1_000_000_000, 4_000_000_000L);
+    SubscriptionLag subscription =
+        new SubscriptionLag("depot", 1_000_000_000, 4_000_000_000L, false);
   }
 
   private static final long RESULT_COUNT = 5_000_000_000L;

@@ -60,8 +60,8 @@ public record ClusterStatus(
   /** The fields are those of the message {@code FeatureFigures}. */
   public record FeatureState(String name, double drift, double clippedRatio, double missingRatio) {}
 
-  /** {@code lag} counts the committed events from {@code position} on. */
-  public record SubscriptionLag(String name, long position, long lag) {}
+  /** {@code lag} counts the committed events from {@code position} on; 0 if expired. */
+  public record SubscriptionLag(String name, long position, long lag, boolean isExpired) {}
 
   /** From admission at a source to the result at this sink. */
   public record Latency(double p50Ms, double p99Ms, double p999Ms, double maxMs) {}

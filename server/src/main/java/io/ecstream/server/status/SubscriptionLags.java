@@ -13,7 +13,9 @@ final class SubscriptionLags {
   static final int MAX_LISTED_COUNT = 1024;
 
   private static final Comparator<Subscription> ORDER =
-      Comparator.comparingLong(Subscription::getPosition).thenComparing(Subscription::getName);
+      Comparator.comparingLong(Subscription::getLag)
+          .reversed()
+          .thenComparing(Subscription::getName);
 
   private final NamedGauges gauges;
   private List<SubscriptionLag> highestLags = List.of();
@@ -32,7 +34,10 @@ final class SubscriptionLags {
     totalCount = subscriptions.size();
     highestLags =
         subscriptions.stream().collect(Comparators.least(MAX_LISTED_COUNT, ORDER)).stream()
-            .map(entry -> new SubscriptionLag(entry.getName(), entry.getPosition(), entry.getLag()))
+            .map(
+                entry ->
+                    new SubscriptionLag(
+                        entry.getName(), entry.getPosition(), entry.getLag(), entry.getIsExpired()))
             .toList();
     gauges.replaceSeries(highestLags, SubscriptionLag::name, entry -> (double) entry.lag());
   }

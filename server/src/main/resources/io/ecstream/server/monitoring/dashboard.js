@@ -39,10 +39,10 @@ function renderStatus(status) {
   renderIdentity(status);
   renderCharts(status);
   renderNodes(status);
-  renderTable("subscriptions",
-    status.subscriptions.map(({ name, position, lag }) => [name, formatCount(position), formatCount(lag)]));
+  renderTable("subscriptions", status.subscriptions.toSorted((a, b) => b.is_expired - a.is_expired).map((entry) =>
+    [entry.name, formatCount(entry.position), entry.is_expired ? "expired" : formatCount(entry.lag)]));
   const omittedCount = status.subscription_count - MAX_TABLE_ROW_COUNT;
-  replaceContent("omitted-subscriptions", omittedCount > 0 ? `${formatCount(omittedCount)} more have no higher lag` : "");
+  replaceContent("omitted-subscriptions", omittedCount > 0 ? `${formatCount(omittedCount)} more are not shown` : "");
   renderTable("features", listFeatures(status).map((feature) => [
     feature.name, formatDrift(feature.drift), formatPercent(feature.clipped_ratio), formatPercent(feature.missing_ratio),
   ]));

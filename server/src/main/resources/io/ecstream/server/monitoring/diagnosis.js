@@ -55,7 +55,7 @@ function findInputFailure(status) {
 function describeBacklog(status) {
   const usage = `The backlog is at ${formatPercent(status.backlog_bytes / status.max_backlog_bytes)} of backlog.max_bytes`;
   const pendingCount = status.committed_count - status.result_count;
-  const [slowest] = status.subscriptions;
+  const slowest = status.subscriptions.find((subscription) => !subscription.is_expired);
   return slowest !== undefined && status.result_count - slowest.position > pendingCount
     ? `${usage}: subscription “${slowest.name}” is ${formatQuantity(slowest.lag, "event")} behind`
     : `${usage}, with ${formatQuantity(pendingCount, "event")} to score`;
