@@ -110,6 +110,17 @@ class JobFileTest {
   }
 
   @Test
+  void formatsNamesWithControlCharactersAndLineBreaks() {
+    for (int codePoint : new int[] {0, '\t', '\n', '\r', 0x7F, 0x85, 0x2028, 0x2029, 0xFEFF}) {
+      String character = Character.toString(codePoint);
+      for (String name : List.of("a" + character, "a" + character + "b", character + " a")) {
+        Job job = Job.withDefaults(List.of(new Feature(name, 0, 1)));
+        assertThat(JobFile.parseText(JobFile.format(job))).isEqualTo(job);
+      }
+    }
+  }
+
+  @Test
   void formatsScalarsSoThatYaml11ParsersResolveTheirTypes() {
     String text = JobFile.format(Job.withDefaults(List.of(new Feature("no", 1e-7, 1e10))));
 
