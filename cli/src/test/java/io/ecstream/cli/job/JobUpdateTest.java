@@ -70,6 +70,8 @@ class JobUpdateTest {
             runForFailure(
                 "job", "update", config, writeFile("{features: [{name: x}], loss: squared}")))
         .contains("cannot change the loss");
+    Path surrogateJob = writeFile("features: [{name: \"x\\ud83d\"}, {name: \"x\\ud83e\"}]");
+    assertThat(runForFailure("job", "update", config, surrogateJob)).contains("unpaired surrogate");
 
     Path clusterDirectory = cluster.getCluster().getConfigFile().resolveSibling("");
     runSuccessfully("cluster", "stop", clusterDirectory);

@@ -1,5 +1,6 @@
 package io.ecstream.core.model;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -94,7 +95,7 @@ public record Job(
     return features.stream().map(Feature::name).toList();
   }
 
-  /** Throws {@link IllegalArgumentException} if {@code next} could refuse requests of this job. */
+  /** Throws {@link IllegalArgumentException} unless {@code next} may replace this job. */
   public void validateSuccessor(Job next) {
     if (next.loss != loss) {
       throw new IllegalArgumentException(
@@ -109,6 +110,18 @@ public record Job(
       throw new IllegalArgumentException(
           "%d events of %d features exceed the %d bytes of a micro-batch; use fewer features"
               .formatted(getBatchEventLimit(), next.getFeatureCount(), MAX_BATCH_FEATURE_BYTES));
+    }
+    next.getFeatureNames().forEach(Job::validateEncoding);
+    List.of(next.columns.stream(), next.columns.eventId(), next.columns.label())
+        .forEach(Job::validateEncoding);
+  }
+
+  /** Stored as UTF-8, two such names can become equal, and no node could then read the job. */
+  private static void validateEncoding(String name) {
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
+      throw new IllegalArgumentException(
+          "the name '%s' has an unpaired surrogate, so it has no UTF-8 encoding; rename it"
+              .formatted(name));
     }
   }
 
