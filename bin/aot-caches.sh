@@ -83,4 +83,7 @@ create_caches() (
   sync "$training_directory"/*
   chmod -R a+rX "$training_directory"
   mv "$training_directory" "$cache_directory"
+  # The previous directory stays, so that two JDKs in alternating use are each trained once.
+  find "${cache_directory%/*}" -mindepth 1 -maxdepth 1 -type d ! -samefile "$cache_directory" \
+    -printf '%T@ %p\0' | sort -zrn | tail -zn +2 | cut -zd ' ' -f 2- | xargs -0r rm -rf
 )

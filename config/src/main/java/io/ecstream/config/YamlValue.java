@@ -65,7 +65,7 @@ record YamlValue(Path file, String keyPath, Node node) {
       }
       return new YamlValue(file, "", root);
     } catch (NoSuchFileException e) {
-      throw new ConfigException(file + ": no such file", e);
+      throw new ConfigException(file + ": no such file or directory", e);
     } catch (MarkedYAMLException e) {
       throw new ConfigException(
           formatLocation(file, e.getProblemMark()) + "invalid YAML: " + e.getProblem(), e);

@@ -163,7 +163,7 @@ class JobFileTest {
   @Test
   void refusesMissingAndEmptyFiles() {
     assertThatThrownBy(() -> JobFile.read(directory.resolve("absent.yaml")))
-        .hasMessageEndingWith("absent.yaml: no such file");
+        .hasMessageEndingWith("absent.yaml: no such file or directory");
     assertThatThrownBy(() -> readJob("")).hasMessageEndingWith("the file is empty");
     assertThatThrownBy(() -> readJob("loss: squared"))
         .hasMessageContaining("missing key 'features'");

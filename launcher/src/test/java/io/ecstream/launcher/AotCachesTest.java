@@ -46,6 +46,20 @@ class AotCachesTest {
   }
 
   @Test
+  void keepsOnlyThePreviousCacheDirectory() throws Exception {
+    writeStub(0);
+    Path oldest = Files.createDirectories(directory.resolve("aot/3"));
+    Files.setLastModifiedTime(oldest, FileTime.fromMillis(0));
+    Path previous = Files.createDirectories(directory.resolve("aot/2"));
+
+    assertThat(startShell(CREATE_COMMAND).waitFor()).isZero();
+
+    assertThat(oldest).doesNotExist();
+    assertThat(previous).exists();
+    assertThat(directory.resolve("aot/1/source.aot")).exists();
+  }
+
+  @Test
   void selectsAnotherDirectoryOnlyAfterAJarChanges() throws Exception {
     Path jar = Files.createFile(directory.resolve("a.jar"));
     String cacheDirectory = getCacheDirectory();
