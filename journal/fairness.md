@@ -25,7 +25,8 @@ that has restarted knows nothing of earlier commits, so there a flood can take h
 
 The first real run fell from 276,000 to under 1,000 events/s, which no simulation showed. A throttled
 Java client fails over and resends, and its abandoned requests still waited at the source. They are now
-discarded with their call.
+discarded with their call. A refused producer resends on the same call, so a waiting request that has been
+committed meanwhile is answered without a share of the window ([simulation.md](simulation.md)).
 
 Real processes: 10 processors, four producers that send `freight` rows without a limit, and one that sends
 100 events/s. The machine's 32 cores had a load average of 40 from other work. One run: from 12 s after the
@@ -36,3 +37,7 @@ was 98 to 145 ms, and it was never refused. In the first 12 s it was 218 to 630 
 
 - A subscriber that reads more slowly than the flood is scored still sees the quiet producer's results late.
 - A producer's first event, or its first after 5 s, waits behind what a flood has already committed.
+- A flood that suddenly saturates a link shared by both sinks stops output for up to 1 s, because each new driver
+  hedges before it has measured a round trip. In 18 of 40 seeds of `FloodTest`'s 300 kB/s case, the quiet
+  producer's results took 0.2 to 1.2 s between 3 and 6 s after the start. While throttling ended after 500 ms
+  without a result, not after 2 s, they took 2.0 to 4.4 s in 5 of 10 seeds.

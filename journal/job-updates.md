@@ -64,6 +64,6 @@ one. So a checkpoint carries the models around each change until the cluster's c
 
 ## Checks
 
-The simulation with job updates, rollbacks and freezes passed 999 of 1,000 seeds. Seed 889 paused for 196 ms a second after
-its only job update: under `coded` the sinks were behind and handed over twice, with r processors of every group failed.
+The simulation with job updates, rollbacks and freezes passed 999 of 1,000 seeds. Seed 889 found a bug in hedging,
+unrelated to job updates and since fixed ([simulation.md](simulation.md)).
 Of 40 seeds, 5 detect a dispatch that spans two jobs, 34 a stale scaling on a processor, and 38 a lost version.

@@ -80,8 +80,11 @@ public final class Timeouts {
   /** A throttled producer commits one request this often, so that it does not fail over. */
   public static final long THROTTLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
-  /** Without a new result, until a source stops throttling and lets the backlog fill. */
-  public static final long SCORING_OUTAGE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  /**
+   * Without a new result, until a source stops throttling and lets the backlog fill. Exceeds the
+   * pause of a failover or of congestion, after which a quiet producer would wait for that backlog.
+   */
+  public static final long SCORING_OUTAGE_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
 
   /** Bounds of the wait for a copy whose target confirms no record. */
   public static final long MIN_COPY_TARGET_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
