@@ -25,3 +25,21 @@ The alternatives were estimated, not built.
 - On 32 cores with a load average of 280 from other work, 200 subscribers switched sinks 10,381 times
   in 55 s. A filtered Java subscriber now waits 140 ms of silence instead of 70; the effect of that
   change alone is not measured.
+
+## Figures
+
+`experiments/subscriptions/measure` with 1.5 million labelled `freight` events/s offered to 10 processors,
+on 32 cores with a load average of 63 to 70, mostly from other work. **No run sustained that rate, even
+without filters,** so events queued for 10 to 24 s before they were scored. The delay is the time by which a
+filtered Java subscriber gets a result after the first subscriber of its micro-batch, in the last three 5 s intervals.
+
+| Filtered subscribers | Events/s | CPU of both sinks | Delay p50 | Delay p99.9 |
+| --- | --- | --- | --- | --- |
+| 200 | 695,000 | 2.5 cores | 22 to 26 ms | 118 to 216 ms |
+| 0 | 950,000 | 1.9 cores | | |
+| 200 | 1,013,000 | 3.3 cores | 22 to 24 ms | 69 to 81 ms |
+
+The CPU sample covers about the first 10 s of the measured period. In its last interval, the third run delivered
+1.67 million filtered results/s. The first run ended with 13,958,431 results and the same checksum on the filtered and
+the unfiltered side; the third ended with results in flight. Every subscriber, filtered or not, switched sinks about
+every 3 s, probably because results lagged behind the commits.
