@@ -82,6 +82,10 @@ fixed timeouts.
 
 ## What remains
 
+- Where the roles share cores, accepting events starves scoring. With 10 processors on 4 quiet cores and
+  10 million events/s offered, 230,000 to 620,000 were delivered, and 1.0 to 1.4 million once the input
+  stopped (one run). The backlog drained unaided, and 430,000 events/s then had a worst latency of 200 ms.
+  Not tried: the [flood throttle](fairness.md) for equal producers too, once the lag has lasted for seconds.
 - With send queues of only 48 KB, which drop pieces, the window overshoots repeatedly: about two
   dispatches per micro-batch, and the backlog did not shrink in the 3 s after the load halved.
 - When the metadata alone saturates a sink's link, its heartbeats are no longer current, and both sinks

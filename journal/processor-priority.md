@@ -76,6 +76,11 @@ time to send the signals does not depend on that: it shows how long an unrelated
 core. The price is a slower exit, about 8 ms per processor, also in `cluster stop`. The launcher pins the
 threads where processors outnumber cores; `ecstream node` does not.
 
+With the pinning built in, three clusters had four kills each. The gaps were 19 to 28 ms at the kill (worst
+latency 65 ms) and 27 to 45 ms in the 17 s from each restart on (96 ms), against 22 to 28 ms in the second
+before the first kill. The host withheld 0.1 to 0.5 cores. One cluster confined to 24 cores had gaps of 21 and
+37 ms and a p99.9 of 63 ms. No result was wrong.
+
 ## Left open
 
 - Two gaps after a restart, of 45 and 29 ms, coincided with a node's disk thread waiting 29 and
