@@ -3,9 +3,9 @@
 ## Problem
 
 The first packed data path delivered 1.7 million `freight` events/s on one 32-core machine with 400
-processors, where 6 million are required. Every stage unpacked a micro-batch to 160 KB of rows,
+processors, against a target of 6 million. Every stage unpacked a micro-batch to 160 KB of rows,
 copied it, and gathered its columns again. **The nodes' stages are now 1.7 to 3.8 times faster alone, but the
-cluster has not been shown to be faster, and the requirement is missed.**
+cluster has not been shown to be faster, and the target is missed.**
 
 ## Rooflines
 

@@ -13,7 +13,7 @@ leader and the first append. That exceeds the election timeout, so one cold star
 | Option | Verdict |
 | --- | --- |
 | `Class.forName` on Ratis's classes | Not tried: it links no lambda |
-| An ahead-of-time cache | Not tried: its training run must lead, and only the launcher would use it |
+| An ahead-of-time cache | Not tried: its training run must become the leader, and only the launcher would use it |
 | A temporary group of two members on loopback, before the controller listens (`RaftWarmUp`) | Chosen |
 
 `ControllerBenchmark`, leader killed 2 s into the load, three alternating runs, load average 4 to 12:
