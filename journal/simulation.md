@@ -47,9 +47,20 @@ under failover (1,022 runs), where the model's elections take up to 600 ms. The 
 41 s on 2 cores. The same seeds at dd00a0c, the code of 0.2.0: no failure, 61 million events, and
 gaps of 31.5 and 675 ms.
 
+At 0cc1397, with packed events, the `handoff` plan, job updates and stream filters:
+
+| Scenario | Seeds | Failures |
+| --- | --- | --- |
+| General | 0 to 9,999 | None; 60 million events, gaps of 44.8 and 849 ms |
+| Storage faults, job updates, packable events, stream filters | 0 to 499 each | None |
+| Every case of `SlowNodeTest` and `OverloadTest` | 1 to 50 | None |
+| `FloodTest` with a link of 300 kB/s | 1 to 40 | 18 exceed the latency limit ([fairness.md](fairness.md#limits)) |
+
+The tests of the last two rows have fixed seeds, which a temporary copy replaced.
+
 ## Bugs found
 
-None lost data or gave a wrong result. All five cost time or progress.
+None lost data or gave a wrong result. All cost time or progress.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
@@ -58,6 +69,10 @@ None lost data or gave a wrong result. All five cost time or progress.
 | After all processors restarted, the coded plan scored some 50 micro-batches a second (3 of 3,000) | Only the oldest micro-batch has its model, so each lost dispatch took its own timeout | An overdue oldest micro-batch takes up to 64 others (1.5 MB) along |
 | Acknowledgements paused up to 46 ms with no fault of a source or controller | Replicas dropped metadata entries that overtook earlier ones, and waited for the repetition. Found by lowering the P5 limit to 38 ms for one run | Keep up to 16 early messages |
 | Output paused 50.8 ms, once the longest hedge delay was 50 ms (1 of 4,000) | A restarted processor answers pings but has lost its pieces; r others then failed | An attempt with no parity left waits half as long |
+| Output paused 196 ms under an overloaded `coded` plan (1 of 1,000) | A reply to a replaced attempt was timed from the first dispatch. That included the wait for the update chain, which then delayed every hedge as if it were congestion | Time it from the first send of the model |
+| Output paused 50.7 ms under an overloaded `coded` plan (1 of 2,000 with processor faults) | A micro-batch was hedged twice while it waited for its model, so its own first timeout had the backoff of a third attempt | Such attempts do not count toward the backoff |
+| A flooding producer's answers took 52 to 128 ms (1 of 10,000) | After a refusal it resent requests that were still throttled. The duplicates filled the flood window, which caused further refusals | Answer a committed duplicate without a share of the window |
+| A quiet producer's results took up to 4.4 s beside a flood (5 of 10 seeds of `FloodTest`) | Congestion stopped output for 500 ms, which ended the throttling | End it after 2 s. Up to 1.2 s of latency remain |
 
 ## Wrong guesses, and faults of the simulation itself
 
@@ -73,30 +88,35 @@ None lost data or gave a wrong result. All five cost time or progress.
   that holds a single request, that timed out in 2 of 4,000 seeds, apparently because one producer always
   lost the race for it. Admission has no fairness among producers that all flood, and none is promised. Chaos
   now starts after a random time, and every request must still be answered at the end.
+- Open: the filtered subscriber with a lag limit also pauses during convergence. In stream-filter seed 1962 at
+  ea6541f it did so for 6.8 of the 10 s, with a backlog bound of 16 KB, so correct refusals exceeded the timeout.
 
 ## Planted bugs
 
 Each is a patch in `experiments/planted-bugs`, so production code has no switch for it.
 
-| Bug | Invariant | Seeds that report it |
+| Bug | Invariant | Runs that report it, of 310 |
 | --- | --- | --- |
-| Acknowledge before the second sync | P1 | 219 of 220 |
-| Confirm a copy without its checksum | P1 | 10 of 40 |
-| Release payload when one node has the results | P1 | 31 of 220 |
-| Skip the directory sync of a new segment | P1 | 12 of 220 |
-| Never repair payload | P1 | 13 of 220 |
-| Release results for the fastest subscriber | P2 | 9 of 220 |
-| Accept a gap in a producer's sequence | P3 | 5 of 220 |
-| Score with a stale version | P4 | 36 of 40 |
-| Wait for reply k+1 | P5 | 5 of 220 |
-| Drop partial gradients | P6 | 10 of 40 |
-| Standardize twice | P6 | 13 of 40 |
-| Hand off a stale model | P6 | 13 of 40 |
-| Drop the exceptions of a parity piece | P6 | 24 of 40 |
-| Pack a column without its signs | P6 | 25 of 40 |
-| Ignore the backlog bound at the commit | P7 | 32 of 220 |
-| Take over from a failed sink after 2 s | P8 | 12 of 220 |
+| Acknowledge before the second sync | P1 | 308 |
+| Confirm a copy without its checksum | P1 | 13 |
+| Release payload when one node has the results | P1 | 49 |
+| Skip the directory sync of a new segment | P1 | 22 |
+| Never repair payload | P1 | 20 |
+| Release results for the fastest subscriber | P2 | 12 |
+| Accept a gap in a producer's sequence | P3 | 7 |
+| Score with a stale version | P4 | 277 |
+| Drop the models around a change | P4 | 35 |
+| Wait for reply k+1 | P5 | 13 |
+| Drop partial gradients | P6 | 78 |
+| Standardize twice | P6 | 95 |
+| Hand off a stale model | P6 | 90 |
+| Drop the exceptions of a parity piece | P6 | 190 |
+| Pack a column without its signs | P6 | 126 |
+| Dispatch across a job update | P6 | 2 |
+| Keep a stale scaling on a processor | P6 | 33 |
+| Ignore the backlog bound at the commit | P7 | 34 |
+| Take over from a failed sink after 2 s | P8 | 9 |
 
-The 40 seeds are 0 to 19 of the general and the storage faults.
+The 310 runs are the default seeds of the five scenarios of `SimulationTest`, at 0cc1397.
 At first no seed reported the unverified copy
 under P1, because the checker counted a record by its key. It now verifies every stored payload.
