@@ -4,7 +4,8 @@ The checker was a model that did not write the code. It listed the promises, rea
 ways to break them, and checked clients' histories with a program of its own. The first check ran at
 low rates on separate machines; the [second](#second-check-at-full-load), the
 [third](#third-check-with-processors-at-a-lower-priority) and the
-[fourth](#fourth-check-at-the-default-priority) ran at full load on one.
+[fourth](#fourth-check-at-the-default-priority) ran at full load on one. The
+[fifth](#fifth-check-after-020) covers the changes after 0.2.0.
 
 **Result of the first check.** Seven runs on separate machines acknowledged 205 million events. None was lost, repeated,
 reordered or scored wrongly. Five defects of the product and one of the fault suite were found and
@@ -303,3 +304,46 @@ Not checked: what the third check left out. The reverted launcher code was run b
 
 `SubscriberTest` then got `asksTheOtherSinkAfterARejection`, which uses no silence timeout. A fifth model
 confirmed that it detects both planted clients, and passes with either sink blocked for 1 s.
+
+## Fifth check, after 0.2.0
+
+Another model that did not write the code checked commits 48e0b9e to 0cc1397. The machine had a load
+average of 30 to 280 on 32 cores, so it judged safety and recovery, and **not the time limits of P5 and P8**.
+
+**Result.** None of 16.2 million results, under 144 faults and 1,787 changes of the job or model, was lost,
+repeated, reordered or scored wrongly. Commit 0cc1397 had 6.6 million of them and 61 faults, under all four
+plans. Two defects were found by fuzzing and reading the job formats, and fixed.
+
+Five Java producers sent 1 to 1,800 events per call, with text and integer ids, sample weights, served
+predictions, NaN payloads, subnormals and values up to 4e307. They reopened their ids without a flush, and one
+kept the first job's columns. About twice a second, a client updated the job (order, presence and scaling of
+16 features), exported, rolled back or froze the model. Nodes were killed, paused, or restarted with an empty or
+old disk: singly, several together and all at once. The codes were 1+1, 2+1, 2+2, 3+2 and 4+2.
+
+| Promise | Check | Outcome |
+| --- | --- | --- |
+| P1, P2 | Each event has one result. A lagging subscriber reads them again. From the fourth of 11 runs on, two filtered subscribers get exactly their matches, and a repeatedly killed `consume` the same count | Held |
+| P3 | Producer order, and a later micro-batch than every earlier acknowledgement | Held |
+| P4, P6 | SGD and the job conversion, written from the manual, give the version, and the margin within 1e-11 times (1 + the row's largest value). `replay` gives the bits of up to 1.5 million results per run | Held |
+| P6 | 206,640 random micro-batches and extreme jobs, from packing to decoding under codes up to 16+4, against the uncoded margins and, for the first row, `BigDecimal` | Held; every model stayed finite |
+| P7 | A run with a backlog of 24 MiB; `chaos` under `handoff` with 13 kinds of fault, a flood among them, and 7.2 million results | No violation |
+| P8 | Acknowledgements and output resume while the node is down | They always did |
+| Upgrade | 0.2.0 is killed with retained results, unscored input and an import. Each plan continues from that disk. Its commands and Python client then use the new nodes, and both releases' `replay` verify the file | Same bits |
+
+| Symptom | Cause | Fix and test |
+| --- | --- | --- |
+| A committed `job update` stopped every source and sink | Two names that differ only in an unpaired surrogate are equal as UTF-8, so the stored job was invalid | The update is refused. `JobUpdateTest` |
+| A name with U+0085 changed when a job was formatted as YAML | SnakeYAML wrote it unescaped, and read it as a line break | It is double-quoted. `JobFileTest.formatsNamesWithControlCharactersAndLineBreaks` |
+
+Observed and not changed:
+
+- Three single controller faults delayed progress by 1.4 to 3.5 s: one at a load average near 280, two with the
+  backlog of 24 MiB and a stopped subscriber. The cause was not isolated. With the default backlog, 19 further
+  pauses of a controller took at most 0.4 s, of which the probe itself takes 0.2 s.
+- At a load average near 270, a cluster with `plan=coded` stayed 220,000 events behind for 60 s. It caught up
+  when the input stopped.
+- The launcher sizes a processor's heap from the first job. An update from 2 to 1,048 features, with values of
+  every magnitude, still fitted under 2+1 and 8+1.
+- The commands of 0.2.0 refuse a `cluster.yaml` with `plan: handoff`. They work with a copy that lacks it.
+
+Not checked: power loss, partitions, TLS, Kafka, lag limits, the new Python client, and full load.
