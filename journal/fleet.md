@@ -305,3 +305,70 @@ slower at the median, had four times the steal on its sink. Whether the policy m
 
 Five earlier runs of this comparison are void: a mistimed schedule restarted both sinks during each. Output
 stopped for 6.4 to 8.6 s, and all 71 million results were right.
+
+## Third campaign
+
+Packed rows and the `handoff` plan, on VMs of the same kinds, with their default congestion control
+(BBR). **1.5 million `freight` events/s pass through 2 sources and 400 machines, at a median of 65 to
+77 ms, but no five-minute run kept its p99.9 within 200 ms.** No result was wrong.
+
+### Selection
+
+The generator, the sources and the sinks were selected. One connection carried 160 to 270 MB/s from some
+VMs and 16 to 120 from others. With the 400 running, plain sockets from five peers delivered 211 MB/s into
+a source and 162 into another VM. So the sources' 105 to 116 MB/s are about half of that limit, while each
+also sends 175.
+
+| Unselected or poorly selected | Effect at 1.5 million offered |
+| --- | --- |
+| Generator to source: 41 and 45 MB/s with plain sockets, where 62 are needed | 0.7 to 1.2 million delivered |
+| A source with 2.0 cores of steal | 1.43 million delivered, p99.9 1.2 s |
+
+### Against the baseline, 40 processors
+
+Three alternating rounds of 10 s with 2 sources; the packed runs killed 8 processors. The standby sink
+had up to 2.9 cores of steal.
+
+| Build | Offered | Label share | Delivered, thousands | p99.9 ms | Bytes between nodes |
+| --- | --- | --- | --- | --- | --- |
+| e0dfd5c, before packing | 400,000 | 0.02 | 398, 359, 394 | 614, 1,638, 368 | 943 to 980 |
+| e0dfd5c | 400,000 | 1.0 | fell 9 s behind, 348, 355 | none, 3,355, 1,590 | 1,337 |
+| 3fb8902 | 1,500,000 | 0.02 | 1,410, 1,403, 1,491 | 1,948, 848, 515 | 281 to 289 |
+| 3fb8902 | 1,500,000 | 1.0 | 1,436, 1,491, 1,492 | 638, 280, 259 | 279 |
+
+Other runs of the packed path at label share 1.0 gave 108 and 165 ms. CUBIC was no better than BBR (257 against 165 ms).
+
+### 400 processors on 400 VMs
+
+Commit 0d6ad19. The five-minute runs killed 80 processors in their first 15 s.
+
+| Data | Sources, producers | Label share | Seconds | Offered | Delivered | p50 ms | p99.9 ms | Note |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `freight` | 2, 2 | 0.02 | 12 | 1.5 M | 1.49 M | 63 | 110 | |
+| `freight` | 2, 2 | 1.0 | 12 | 1.5 M | 1.49 M | 66 | 119 | |
+| `freight` | 2, 2 | 0.02 | 310 | 1.5 M | 1.5 M | | not saved | worst 667 ms; 11 of 154 intervals of 2 s passed 200 ms |
+| `freight` | 2, 2 | 1.0 | 310 | 1.5 M | 1.47 M | 67 | 15,606 | the subscriber fell behind after 246 s |
+| `freight` | 2, 6 | 0.02 | 312 | 1.5 M | 1.49 M | 65 | 2,648 | acknowledgements 2,605; steal 0.8 on both sinks |
+| `freight` | 2, 6 | 1.0 | 312 | 1.5 M | 1.50 M | 77 | 826 | acknowledgements 783 |
+| `freight`, TLS | 2, 6 | 0.02 | 20 | 1.5 M | 1.49 M | 71 | 136 | |
+| `freight` | 2, 6 | 0.02 | 20 | 1.5 M | 1.36 M | 280 | 5,906 | a source killed; gap 306 ms |
+| `freight` | 6, 6 | 0.02 | 12 | 2.25 M | 2.20 M | 126 | 1,747 | one source had 3.7 cores of steal |
+| `freight` | 6, 6 | 0.02 | 12 | 3 M | 2.63 M | 1,158 | 3,213 | the same; acknowledgements 2,443 |
+| `freight` | 6, 6 | 1.0 | 12 | 3 M | 1.81 M | 7,807 | 9,282 | waited after the acknowledgement; steal about 1 on five sources |
+| `freight` | 8, 8 | 1.0 | 10 | 3 M | 1.49 M | 10,248 | 11,715 | sinks that send 75 MB/s per connection; both drove |
+| `gaussian` | 8, 8 | 0.02 | 12 | 1.5 M | 0.79 M | 7,434 | refusals | waited before the acknowledgement |
+| `gaussian` | 8, 8 | 1.0 | 12 | 1.5 M | 0.97 M | 2,796 | 7,594 | the same; 747 bytes between nodes |
+
+- **The 15 s were the product's.** The driving sink stayed at a mean of 25 ms, the standby fell behind,
+  and the subscriber's rule for a lagging sink also left a sink that was catching up. It now stays
+  (`SinkLagDetector`). The two later runs had that change, and their tails were in the acknowledgements.
+- **The remaining tail is before the acknowledgement.** At one source, 1.2% of the requests took over
+  200 ms from admission to commit, and the two syncs of a record up to 720 ms. That source had retransmitted
+  13,818 TCP segments and the generator 27,881, and the minimum retransmission timeout is 200 ms. Records
+  finish in order and a copy is repeated only after 400 ms, so one stalled connection would hold every
+  acknowledgement. That cause fits, but is not proven. To try next: repeat a copy as soon as later ones are
+  confirmed.
+- **A saturated link between the sinks still makes both drive.** In the 8-source runs they dispatched 249,000
+  and 213,000 micro-batches. Heartbeats that are over 250 ms late count as absent.
+- **The `gaussian` runs do not show the cluster's limit.** One generator had to send 450 MB/s, and five
+  of the eight sources were slow senders.
