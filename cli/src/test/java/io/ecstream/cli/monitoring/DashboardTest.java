@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
@@ -196,7 +197,16 @@ class DashboardTest {
         "processor-0 on 127.0.0.1 is unresponsive",
         "processor-1 on 127.0.0.1 is down");
     browser.waitForText(".group[data-state=down]", "1/3 up");
-    produceEvents(1, DashboardTest::createEvent);
+    // Until the paused processor is suspected, hedges can get k replies from the remaining one.
+    AtomicInteger producedCount = new AtomicInteger();
+    waitUntilAsserted(
+        () -> {
+          producedCount.incrementAndGet();
+          produceEvents(1, DashboardTest::createEvent);
+          assertThat(scrapeNode("sink-1").get("ecstream_sink_pending_events"))
+              .isGreaterThanOrEqualTo(3);
+        });
+
     browser.waitForText("#latency .series-2 b", "≥");
     cluster.resumeNodes(List.of("processor-0"));
 
@@ -217,7 +227,8 @@ class DashboardTest {
     browser.waitForText("#connection", "does not answer");
     cluster.startStoppedNodes(_ -> {});
     browser.waitForText("#tolerance[data-severity=ok]", "All nodes are up");
-    assertThat(scrapeNode("sink-1").get("ecstream_sink_results_total")).isLessThanOrEqualTo(1);
+    assertThat(scrapeNode("sink-1").get("ecstream_sink_results_total"))
+        .isLessThanOrEqualTo(producedCount.doubleValue());
   }
 
   /** Every fourth label is 1, and x predicts it. */
