@@ -73,3 +73,18 @@ runs ended; interpreted code and cold caches are the suspects, and neither is co
 
 Not tried: one wake-up per run, by sending models with the pieces; fewer active groups, by charging a
 group for packed bytes; a slower rotation of groups; a warm-up of the processors' socket path.
+
+## On a machine without steal
+
+400 processors, no fault, single runs of 8 s at rising rates on one cluster. A cell has the p99.9 in ms
+and the nodes' CPU seconds per million events.
+
+| Build, data | 1.5 million/s | 3 million/s | 4.5 million/s |
+| --- | --- | --- | --- |
+| e0dfd5c, `gaussian` | 49; 9.7 | 117; 6.3 | |
+| Packed, `gaussian` | 66; 8.7 | 177; 7.3 | |
+| Packed, `freight` | 55; 7.0 | 66; 5.6 | 1,064; 5.1 |
+| The same, with a group charged 20 ns per byte instead of 62, and groups that advance every 2 s | 54; 7.0 | 65; 5.3 | 128; 4.8 |
+
+The last row is one run of two changes together, and is not adopted yet. Most of the added cost of `gaussian`
+rows is in the processors: 2.9 against 2.0 CPU seconds.
