@@ -32,6 +32,11 @@ From one 32-core machine with a load average above 140.
 
 ## Failures
 
+- The prediction alert depended on timing. A sink dropped the results beyond its sampling budget, and
+  those that another connection's shipment had overtaken. The end of a burst, where the predictions
+  have moved most, could thus be missing: the complete series of `DashboardTest` has a shift of 0.58,
+  and 0.35 without its last 5,000 results. Results now wait for the budget in a queue that is sorted by
+  offset and drops its oldest entries. Batch boundaries, the first suspect, change the shift by 0.003.
 - The third series of a chart had no colour, so its line was invisible. Tests that counted elements
   passed, and a screenshot showed it.
 - The conda-forge build of Prometheus that was tried has no `promtool`; CI uses Debian's.

@@ -13,22 +13,21 @@ import java.util.Arrays;
 /**
  * Statistics of the latest sampled results. A label is compared with its served prediction, or, if
  * it has none, with the prediction that the model made just before it trained on the label.
+ *
+ * <p>Results wait for the sampling budget in a {@link SamplingQueue}. Unless it overflows, the
+ * figures do not depend on the time or order of their arrival.
  */
 final class ModelQuality {
   private static final int MAX_ROWS_PER_SECOND = 100_000;
-  private static final int MAX_BURST_ROW_COUNT = 30_000;
-  private static final int MAX_ROWS_PER_BATCH = 1024;
-
-  /** The fixed cost of sampling a micro-batch, in rows. */
-  private static final int MIN_CHARGED_ROW_COUNT = 100;
+  private static final int MAX_BURST_ROW_COUNT = 10_000;
 
   private final Loss loss;
   private final SamplingBudget budget;
+  private final SamplingQueue queue = new SamplingQueue();
   private final SampleWindow predictions = new SampleWindow();
   private final SampleWindow labels = new SampleWindow();
   private final SampleWindow errors = new SampleWindow();
   private final SampleWindow servedIndicators = new SampleWindow();
-  private long nextBatch;
   private long decayNanos;
 
   ModelQuality(Loss loss, long nowNanos) {
@@ -37,16 +36,23 @@ final class ModelQuality {
     decayNanos = nowNanos;
   }
 
-  /** Ignores a micro-batch that precedes a sampled one, as when a gap is repaired. */
-  void sampleResults(ResultBatch batch, long nowNanos) {
-    int rowCount = batch.getPredictions().size() / Double.BYTES;
-    if (rowCount == 0 || batch.getBatch() < nextBatch || !budget.hasBalance(nowNanos)) {
-      return;
-    }
-    nextBatch = batch.getBatch() + 1;
-    int[] rows = SamplingBudget.selectRows(rowCount, MAX_ROWS_PER_BATCH, batch.getBatch());
-    budget.chargeCost(Math.max(MIN_CHARGED_ROW_COUNT, rows.length));
+  void addResults(ResultBatch batch, long nowNanos) {
+    queue.addResults(batch, nowNanos);
+  }
 
+  void poll(long nowNanos) {
+    while (budget.hasBalance(nowNanos)) {
+      SamplingQueue.Slice slice = queue.pollSlice(nowNanos);
+      if (slice == null) {
+        return;
+      }
+      sampleRows(slice.batch(), slice.listRows());
+    }
+  }
+
+  private void sampleRows(ResultBatch batch, int[] rows) {
+    budget.chargeCost(rows.length);
+    int rowCount = SamplingQueue.countRows(batch);
     boolean isPacked = batch.hasPackedEvents();
     PackedEvents packed = batch.getPackedEvents();
     EventColumns plain = batch.getEvents();

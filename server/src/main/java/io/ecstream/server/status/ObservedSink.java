@@ -62,7 +62,7 @@ public final class ObservedSink implements Role {
     history = new SampleHistory(ScoringMetrics.register(registry), resultCounter);
     status = createStatus(List.of(), startNanos);
     new StatusGauges(registry, this::getStatus).registerGauges(config.job().loss());
-    sink.setResultListener(quality::sampleResults);
+    sink.setResultListener(quality::addResults);
   }
 
   /** Returns the latest status. Thread-safe. */
@@ -93,6 +93,7 @@ public final class ObservedSink implements Role {
     long delayNanos = sink.poll();
     lastPollNanos = nowNanos;
     recordProgress(nowNanos);
+    quality.poll(nowNanos);
     liveness.poll(nowNanos);
     if (statusInterval.tryRestart(nowNanos)) {
       publishStatus(nowNanos);

@@ -8,6 +8,7 @@ import io.ecstream.core.model.Loss;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ModelQualityTest {
@@ -18,8 +19,10 @@ class ModelQualityTest {
     ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0);
     assertThat(quality.computeQuality(0).modelLoss()).isNaN();
 
-    quality.sampleResults(
-        createBatch(0, encodeColumn(1, Double.NaN, 0, 0), encodeColumn(0.5, 0.9, 0.2, 0.1)), 0);
+    sampleResults(
+        quality,
+        createBatch(0, encodeColumn(1, Double.NaN, 0, 0), encodeColumn(0.5, 0.9, 0.2, 0.1)),
+        0);
 
     ClusterStatus.Quality losses = quality.computeQuality(0);
     assertThat(losses.modelLoss()).isCloseTo(-Math.log(0.5 * 0.8 * 0.9) / 3, within(1e-12));
@@ -29,7 +32,7 @@ class ModelQualityTest {
   @Test
   void keepsLogLossFiniteForCertainButWrongPredictions() {
     ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0);
-    quality.sampleResults(createBatch(0, encodeColumn(1), encodeColumn(0)), 0);
+    sampleResults(quality, createBatch(0, encodeColumn(1), encodeColumn(0)), 0);
 
     assertThat(quality.computeQuality(0).modelLoss()).isFinite().isGreaterThan(30);
     assertThat(quality.computeQuality(0).baselineLoss()).isCloseTo(0, within(0.0));
@@ -38,10 +41,11 @@ class ModelQualityTest {
   @Test
   void computesRmseOverTheLatestWindow() {
     ModelQuality quality = new ModelQuality(Loss.SQUARED, 0);
-    quality.sampleResults(createBatch(0, encodeColumn(1e6), encodeColumn(0)), 0);
+    sampleResults(quality, createBatch(0, encodeColumn(1e6), encodeColumn(0)), 0);
     for (int batch = 1; batch <= SampleWindow.CAPACITY / 2; batch++) {
-      quality.sampleResults(
-          createBatch(batch, encodeColumn(10, 20), encodeColumn(13, 17)),
+      sampleResults(
+          quality,
+          createBatch(2L * batch - 1, encodeColumn(10, 20), encodeColumn(13, 17)),
           batch * 10L * MILLISECOND_NANOS);
     }
 
@@ -55,7 +59,7 @@ class ModelQualityTest {
     ResultBatch.Builder batch =
         createBatch(0, encodeColumn(1, 1), encodeColumn(0.9, 0.8)).toBuilder();
     batch.getEventsBuilder().setServedPredictions(encodeColumn(0.1, Double.NaN));
-    quality.sampleResults(batch.build(), 0);
+    sampleResults(quality, batch.build(), 0);
 
     assertThat(quality.computeQuality(0).modelLoss())
         .isCloseTo(-Math.log(0.1 * 0.8) / 2, within(1e-12));
@@ -77,29 +81,49 @@ class ModelQualityTest {
   }
 
   @Test
-  void skipsResultsBeyondTheSamplingBudget() {
-    ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0);
-    ByteString zeros = encodeColumn(new double[1000]);
-    for (int batch = 0; batch < 100; batch++) {
-      quality.sampleResults(createBatch(batch, zeros, zeros), 0);
+  void samplesTheLatestResultsOfABurstThatExceedsTheQueueWithinTheBudget() {
+    ModelQuality quality = new ModelQuality(Loss.SQUARED, 0);
+    for (int offset = 0; offset < 3 * SamplingQueue.MAX_ROW_COUNT; offset += 1000) {
+      ByteString offsets =
+          encodeColumn(IntStream.range(offset, offset + 1000).asDoubleStream().toArray());
+      quality.addResults(createBatch(offset, offsets, offsets), 0);
     }
-    ResultBatch positiveBatch = createBatch(100, encodeColumn(1), encodeColumn(1));
 
-    quality.sampleResults(positiveBatch, 0);
-    assertThat(quality.computeQuality(0).meanLabel()).isZero();
-    quality.sampleResults(positiveBatch, MILLISECOND_NANOS);
-    assertThat(quality.computeQuality(MILLISECOND_NANOS).meanLabel()).isPositive();
+    quality.poll(0);
+    assertThat(quality.computeQuality(0).meanLabel()).isEqualTo(204_999.5);
+    for (int timeMs = 100; timeMs <= 1000; timeMs += 100) {
+      quality.poll(timeMs * MILLISECOND_NANOS);
+    }
+    assertThat(quality.computeQuality(0).meanLabel()).isEqualTo(294_999.5);
   }
 
-  private static ResultBatch createBatch(long batch, ByteString labels, ByteString predictions) {
+  @Test
+  void samplesADuplicateOnceAndSkipsAGapAfterItsTimeout() {
+    ModelQuality quality = new ModelQuality(Loss.SQUARED, 0);
+    for (int offset : new int[] {1, 1, 0, 1, 8}) {
+      sampleResults(quality, createBatch(offset, encodeColumn(offset), encodeColumn(0)), 0);
+    }
+    assertThat(quality.computeQuality(0).meanLabel()).isEqualTo(0.5);
+
+    quality.poll(SamplingQueue.GAP_TIMEOUT_NANOS);
+    assertThat(quality.computeQuality(0).meanLabel()).isEqualTo(3);
+  }
+
+  private static void sampleResults(ModelQuality quality, ResultBatch batch, long nowNanos) {
+    quality.addResults(batch, nowNanos);
+    quality.poll(nowNanos);
+  }
+
+  private static ResultBatch createBatch(
+      long firstOffset, ByteString labels, ByteString predictions) {
     return ResultBatch.newBuilder()
-        .setBatch(batch)
+        .setFirstOffset(firstOffset)
         .setEvents(EventColumns.newBuilder().setLabels(labels))
         .setPredictions(predictions)
         .build();
   }
 
-  private static ByteString encodeColumn(double... values) {
+  static ByteString encodeColumn(double... values) {
     return ByteString.copyFrom(LittleEndian.encodeDoubles(values));
   }
 }

@@ -1,0 +1,80 @@
+package io.ecstream.server.status;
+
+import io.ecstream.protocol.v1.ResultBatch;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results that wait for sampling. They arrive in any order and possibly twice, and each row
+ * leaves at most once, in the order of the offsets. A full queue drops its oldest micro-batches.
+ */
+final class SamplingQueue {
+  static final int MAX_ROW_COUNT = 100_000;
+  private static final int MAX_BYTES = 8 << 20;
+  private static final int MAX_SLICE_ROW_COUNT = 1024;
+
+  /** The time for which a micro-batch waits for missing ones that precede it. */
+  static final long GAP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final TreeMap<Long, Entry> entriesByOffset = new TreeMap<>();
+  private long nextOffset;
+  private long queuedRowCount;
+  private long queuedBytes;
+
+  /** The rows of {@code batch} from {@code firstRow} to before {@code endRow}. */
+  record Slice(ResultBatch batch, int firstRow, int endRow) {
+    int[] listRows() {
+      return IntStream.range(firstRow, endRow).toArray();
+    }
+  }
+
+  private record Entry(ResultBatch batch, long arrivalNanos) {}
+
+  static int countRows(ResultBatch batch) {
+    return batch.getPredictions().size() / Double.BYTES;
+  }
+
+  void addResults(ResultBatch batch, long nowNanos) {
+    if (countRows(batch) == 0
+        || batch.getFirstOffset() < nextOffset
+        || entriesByOffset.putIfAbsent(batch.getFirstOffset(), new Entry(batch, nowNanos))
+            != null) {
+      return;
+    }
+    queuedRowCount += countRows(batch);
+    queuedBytes += batch.getSerializedSize();
+    while (entriesByOffset.size() > 1
+        && (queuedRowCount > MAX_ROW_COUNT || queuedBytes > MAX_BYTES)) {
+      removeFirstBatch();
+    }
+  }
+
+  /** Removes and returns the next rows, or returns null while they have not arrived. */
+  @Nullable Slice pollSlice(long nowNanos) {
+    if (entriesByOffset.isEmpty()) {
+      return null;
+    }
+    Entry first = entriesByOffset.firstEntry().getValue();
+    long firstOffset = first.batch().getFirstOffset();
+    if (firstOffset > nextOffset && nowNanos - first.arrivalNanos() < GAP_TIMEOUT_NANOS) {
+      return null;
+    }
+    int rowCount = countRows(first.batch());
+    int firstRow = (int) Math.max(0, nextOffset - firstOffset);
+    int endRow = Math.min(rowCount, firstRow + MAX_SLICE_ROW_COUNT);
+    nextOffset = firstOffset + endRow;
+    if (endRow == rowCount) {
+      removeFirstBatch();
+    }
+    return new Slice(first.batch(), firstRow, endRow);
+  }
+
+  private void removeFirstBatch() {
+    ResultBatch batch = entriesByOffset.pollFirstEntry().getValue().batch();
+    queuedRowCount -= countRows(batch);
+    queuedBytes -= batch.getSerializedSize();
+    nextOffset = batch.getFirstOffset() + countRows(batch);
+  }
+}
