@@ -29,8 +29,9 @@ final class MicroBatcher {
     this.output = output;
   }
 
+  /** A request can exceed {@code eventLimit} after a job update that removed features. */
   void addRequest(PendingRequest request, ByteString payload) {
-    if (eventCount + request.range().getEventCount() > eventLimit) {
+    if (!requests.isEmpty() && eventCount + request.range().getEventCount() > eventLimit) {
       sealBatch();
     }
     requests.add(request);
@@ -38,7 +39,7 @@ final class MicroBatcher {
     eventCount += request.range().getEventCount();
     payloadBytes += Math.max(payload.size(), request.range().getResultBytes());
     rangeBytes += request.range().getSerializedSize();
-    if (eventCount == eventLimit
+    if (eventCount >= eventLimit
         || payloadBytes >= MAX_PAYLOAD_BYTES
         || rangeBytes >= MAX_RANGE_BYTES) {
       sealBatch();

@@ -72,6 +72,14 @@ class RequestSizeTest {
     assertThat(batches).allMatch(requests -> requests.size() * 4096 < 2 << 20);
   }
 
+  /** A job update that removes features can raise max_request_events above the first job's. */
+  @Test
+  void aRequestAboveTheEventLimitIsAMicroBatchByItself() {
+    addRequests(3, Job.MAX_BATCH_EVENTS + 1, 0, 0);
+
+    assertThat(batches).extracting(List::size).containsExactly(1, 1, 1);
+  }
+
   private void addRequests(int requestCount, int eventCount, int cursorBytes, int nameBytes) {
     ProducerRange range =
         ProducerRange.newBuilder()
