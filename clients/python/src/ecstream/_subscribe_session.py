@@ -51,6 +51,7 @@ class SubscribeSession:
             self._check_lag(responses[-1].end_offset)
             return parts
         if heartbeat is not None and heartbeat.is_healthy:
+            self.request.filter_hash = heartbeat.filtered.filter_hash
             self._accept_offset(heartbeat.next_offset)
         self._check_call(is_unhealthy=heartbeat is not None and not heartbeat.is_healthy)
         self._check_lag(end_offset=0)
@@ -67,9 +68,9 @@ class SubscribeSession:
             self.request.first_offset = offset
 
     def _accept_response(self, response: SubscribeResponse) -> list[ResultPart]:
+        self.request.filter_hash = response.filtered.filter_hash
         if response.HasField("filtered"):
             self._advance_offset(response.filtered.start_offset, response.next_offset)
-            self.request.filter_hash = response.filtered.filter_hash
             return [response.filtered] if response.filtered.HasField("rows") else []
         for batch in response.batches:
             self._advance_offset(batch.first_offset, batch.first_offset + count_results(batch))

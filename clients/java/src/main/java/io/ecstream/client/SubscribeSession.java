@@ -206,11 +206,10 @@ final class SubscribeSession {
       request.setFirstOffset(getStartOffset(response));
     }
     firstOffset.complete(request.getFirstOffset());
+    request.setFilterHash(response.getFiltered().getFilterHash());
     if (response.hasFiltered() && verifyOffset(response.getFiltered().getStartOffset())) {
       isFiltered = true;
-      request
-          .setFirstOffset(response.getNextOffset())
-          .setFilterHash(response.getFiltered().getFilterHash());
+      request.setFirstOffset(response.getNextOffset());
       queue.addFilteredRuns(
           FilteredResultsDecoder.decodeRuns(response.getFiltered()), response.getNextOffset());
     }

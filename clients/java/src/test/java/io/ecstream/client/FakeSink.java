@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 final class FakeSink extends FakeNode {
   static final int BATCH_EVENTS = 100;
 
+  final List<SubscribeRequest> subscribeRequests = new CopyOnWriteArrayList<>();
   final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
   final List<Long> importTokens = new CopyOnWriteArrayList<>();
   final AtomicLong sentEventCount = new AtomicLong();
@@ -91,6 +92,7 @@ final class FakeSink extends FakeNode {
     @Override
     public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> responses) {
       subscribeGate.join();
+      subscribeRequests.add(request);
       AtomicLong offset =
           new AtomicLong(request.hasFirstOffset() ? request.getFirstOffset() : position);
       if (!request.getSubscription().equals("default")) {

@@ -66,6 +66,18 @@ class SubscriberTest {
   }
 
   @Test
+  void statesAfterAFailoverThatItsSubscriptionHadNoFilter() throws Exception {
+    second.kill();
+    try (Subscriber subscriber = Subscriber.open(config, "default", 0)) {
+      readUntil(subscriber, 100);
+      first.kill();
+      second.start();
+      readUntil(subscriber, 200);
+    }
+    assertThat(second.subscribeRequests).isNotEmpty().allMatch(SubscribeRequest::hasFilterHash);
+  }
+
+  @Test
   void aSlowReaderHoldsBackTheSink() throws Exception {
     sinks.forEach(sink -> sink.stream = "s".repeat(1_000));
     setEndOffset(60_000);

@@ -166,12 +166,12 @@ public final class SinkRequests {
       return status;
     }
     long filterHash = getSubscription(request).getFilterHash();
-    if (filterHash != 0 && !request.getAcceptsFilteredResults()) {
+    if (filterHash != 0 && !(request.getAcceptsFilteredResults() && request.getAcceptsTextIds())) {
       return Status.UNIMPLEMENTED.withDescription(
-          "subscription '%s' has a stream filter, and this subscriber did not set accepts_filtered_results; upgrade its client"
+          "subscription '%s' has a stream filter, and this subscriber did not set both accepts_filtered_results and accepts_text_ids; upgrade its client"
               .formatted(request.getSubscription()));
     }
-    if (request.getFilterHash() != 0 && request.getFilterHash() != filterHash) {
+    if (request.hasFilterHash() && request.getFilterHash() != filterHash) {
       return SubscriptionTable.createReplacedStatus(request.getSubscription());
     }
     if (Long.compareUnsigned(request.getFirstOffset(), state.getOrder().getNextOffset()) > 0) {

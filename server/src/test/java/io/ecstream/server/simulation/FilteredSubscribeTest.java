@@ -13,6 +13,8 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Subscribe calls that a sink rejects for a subscription with a filter. */
 final class FilteredSubscribeTest {
@@ -27,10 +29,20 @@ final class FilteredSubscribeTest {
   }
 
   @Test
-  void rejectsACallThatContinuesAnotherFilter() {
+  void rejectsAClientThatWouldReadATextIdAsZero() {
+    assertThat(subscribe(SubscribeRequest.newBuilder().setAcceptsFilteredResults(true)))
+        .containsExactly(Status.Code.UNIMPLEMENTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2})
+  void rejectsACallThatContinuesAnotherFilterOrNone(long filterHash) {
     assertThat(
             subscribe(
-                SubscribeRequest.newBuilder().setAcceptsFilteredResults(true).setFilterHash(2)))
+                SubscribeRequest.newBuilder()
+                    .setAcceptsFilteredResults(true)
+                    .setAcceptsTextIds(true)
+                    .setFilterHash(filterHash)))
         .containsExactly(Status.Code.NOT_FOUND);
   }
 

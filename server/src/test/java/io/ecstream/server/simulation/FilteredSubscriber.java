@@ -63,7 +63,11 @@ final class FilteredSubscriber {
             .setMaxLag(maxLag)
             .setStartAtEnd(maxLag > 0)
             .build();
-    request = SubscribeRequest.newBuilder().setSubscription(name).setAcceptsFilteredResults(true);
+    request =
+        SubscribeRequest.newBuilder()
+            .setSubscription(name)
+            .setAcceptsFilteredResults(true)
+            .setAcceptsTextIds(true);
     sink = cluster.pickNode(NodeRole.SINK);
     runTick();
   }
