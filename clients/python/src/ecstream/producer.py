@@ -4,11 +4,12 @@ import math
 import random
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import Literal, Self
+from typing import Self
 
 import pandas as pd
 
 from ecstream._bundles import MessageParts
+from ecstream._jobs import JobEpoch, convert_frame, fetch_jobs, list_feature_names
 from ecstream._nodes import Nodes, create_token
 from ecstream._produce_session import PendingRequest, ProduceSession
 from ecstream._request_encoder import RequestEncoder
@@ -24,25 +25,19 @@ class Producer:
     """Sends events exactly once and in order. Not thread-safe.
 
     Creating it opens `producer_id`, which fences every earlier instance of that id. To resume their
-    input, continue from `committed_sequence` or `cursor`. Events have the features of the job
-    `job_epoch`: by default the first one, and with "latest" the one that is current on opening.
+    input, continue from `committed_sequence` or `cursor`.
+
+    `job_epoch` names the job whose features the events have; "latest" is the current one. By
+    default, `Events` have those of the first job, and a frame has those of the newest job whose
+    features are all among its columns. The jobs are read on opening.
     """
 
-    def __init__(
-        self, config: ClientConfig, producer_id: str, job_epoch: int | Literal["latest"] = 0
-    ) -> None:
-        job_request = (
-            messages.GetJobRequest(is_latest=True)
-            if job_epoch == "latest"
-            else messages.GetJobRequest(job_epoch=job_epoch)
-        )
+    def __init__(self, config: ClientConfig, producer_id: str, job_epoch: JobEpoch = None) -> None:
         self._nodes = Nodes("source", config.source_addresses, config)
         self._producer_id = producer_id
         self._is_closed = False
         try:
-            self._job = self._nodes.call_method(
-                "Ingest/GetJob", job_request, messages.JobDescription
-            )
+            self._jobs = fetch_jobs(self._nodes, job_epoch)
             opening = self._open_epoch()
         except BaseException:
             self._nodes.close()
@@ -54,7 +49,7 @@ class Producer:
     @property
     def feature_names(self) -> list[str]:
         """The job's features, in the order that the columns of an array must have."""
-        return [feature.name for feature in self._job.features]
+        return list_feature_names(self._jobs[0])
 
     @property
     def committed_sequence(self) -> int:
@@ -100,16 +95,17 @@ class Producer:
         """
         if self._is_closed:
             raise ClientError(f"producer {self._producer_id!r} is closed; open it again")
+        job = self._jobs[0]
         if isinstance(events, pd.DataFrame):
-            events = self._convert_frame(events)
+            events, job = convert_frame(events, self._jobs)
         elif not isinstance(events, Events):
             raise TypeError(
                 f"events must be an ecstream.Events or a pandas.DataFrame, found "
                 f"{type(events).__name__}. Pass pandas.DataFrame(events) for a dict of columns "
                 "or a list of dicts, and pandas.DataFrame([event]) for the dict of one event"
             )
-        events.validate_values(self._job)
-        requests = list(self._create_requests(events, cursor))
+        events.validate_values(job)
+        requests = list(self._create_requests(events, job, cursor))
         try:
             self._session.commit_requests(requests, timeout_seconds)
         except BaseException:
@@ -129,16 +125,6 @@ class Producer:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def _convert_frame(self, frame: pd.DataFrame) -> Events:
-        job = self._job
-        job_names = {
-            "stream": job.stream_column,
-            "event_id": job.id_column,
-            "label": job.label_column,
-        }
-        names = [name if name and name in frame else default for default, name in job_names.items()]
-        return Events.convert_frame(frame, self.feature_names, *names)
-
     def _open_epoch(self) -> messages.OpenProducerResponse:
         request = messages.OpenProducerRequest(
             producer_id=self._producer_id, owner_token=create_token()
@@ -152,23 +138,26 @@ class Producer:
             request.expected_epoch = response.epoch
 
     def _create_requests(
-        self, events: Events, cursor: bytes | Callable[[int], bytes] | None
+        self,
+        events: Events,
+        job: messages.JobDescription,
+        cursor: bytes | Callable[[int], bytes] | None,
     ) -> Iterator[PendingRequest]:
         first_sequence = self.committed_sequence
-        encoder = RequestEncoder(events, self._job)
+        encoder = RequestEncoder(events, job)
 
         def create_message(start: int, end: int, request_cursor: bytes) -> MessageParts:
             request = messages.ProduceRequest(
                 producer_id=self._producer_id,
                 epoch=self._epoch,
-                job_epoch=self._job.job_epoch,
+                job_epoch=job.job_epoch,
                 first_sequence=first_sequence + start,
                 cursor=request_cursor,
             )
             return encoder.encode_events(start, end, request)
 
-        for start in range(0, len(events), self._job.max_request_events):
-            end = min(start + self._job.max_request_events, len(events))
+        for start in range(0, len(events), job.max_request_events):
+            end = min(start + job.max_request_events, len(events))
             if callable(cursor):
                 request_cursor = cursor(end)
             else:
