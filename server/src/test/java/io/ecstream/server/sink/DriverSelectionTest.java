@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripts two sinks. Each step commits one micro-batch and exchanges heartbeats and results. */
 class DriverSelectionTest {
@@ -22,7 +24,6 @@ class DriverSelectionTest {
     long nextBatch;
     boolean canScore = true;
     boolean canSend = true;
-    boolean isConnected = true;
     boolean hasCapacity = true;
 
     Sink(boolean isFirstSink) {
@@ -35,6 +36,9 @@ class DriverSelectionTest {
   private long nowNanos;
   private long endBatch;
   private long checkpointBatch;
+
+  /** Whether a sink that cannot send is also disconnected. */
+  private boolean closesConnection;
 
   @BeforeEach
   void startWithTheFirstSinkDriving() {
@@ -53,15 +57,17 @@ class DriverSelectionTest {
   @Test
   void standbyTakesOverSoonerFromADisconnectedDriver() {
     first.canSend = false;
-    first.isConnected = false;
+    closesConnection = true;
 
     runFor(
         DISCONNECTED_DRIVER_TIMEOUT_NANOS, () -> assertThat(listDrivers()).doesNotContain(second));
     runFor(STEP_NANOS, () -> assertThat(listDrivers()).contains(second));
   }
 
-  @Test
-  void returningDriverYieldsToItsSuccessor() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningDriverYieldsToItsSuccessor(boolean closesConnection) {
+    this.closesConnection = closesConnection;
     first.canSend = false;
     first.canScore = false;
     second.canSend = false;
@@ -74,8 +80,10 @@ class DriverSelectionTest {
     runFor(SECOND_NANOS, () -> assertThat(listDrivers()).containsExactly(second));
   }
 
-  @Test
-  void firstSinkWinsATieAfterAPartition() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstSinkWinsATieAfterAPartition(boolean closesConnection) {
+    this.closesConnection = closesConnection;
     first.canSend = false;
     second.canSend = false;
     runFor(SECOND_NANOS, () -> {});
@@ -87,8 +95,10 @@ class DriverSelectionTest {
     runFor(SECOND_NANOS, () -> assertThat(listDrivers()).containsExactly(first));
   }
 
-  @Test
-  void standbyWithoutHeartbeatsWaitsWhileCheckpointsOvertakeIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyWithoutHeartbeatsWaitsWhileCheckpointsOvertakeIt(boolean closesConnection) {
+    this.closesConnection = closesConnection;
     first.canSend = false;
     runFor(
         SECOND_NANOS,
@@ -152,7 +162,11 @@ class DriverSelectionTest {
     }
     sink.selection.poll(
         new DriverSelection.Status(
-            sink.nextBatch, checkpointBatch, endBatch, sink.hasCapacity, peer.isConnected),
+            sink.nextBatch,
+            checkpointBatch,
+            endBatch,
+            sink.hasCapacity,
+            peer.canSend || !closesConnection),
         nowNanos);
   }
 
