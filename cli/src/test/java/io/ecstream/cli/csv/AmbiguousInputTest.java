@@ -9,17 +9,12 @@ import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.GZIPOutputStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -147,44 +142,6 @@ class AmbiguousInputTest {
     assertThat(labels).containsExactly(0.0, 1.0);
   }
 
-  @Test
-  void readsEveryGzipMember() throws Exception {
-    readGzipWithTail(compressText("a,2,0,3,4\n"));
-    assertThat(features).containsExactly(1.0, 2.0, 3.0, 4.0);
-  }
-
-  @Test
-  void refusesASecondGzipMemberThatIsCutAtAnyByte() throws Exception {
-    byte[] member = compressText("a,2,0,3,4\n");
-    for (int length = 1; length < member.length; length++) {
-      byte[] tail = Arrays.copyOf(member, length);
-      assertThatThrownBy(() -> readGzipWithTail(tail)).hasMessageContaining("truncated or damaged");
-    }
-  }
-
-  @Test
-  void refusesPlainRowsAfterAGzipMember() {
-    assertThatThrownBy(() -> readGzipWithTail("a,2,0,3,4\n".getBytes(UTF_8)))
-        .hasMessageContaining("truncated or damaged");
-  }
-
-  @Test
-  void namesAZipArchive() throws Exception {
-    Path file = directory.resolve("events.zip");
-    try (ZipOutputStream archive = new ZipOutputStream(Files.newOutputStream(file))) {
-      archive.putNextEntry(new ZipEntry("events.csv"));
-      archive.write(HEADER.getBytes(UTF_8));
-    }
-    assertThatThrownBy(() -> readFile(file)).hasMessageContaining("is a zip archive");
-  }
-
-  private void readGzipWithTail(byte[] tail) throws Exception {
-    ByteArrayOutputStream content = new ByteArrayOutputStream();
-    content.writeBytes(compressText(HEADER + "a,1,0,1,2\n"));
-    content.writeBytes(tail);
-    readFile(Files.write(directory.resolve("events.csv.gz"), content.toByteArray()));
-  }
-
   private void readText(String content, String... arguments) throws Exception {
     readFile(Files.writeString(directory.resolve("events.csv"), content), arguments);
   }
@@ -205,13 +162,5 @@ class AmbiguousInputTest {
             .forEach(features::add);
       }
     }
-  }
-
-  private static byte[] compressText(String text) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (GZIPOutputStream compressor = new GZIPOutputStream(bytes)) {
-      compressor.write(text.getBytes(UTF_8));
-    }
-    return bytes.toByteArray();
   }
 }

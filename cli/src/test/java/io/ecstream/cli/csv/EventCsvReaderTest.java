@@ -1,6 +1,5 @@
 package io.ecstream.cli.csv;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,50 +7,26 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.Columns;
-import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
-import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
-import java.util.zip.GZIPOutputStream;
-import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
-class EventCsvReaderTest {
-  private static final String HEADER = "stream,event_id,label,x,y\n";
-  private static final String CLEAN = HEADER + "Köln,1,1,0.5,1234.5\nb,2,0,-1.125,\nb,3,,1,0\n";
-  private static final List<String> CLEAN_EVENTS =
-      List.of("Köln|1|1.0|[0.5, 1234.5]", "b|2|0.0|[-1.125, NaN]", "b|3|NaN|[1.0, 0.0]");
-
-  @TempDir Path directory;
-  private final CsvOptions options = new CsvOptions();
-  private final JobDescription.Builder job =
-      JobDescription.newBuilder()
-          .setMaxRequestEvents(500)
-          .addFeatures(JobDescription.Feature.newBuilder().setName("x").setScale(1))
-          .addFeatures(JobDescription.Feature.newBuilder().setName("y").setScale(0.5));
-  private final List<EventColumns> blocks = new ArrayList<>();
-
+class EventCsvReaderTest extends CsvReaderFixture {
   static Stream<Arguments> listEquivalentFiles() {
     String european = CLEAN.replace(',', ';').replace('.', ',');
     return Stream.of(
@@ -87,28 +62,6 @@ class EventCsvReaderTest {
     assertThat(readEvents(content)).isEqualTo(CLEAN_EVENTS);
   }
 
-  @ParameterizedTest
-  @CsvSource({"UTF-16LE,true", "UTF-16LE,false", "UTF-16BE,false", "UTF-32LE,true"})
-  void detectsWideEncodings(Charset encoding, boolean hasByteOrderMark) throws Exception {
-    assertThat(readEvents(((hasByteOrderMark ? "\ufeff" : "") + CLEAN).getBytes(encoding)))
-        .isEqualTo(CLEAN_EVENTS);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"bzip2", "xz"})
-  void readsEveryCompressedMemberAndRefusesATruncatedOne(String format) throws Exception {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    for (String member : List.of(HEADER, CLEAN.substring(HEADER.length()))) {
-      try (OutputStream compressor =
-          new CompressorStreamFactory().createCompressorOutputStream(format, bytes)) {
-        compressor.write(member.getBytes(UTF_8));
-      }
-    }
-    assertThat(readEvents(bytes.toByteArray())).isEqualTo(CLEAN_EVENTS);
-    assertThatThrownBy(() -> readEvents(Arrays.copyOf(bytes.toByteArray(), bytes.size() - 9)))
-        .hasMessageContaining("truncated or damaged");
-  }
-
   @Test
   void findsColumnsUnderTheJobsNamesOrTheDefaultNames() throws Exception {
     job.setStreamColumn("Depot").setIdColumn("Shipment").setLabelColumn("Late");
@@ -120,26 +73,6 @@ class EventCsvReaderTest {
         .hasMessageContaining("lacks the column Shipment");
     assertThatThrownBy(() -> readEvents("a,S-1,No,1,2\nDepot,Shipment,Late,x,y\n"))
         .hasMessageContaining("line 1 looks like an event");
-  }
-
-  @Test
-  void detectsGzipByContent() throws Exception {
-    assertThat(readEvents(compressText(CLEAN))).isEqualTo(CLEAN_EVENTS);
-  }
-
-  @Test
-  void refusesTruncatedGzip() throws Exception {
-    byte[] compressed = compressText(CLEAN + "b,4,0,1,2\n".repeat(100_000));
-    assertThatThrownBy(() -> readEvents(Arrays.copyOf(compressed, compressed.length - 20)))
-        .hasMessageContaining("truncated or damaged");
-  }
-
-  @Test
-  void refusesUndecodableStreamUnlessTheEncodingIsGiven() throws Exception {
-    assertThatThrownBy(() -> readEvents(CLEAN.getBytes(ISO_8859_1)))
-        .hasMessageContainingAll("line 2", "column 'stream'", "--encoding");
-    options.encoding = ISO_8859_1;
-    assertThat(readEvents(CLEAN.getBytes(ISO_8859_1))).isEqualTo(CLEAN_EVENTS);
   }
 
   @ParameterizedTest
@@ -272,42 +205,5 @@ class EventCsvReaderTest {
       System.setIn(originalInput);
     }
     assertThat(describeEvents()).containsExactly("a|1|0.0|[1.0, 2.0]", "a|2|0.0|[1.0, 25.0]");
-  }
-
-  private List<String> readEvents(String content) throws IOException, InterruptedException {
-    return readEvents(content.getBytes(UTF_8));
-  }
-
-  private List<String> readEvents(byte[] content) throws IOException, InterruptedException {
-    Path file = Files.write(directory.resolve("events.csv"), content);
-    try (EventCsvReader reader = EventCsvReader.open(file, options, job.build())) {
-      for (EventColumns block = reader.readEvents(); block != null; block = reader.readEvents()) {
-        blocks.add(block);
-      }
-    }
-    return describeEvents();
-  }
-
-  private List<String> describeEvents() {
-    return blocks.stream()
-        .flatMap(block -> Columns.splitEvents(block, 1).stream())
-        .map(
-            event ->
-                "%s|%d|%s|%s"
-                    .formatted(
-                        event.getStreamNames().toStringUtf8(),
-                        Columns.viewColumn(event.getEventIds()).getLong(),
-                        Columns.viewColumn(event.getLabels()).getDouble(),
-                        Arrays.toString(
-                            LittleEndian.decodeDoubles(Columns.viewColumn(event.getFeatures())))))
-        .toList();
-  }
-
-  private static byte[] compressText(String text) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (GZIPOutputStream compressor = new GZIPOutputStream(bytes)) {
-      compressor.write(text.getBytes(UTF_8));
-    }
-    return bytes.toByteArray();
   }
 }
