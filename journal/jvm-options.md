@@ -86,6 +86,11 @@ and the smallest maximum that is safe for the job, 99 MiB for 40 features and 8+
 128 MB through a backlog as well, the bound on waiting pieces has to shrink; the maximum follows it.
 Without a backlog, 10 processors at 75,000 events/s had 101 MB resident (at most 103) after a minute.
 
+The maximum follows from the first job, although a job update can add features. We expected that to
+exhaust the heap, and it did not: with the 77 MiB of a job of one feature, processors of 2+1 scored 15
+labelled micro-batches of 4 MiB (1,048 and 16,384 features, exponents from -1000 to 1000), as did
+those of 1+1 with 16,384 features.
+
 ## The whole cluster
 
 One run with 400 processors and the first options (`-Xmn8m -Xmx256m`, C2 for everything), at a load

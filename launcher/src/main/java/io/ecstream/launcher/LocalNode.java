@@ -4,6 +4,7 @@ import io.ecstream.config.ConfigException;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.server.node.LogRotator;
+import io.ecstream.server.node.NodeMain;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +19,7 @@ import java.util.Optional;
 /** One node with its pid file and log. It keeps no state, so any process can manage the node. */
 record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient monitoring) {
   private static final String START_MARKER = "--- started at ";
-  private static final String FATAL_ERROR_MARKER = "\necstream: ";
+  private static final String FATAL_ERROR_MARKER = "\n" + NodeMain.FATAL_ERROR_PREFIX;
   private static final int LOG_EXCERPT_BYTES = 3000;
 
   String getId() {

@@ -14,9 +14,9 @@ final class FailureHandler implements Thread.UncaughtExceptionHandler {
       if (failure instanceof FatalNodeException
           || failure instanceof ConfigException
           || failure instanceof UncheckedIOException) {
-        System.err.println("ecstream: " + failure.getMessage());
+        System.err.println(NodeMain.FATAL_ERROR_PREFIX + failure.getMessage());
       } else {
-        System.err.print("ecstream: thread " + thread.getName() + " failed: ");
+        System.err.print(NodeMain.FATAL_ERROR_PREFIX + "thread " + thread.getName() + " failed: ");
         failure.printStackTrace(System.err);
       }
     } finally {

@@ -13,6 +13,9 @@ import org.slf4j.LoggerFactory;
  * acknowledged, so SIGTERM ends it at once, and every start is a crash recovery.
  */
 public final class NodeMain {
+  /** Starts the line on standard error that reports why a node has stopped. */
+  public static final String FATAL_ERROR_PREFIX = "ecstream: ";
+
   private static final int USAGE_EXIT_CODE = 2;
 
   private NodeMain() {}
