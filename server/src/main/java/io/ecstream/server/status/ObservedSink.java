@@ -24,6 +24,9 @@ import java.util.List;
  * Runs a {@link SinkRole}, measures it, and publishes a {@link ClusterStatus} for other threads.
  */
 public final class ObservedSink implements Role {
+  /** A running sink fetches a gap of this size at once, so its results count as received. */
+  private static final int MAX_COUNTED_GAP_RESULTS = 100_000;
+
   private final Environment environment;
   private final ClusterConfig config;
   private final SinkRole sink;
@@ -40,6 +43,7 @@ public final class ObservedSink implements Role {
   private final long startNanos;
   private long lastPollNanos;
   private long countedOffset;
+  private boolean hasBeenHealthy;
   private volatile ClusterStatus status;
 
   public ObservedSink(Environment environment, ClusterConfig config, SinkRole sink) {
@@ -121,8 +125,12 @@ public final class ObservedSink implements Role {
   private void recordProgress(long nowNanos) {
     BatchOrder order = sink.getMetadata().getOrder();
     Checkpoint checkpoint = sink.getCheckpoint();
+    long clusterOffset = order.getCheckpoint().getNextOffset();
     // A sink that was absent skips to the cluster's checkpoint, which is no throughput.
-    countedOffset = Math.max(countedOffset, order.getCheckpoint().getNextOffset());
+    if (!hasBeenHealthy || clusterOffset - countedOffset > MAX_COUNTED_GAP_RESULTS) {
+      countedOffset = Math.max(countedOffset, clusterOffset);
+    }
+    hasBeenHealthy = hasBeenHealthy || sink.isHealthy();
     if (checkpoint.getNextOffset() > countedOffset) {
       resultCounter.increment((double) (checkpoint.getNextOffset() - countedOffset));
       countedOffset = checkpoint.getNextOffset();
