@@ -51,6 +51,7 @@ final class FilteredSubscriber {
   private long committedOffset;
   private long lastHealthyNanos;
   private boolean isReading = true;
+  private boolean mayPause;
   private boolean isExpired;
 
   FilteredSubscriber(
@@ -68,6 +69,7 @@ final class FilteredSubscriber {
             .setSubscription(name)
             .setAcceptsFilteredResults(true)
             .setAcceptsTextIds(true);
+    mayPause = maxLag > 0;
     sink = cluster.pickNode(NodeRole.SINK);
     runTick();
   }
@@ -83,6 +85,15 @@ final class FilteredSubscriber {
             && getSubscription().getPosition() == endOffset);
   }
 
+  /** Reads from now on, so that a pause of its own does not count toward a time limit. */
+  void stopPausing() {
+    mayPause = false;
+    if (!isReading && call != null) {
+      isReading = true;
+      call.setClientReading(true);
+    }
+  }
+
   private void runTick() {
     if (isExpired) {
       return;
@@ -92,7 +103,7 @@ final class FilteredSubscriber {
       createSubscription();
       return;
     }
-    if (options.getMaxLag() > 0 && call != null && cluster.random.nextInt(40) == 0) {
+    if (mayPause && call != null && cluster.random.nextInt(40) == 0) {
       isReading = !isReading;
       call.setClientReading(isReading);
     }

@@ -65,10 +65,11 @@ final class Workload {
     subscribers.forEach(subscriber -> subscriber.setReading(isReading));
   }
 
-  /** Creates no further input; unanswered requests are still repeated. */
+  /** Creates no further input; unanswered requests are still repeated, and results read. */
   void stopInput() {
     producers.forEach(ModelProducer::stopGenerating);
     administrator.stop();
+    filteredSubscribers.forEach(FilteredSubscriber::stopPausing);
   }
 
   boolean isInputFinished() {
