@@ -42,8 +42,9 @@ def replace_cluster(cluster: LocalCluster, cluster_id: str) -> None:
     """Starts an empty cluster with `cluster_id` on the addresses of `cluster`."""
     run_command("cluster", "stop", cluster.directory)
     text = cluster.config_file.read_text()
-    shutil.rmtree(cluster.directory)
-    cluster.directory.mkdir()
+    # cluster.yaml stays, because deleting it would release the ports to other local clusters.
+    for subdirectory in cluster.directory.glob("*/"):
+        shutil.rmtree(subdirectory)
     cluster.config_file.write_text(text.replace(yaml.safe_load(text)["cluster_id"], cluster_id))
     run_command("cluster", "start", cluster.directory)
 

@@ -18,8 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -27,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs produce, consume, subscription and model against one real cluster. */
@@ -36,23 +35,13 @@ class DataCommandsTest {
   private static final String HEADER = "stream,event_id,label,x,y\n";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  private static SmallCluster cluster;
-  private static String config;
+  @RegisterExtension static final SmallCluster cluster = new SmallCluster();
+
+  private final String config = cluster.getConfigOption();
 
   @TempDir Path directory;
   private String subscription;
   private long firstOffset;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path clusterDirectory) throws Exception {
-    cluster = new SmallCluster(clusterDirectory);
-    config = cluster.getConfigOption();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    cluster.close();
-  }
 
   @BeforeEach
   void createSubscription(TestInfo test) throws InterruptedException {
@@ -72,12 +61,12 @@ class DataCommandsTest {
     Path log = directory.resolve("log");
 
     for (int killCount = 0; killCount < 3; killCount++) {
-      long previousPosition = cluster.getPosition("default");
       long previousCount = cluster.countEvents();
       try (var _ = JavaProcess.startCommand(log, "consume", config, "--output", results);
           var _ = JavaProcess.startCommand(log, "produce", config, "--rate=2000", input)) {
         await().atMost(TIMEOUT).until(() -> cluster.countEvents() > previousCount + 1000);
-        await().atMost(TIMEOUT).until(() -> cluster.getPosition("default") > previousPosition);
+        // A late commit of the killed consumer can advance the position up to previousCount.
+        await().atMost(TIMEOUT).until(() -> cluster.getPosition("default") > previousCount);
         assertThat(runForFailure("consume", config, "--output", results))
             .contains("another process is writing");
       }

@@ -1,6 +1,7 @@
 package io.ecstream.cli;
 
 import io.ecstream.client.AdminClient;
+import io.ecstream.client.Producer;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.launcher.ClientConfigs;
@@ -9,24 +10,33 @@ import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.TemporaryCluster;
 import io.ecstream.protocol.v1.Subscription;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** A real cluster of code 2+1, for a job with the features x and y. */
-public final class SmallCluster implements Closeable {
+/**
+ * A real cluster of code 2+1, for a job with the features x and y. Registered in a static field, it
+ * serves all tests of the class. In an instance field, it serves one test.
+ */
+@SuppressWarnings("NullAway.Init") // JUnit calls startCluster before a test.
+public final class SmallCluster implements BeforeAllCallback, BeforeEachCallback {
   public static final Job JOB =
       Job.withDefaults(List.of(new Feature("x", 0, 1), new Feature("y", 5, 2)));
 
-  private final TemporaryCluster temporary;
-  private final AdminClient admin;
+  private TemporaryCluster temporary;
+  private AdminClient admin;
 
-  public SmallCluster(Path directory) throws IOException, InterruptedException {
-    temporary =
-        new TemporaryCluster(directory, new ClusterSpec(JOB, 3, new CodeParameters(2, 1)), _ -> {});
-    temporary.startNodes();
-    admin = new AdminClient(ClientConfigs.createAdmin(temporary.getCluster().getConfig()));
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
+    startCluster(context);
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) throws IOException, InterruptedException {
+    startCluster(context);
   }
 
   public LocalCluster getCluster() {
@@ -49,9 +59,28 @@ public final class SmallCluster implements Closeable {
         .orElseThrow();
   }
 
-  @Override
-  public void close() throws IOException {
-    admin.close();
-    temporary.close();
+  public Producer openProducer(String producerId) throws InterruptedException {
+    return Producer.open(ClientConfigs.create(getCluster().getConfig()), producerId);
+  }
+
+  /**
+   * Does nothing if an enclosing context has the cluster. When {@code context} ends, JUnit closes
+   * the stored values in reverse order.
+   */
+  private void startCluster(ExtensionContext context) throws IOException, InterruptedException {
+    ExtensionContext.Store store = context.getStore(ExtensionContext.Namespace.create(this));
+    if (store.get("cluster") != null) {
+      return;
+    }
+    temporary =
+        new TemporaryCluster(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            new ClusterSpec(JOB, 3, new CodeParameters(2, 1)),
+            _ -> {});
+    temporary.discardLogs();
+    store.put("cluster", temporary);
+    temporary.startNodes();
+    admin = new AdminClient(ClientConfigs.createAdmin(getCluster().getConfig()));
+    store.put("admin", admin);
   }
 }

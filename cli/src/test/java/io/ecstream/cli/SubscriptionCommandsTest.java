@@ -8,17 +8,14 @@ import static org.awaitility.Awaitility.await;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
-import io.ecstream.launcher.ClientConfigs;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Stream filters and lag limits, through the commands and a real cluster. */
@@ -26,21 +23,11 @@ import org.junit.jupiter.api.io.TempDir;
 class SubscriptionCommandsTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  private static SmallCluster cluster;
-  private static String config;
+  @RegisterExtension static final SmallCluster cluster = new SmallCluster();
+
+  private final String config = cluster.getConfigOption();
 
   @TempDir Path directory;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path clusterDirectory) throws Exception {
-    cluster = new SmallCluster(clusterDirectory);
-    config = cluster.getConfigOption();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    cluster.close();
-  }
 
   @Test
   void consumeContinuesAFilteredOutputWithoutGapOrRepeat() throws Exception {
@@ -99,7 +86,7 @@ class SubscriptionCommandsTest {
   void listsNamesWithoutControlCharacters() throws Exception {
     String name = "x\033[2J\233y";
     runSuccessfully("subscription", "create", config, "--stream=" + name, name);
-    openProducer(name).close();
+    cluster.openProducer(name).close();
     for (String command : List.of("subscription", "producer")) {
       assertThat(runSuccessfully(command, "list", config).output())
           .contains("x\\u001b[2J\\u009by")
@@ -122,12 +109,8 @@ class SubscriptionCommandsTest {
     for (String stream : streams) {
       events.addEvent(Event.createUnlabelled(stream, stream.length(), 0, 0));
     }
-    try (Producer producer = openProducer("producer")) {
+    try (Producer producer = cluster.openProducer("producer")) {
       producer.send(events.takeColumns()).get();
     }
-  }
-
-  private static Producer openProducer(String producerId) throws InterruptedException {
-    return Producer.open(ClientConfigs.create(cluster.getCluster().getConfig()), producerId);
   }
 }

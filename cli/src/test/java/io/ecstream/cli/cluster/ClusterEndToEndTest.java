@@ -61,12 +61,11 @@ class ClusterEndToEndTest {
   @Test
   void continuesWithTheSameBitsAfterStopAndStart() throws Exception {
     runner.runSuccessfully("cluster start cluster --job job.yaml --code 2+1");
-    Map<String, JsonNode> nodes = queryNodes();
+    Map<String, JsonNode> nodes = waitForRunningNodes();
     assertThat(nodes).hasSize(10);
     assertThat(nodes.values())
         .allSatisfy(
             node -> {
-              assertThat(node.get("state").asText()).isEqualTo("running");
               assertThat(ProcessHandle.of(node.get("pid").asLong())).isPresent();
               assertThat(node.get("group").isNull())
                   .isNotEqualTo(node.get("role").asText().equals("processor"));
@@ -108,13 +107,13 @@ class ClusterEndToEndTest {
   void restartsOnlyStoppedNodesAndStopsPausedOnesUnderTls() throws Exception {
     runner.runSuccessfully("cluster start cluster --job job.yaml --code 1+1 --tls");
     LocalCluster cluster = openCluster();
-    Map<String, JsonNode> originalNodes = queryNodes();
+    Map<String, JsonNode> originalNodes = waitForRunningNodes();
 
     cluster.killNodes(List.of("processor-0", "sink-1"));
     assertThat(queryState("sink-1")).isEqualTo("stopped");
     runner.runSuccessfully("cluster start cluster");
 
-    queryNodes()
+    waitForRunningNodes()
         .forEach(
             (id, node) ->
                 assertThat(originalNodes.containsValue(node))
@@ -197,6 +196,17 @@ class ClusterEndToEndTest {
     Map<String, JsonNode> nodes = new HashMap<>();
     new ObjectMapper().readTree(json).get("nodes").forEach(n -> nodes.put(n.get("id").asText(), n));
     return nodes;
+  }
+
+  /** An election makes healthy nodes unhealthy until it ends. */
+  private Map<String, JsonNode> waitForRunningNodes() {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            this::queryNodes,
+            nodes ->
+                nodes.values().stream()
+                    .allMatch(node -> node.get("state").asText().equals("running")));
   }
 
   private String queryState(String nodeId) throws Exception {

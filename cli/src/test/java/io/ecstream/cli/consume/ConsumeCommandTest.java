@@ -18,10 +18,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -40,22 +39,12 @@ class ConsumeCommandTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int ROW_COUNT = 100;
 
-  private static SmallCluster cluster;
-  private static String config;
+  @RegisterExtension static final SmallCluster cluster = new SmallCluster();
+
+  private final String config = cluster.getConfigOption();
 
   @TempDir Path directory;
   private long firstOffset;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path clusterDirectory) throws Exception {
-    cluster = new SmallCluster(clusterDirectory);
-    config = cluster.getConfigOption();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    cluster.close();
-  }
 
   @BeforeEach
   void discardResults() throws InterruptedException {
@@ -120,7 +109,7 @@ class ConsumeCommandTest {
     }
   }
 
-  private static JavaProcess startConsume(String output) throws IOException {
+  private JavaProcess startConsume(String output) throws IOException {
     List<String> arguments = List.of("consume", config, "--until-end", "--output", output);
     return new JavaProcess(
         JavaProcess.createProcessBuilder(

@@ -27,9 +27,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Job updates and the model history on a real cluster, verified by replay. */
@@ -37,23 +37,17 @@ class JobUpdateTest {
   private static final String SECOND_JOB =
       "{features: [{name: y, offset: 1, scale: 3}, {name: z}], optimizer: {type: ftrl, l1: 0.01}}";
 
+  @RegisterExtension final SmallCluster cluster = new SmallCluster();
   @TempDir Path directory;
 
   private final List<Object> replayArguments = new ArrayList<>(List.of("replay"));
-  private SmallCluster cluster;
   private String config;
   private Path firstJob;
 
   @BeforeEach
-  void startCluster() throws Exception {
-    cluster = new SmallCluster(directory.resolve("cluster"));
+  void writeFirstJob() throws IOException {
     config = cluster.getConfigOption();
     firstJob = Files.writeString(directory.resolve("first.yaml"), JobFile.format(SmallCluster.JOB));
-  }
-
-  @AfterEach
-  void stopCluster() throws IOException {
-    cluster.close();
   }
 
   @Test

@@ -106,6 +106,8 @@ abstract class ImportCases extends KafkaFixture {
       transactional.send(createRecord(0, 2)).get();
       transactional.abortTransaction();
     }
+    // Waits for the abort marker, which the broker writes after its response.
+    readValues(listPartitions(inputTopic));
     runSuccessfully(listImportArguments("--until-end"));
     deleteRecords(inputTopic, 0, -1);
     sendEvent(0, 3);

@@ -3,29 +3,20 @@ package io.ecstream.cli.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.server.transport.LoopbackPorts;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A single-node Kafka cluster in its own process, on free loopback ports. */
 record KafkaBroker(JavaProcess process, String address, Path directory) implements AutoCloseable {
-  /**
-   * Below the ephemeral range and the ports of local clusters, so that no other socket takes a port
-   * before the broker binds it. The pid separates concurrent test runs.
-   */
-  private static final int FIRST_PORT = 10_000 + (int) (ProcessHandle.current().pid() % 3_000) * 2;
-
   private static final String PROPERTIES_FILE = "server.properties";
   private static final String LOG_FILE = "broker.log";
 
   /** Returns before the broker listens; Kafka's clients retry until it does. */
   static KafkaBroker start(Path directory) throws IOException, InterruptedException {
-    int port = findFreePort(FIRST_PORT);
-    String address = "127.0.0.1:" + port;
-    String controllerAddress = "127.0.0.1:" + findFreePort(port + 1);
+    String address = LoopbackPorts.allocateAddress();
+    String controllerAddress = LoopbackPorts.allocateAddress();
     Path properties =
         Files.writeString(
             directory.resolve(PROPERTIES_FILE),
@@ -38,6 +29,7 @@ record KafkaBroker(JavaProcess process, String address, Path directory) implemen
             log.dirs=%3$s
             auto.create.topics.enable=false
             log.cleaner.backoff.ms=200
+            log.cleaner.dedupe.buffer.size=4194304
             group.initial.rebalance.delay.ms=0
             group.min.session.timeout.ms=1000
             offsets.topic.num.partitions=1
@@ -78,15 +70,5 @@ record KafkaBroker(JavaProcess process, String address, Path directory) implemen
         JavaProcess.startMainClass(
             directory.resolve(LOG_FILE), "kafka.Kafka", directory.resolve(PROPERTIES_FILE));
     return new KafkaBroker(process, address, directory);
-  }
-
-  private static int findFreePort(int firstPort) throws IOException {
-    for (int port = firstPort; ; port++) {
-      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (BindException inUse) {
-        // Try the next port.
-      }
-    }
   }
 }

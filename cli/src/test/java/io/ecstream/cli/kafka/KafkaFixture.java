@@ -12,7 +12,6 @@ import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
-import io.ecstream.launcher.ClientConfigs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,7 +42,7 @@ abstract class KafkaFixture {
 
   static Path directory;
   static KafkaBroker broker;
-  static SmallCluster cluster;
+  static final SmallCluster cluster = new SmallCluster();
   static Admin admin;
   static KafkaProducer<String, String> producer;
 
@@ -56,14 +55,12 @@ abstract class KafkaFixture {
     directory = serverDirectory;
     System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
     broker = KafkaBroker.start(directory);
-    cluster = new SmallCluster(directory);
     admin = Admin.create(Map.of("bootstrap.servers", broker.address()));
     producer = createProducer(Map.of("bootstrap.servers", broker.address()));
   }
 
-  static void stopServers() throws IOException {
+  static void stopServers() {
     try (var _ = broker;
-        var _ = cluster;
         var _ = admin) {
       producer.close(Duration.ZERO);
     }
@@ -85,6 +82,12 @@ abstract class KafkaFixture {
 
   static void createTopic(String name) throws Exception {
     admin.createTopics(List.of(new NewTopic(name, 3, (short) 1))).all().get();
+    // The controller answers before the broker serves the partitions. Reading them waits for that.
+    readValues(listPartitions(name));
+  }
+
+  static List<TopicPartition> listPartitions(String topic) {
+    return Stream.of(0, 1, 2).map(index -> new TopicPartition(topic, index)).toList();
   }
 
   static void setTopicConfig(String topic, Map<String, String> settings) throws Exception {
@@ -128,9 +131,7 @@ abstract class KafkaFixture {
     for (int eventId = 0; eventId < eventCount; eventId++) {
       events.addEvent(Event.createUnlabelled("stream-0", eventId, 0, 0));
     }
-    try (Producer client =
-        Producer.open(
-            ClientConfigs.create(cluster.getCluster().getConfig()), "kafka-" + inputTopic)) {
+    try (Producer client = cluster.openProducer("kafka-" + inputTopic)) {
       client.send(events.takeColumns(), cursor).get();
     }
   }
@@ -172,8 +173,7 @@ abstract class KafkaFixture {
   /** Finishes the export, and returns every committed record of the output topic. */
   List<JsonNode> exportRemainingResults() throws Exception {
     runSuccessfully(listExportArguments("--count=" + cluster.countEvents()));
-    return readValues(
-        Stream.of(0, 1, 2).map(index -> new TopicPartition(outputTopic, index)).toList());
+    return readValues(listPartitions(outputTopic));
   }
 
   static List<JsonNode> readValues(List<TopicPartition> partitions) throws IOException {

@@ -12,7 +12,6 @@ import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
-import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
@@ -24,11 +23,10 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sends inputs that change between runs to one real cluster. */
@@ -36,21 +34,11 @@ import org.junit.jupiter.api.io.TempDir;
 class ProduceCommandTest {
   private static final String HEADER = "stream,event_id,label,x,y\n";
 
-  private static SmallCluster cluster;
-  private static String config;
+  @RegisterExtension static final SmallCluster cluster = new SmallCluster();
+
+  private final String config = cluster.getConfigOption();
 
   @TempDir Path directory;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path clusterDirectory) throws Exception {
-    cluster = new SmallCluster(clusterDirectory);
-    config = cluster.getConfigOption();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    cluster.close();
-  }
 
   @AfterEach
   void discardResults() {
@@ -206,10 +194,7 @@ class ProduceCommandTest {
     EventColumns events = builder.takeColumns();
     String firstHash = formatHash(Columns.sliceEvents(events, 0, 1));
     String cursor = "01%s%016x%s".formatted(firstHash, eventIds.length, formatHash(events));
-    try (Producer producer =
-        Producer.open(
-            ClientConfigs.create(cluster.getCluster().getConfig()),
-            "csv-" + firstHash + idSuffix)) {
+    try (Producer producer = cluster.openProducer("csv-" + firstHash + idSuffix)) {
       producer.send(events, ByteString.fromHex(cursor)).get();
     }
   }
@@ -220,7 +205,7 @@ class ProduceCommandTest {
     return HexFormat.of().formatHex(digest.computeHash().toByteArray());
   }
 
-  private static List<Long> consumeEventIds() {
+  private List<Long> consumeEventIds() {
     return runSuccessfully("consume", config, "--until-end")
         .output()
         .lines()

@@ -11,33 +11,21 @@ import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
 import io.ecstream.client.UnknownOutcomeException;
-import io.ecstream.launcher.ClientConfigs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
 class ProducerCommandTest {
-  private static SmallCluster cluster;
-  private static String config;
+  @RegisterExtension static final SmallCluster cluster = new SmallCluster();
 
-  @BeforeAll
-  static void startCluster(@TempDir Path clusterDirectory) throws Exception {
-    cluster = new SmallCluster(clusterDirectory);
-    config = cluster.getConfigOption();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    cluster.close();
-  }
+  private final String config = cluster.getConfigOption();
 
   @Test
   void refusesAFileWhoseDefaultIdWasDeleted(@TempDir Path directory) throws Exception {
@@ -69,7 +57,7 @@ class ProducerCommandTest {
   @Test
   void stopsARunningInstanceOfADeletedId() throws Exception {
     Event event = new Event("stream", 1, Double.NaN, 1, new double[2]);
-    try (Producer producer = openProducer("running")) {
+    try (Producer producer = cluster.openProducer("running")) {
       producer.send(event).get();
       long eventCount = cluster.countEvents();
       runSuccessfully("producer", "delete", config, "--allow-reuse", "running");
@@ -87,7 +75,7 @@ class ProducerCommandTest {
   @Test
   void deletesOnlyTheSelectedIds() throws Exception {
     for (String producerId : List.of("day-1-a", "day-1-b", "day-2")) {
-      openProducer(producerId).close();
+      cluster.openProducer(producerId).close();
     }
 
     assertThat(runCommand("producer", "delete", config).exitCode()).isEqualTo(2);
@@ -98,10 +86,6 @@ class ProducerCommandTest {
 
     String json = runSuccessfully("producer", "list", config, "--prefix=day-", "--json").output();
     assertThat(new ObjectMapper().readTree(json).findValuesAsText("id")).containsExactly("day-2");
-  }
-
-  private static Producer openProducer(String producerId) throws InterruptedException {
-    return Producer.open(ClientConfigs.create(cluster.getCluster().getConfig()), producerId);
   }
 
   private static Path writeTwoEvents(Path directory) throws IOException {

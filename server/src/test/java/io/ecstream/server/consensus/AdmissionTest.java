@@ -3,6 +3,7 @@ package io.ecstream.server.consensus;
 import static io.ecstream.server.consensus.ControllerGroup.CONTROLLER_IDS;
 import static io.ecstream.server.consensus.ControllerGroup.SNAPSHOT_INTERVAL;
 import static io.ecstream.server.consensus.ControllerGroup.WITNESS_IDS;
+import static io.ecstream.server.consensus.ControllerGroup.listFollowerIds;
 import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,7 +43,7 @@ class AdmissionTest {
   @ValueSource(ints = {5, 4 * SNAPSHOT_INTERVAL})
   void refillsAnEmptyDiskUnderTheSameLeader(int entryCount) throws IOException {
     group.commitEntries(entryCount);
-    List<String> followerIds = group.findFollowerIds();
+    List<String> followerIds = listFollowerIds(group.waitForLeader());
     for (String followerId : followerIds) {
       group.stopController(followerId);
       group.eraseDisk(followerId);
@@ -57,7 +58,7 @@ class AdmissionTest {
   @ParameterizedTest
   @ValueSource(ints = {5, 4 * SNAPSHOT_INTERVAL})
   void refillsAnOldDiskUnderTheSameLeader(int entryCount) throws IOException {
-    String followerId = group.findFollowerIds().getFirst();
+    String followerId = listFollowerIds(group.waitForLeader()).getFirst();
     group.backUpDisk(followerId);
     group.commitEntries(entryCount);
     group.waitForConvergence();

@@ -22,7 +22,7 @@ class ConflictingFirstEntryTest {
       group.setSegmentBytes(SEGMENT_BYTES);
       group.startAll();
       group.waitForConvergence();
-      String followerId = group.findFollowerIds().getFirst();
+      String followerId = ControllerGroup.listFollowerIds(group.waitForLeader()).getFirst();
       group.stopController(followerId);
       replaceLog(group, followerId);
       group.commitEntries(3);

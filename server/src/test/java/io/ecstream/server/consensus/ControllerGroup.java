@@ -1,6 +1,6 @@
 package io.ecstream.server.consensus;
 
-import static io.ecstream.server.transport.SocketFixtures.allocateAddress;
+import static io.ecstream.server.transport.LoopbackPorts.allocateAddress;
 import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -134,8 +134,8 @@ final class ControllerGroup implements AutoCloseable {
     return leaderIds.getFirst();
   }
 
-  List<String> findFollowerIds() {
-    String leaderId = waitForLeader();
+  /** Leadership may change at any time, so a test derives every role from one {@code leaderId}. */
+  static List<String> listFollowerIds(String leaderId) {
     return CONTROLLER_IDS.stream().filter(id -> !id.equals(leaderId)).toList();
   }
 
@@ -191,7 +191,12 @@ final class ControllerGroup implements AutoCloseable {
   }
 
   void eraseDisk(String nodeId) throws IOException {
-    FileUtils.deleteFully(directory.resolve(nodeId));
+    deleteAtomically(directory.resolve(nodeId));
+  }
+
+  /** A running controller would create files in a directory that is partly deleted. */
+  void deleteAtomically(Path path) throws IOException {
+    FileUtils.deleteFully(Files.move(path, directory.resolve("deleted")));
   }
 
   /** Restarts the controller, and copies its disk while it is stopped. */

@@ -1,6 +1,6 @@
 package io.ecstream.server.consensus;
 
-import static io.ecstream.server.consensus.ControllerGroup.CONTROLLER_IDS;
+import static io.ecstream.server.consensus.ControllerGroup.listFollowerIds;
 import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +31,7 @@ class DegradedControllerTest {
     group.waitForConvergence();
     leaderId = group.waitForLeader();
     leader = group.getController(leaderId);
-    followerIds = CONTROLLER_IDS.stream().filter(id -> !id.equals(leaderId)).toList();
+    followerIds = listFollowerIds(leaderId);
   }
 
   @AfterEach
@@ -83,6 +82,8 @@ class DegradedControllerTest {
     leader.submitEntry("unsynced");
 
     TestController follower = group.getController(followerIds.getLast());
+    // The follower may have been elected meanwhile; only a leader appends the entry.
+    follower.submitEntry("unsynced");
     waitUntil("the follower is unhealthy", () -> !follower.isHealthy());
   }
 
@@ -119,7 +120,7 @@ class DegradedControllerTest {
   void refillsADeletedLogDirectoryWhileIdle() throws IOException {
     Path logDirectory = group.getLogDirectory(followerIds.getFirst());
 
-    FileUtils.deleteFully(logDirectory);
+    group.deleteAtomically(logDirectory);
 
     waitUntil("the log is recreated", () -> Files.exists(logDirectory));
     group.waitForConvergence();

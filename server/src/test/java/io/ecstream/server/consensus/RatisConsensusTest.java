@@ -2,6 +2,7 @@ package io.ecstream.server.consensus;
 
 import static io.ecstream.server.consensus.ControllerGroup.CONTROLLER_IDS;
 import static io.ecstream.server.consensus.ControllerGroup.SNAPSHOT_INTERVAL;
+import static io.ecstream.server.consensus.ControllerGroup.listFollowerIds;
 import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -61,8 +62,10 @@ class RatisConsensusTest {
   void leavesTheQuorumWithoutAMajority() {
     group.startAll();
     group.waitForConvergence();
-    TestController leader = group.getController(group.waitForLeader());
-    group.findFollowerIds().forEach(group::stopController);
+    String leaderId = group.waitForLeader();
+    TestController leader = group.getController(leaderId);
+
+    listFollowerIds(leaderId).forEach(group::stopController);
 
     leader.submitEntry("uncommitted");
 
@@ -161,8 +164,9 @@ class RatisConsensusTest {
   void acknowledgesNothingWhileItsDiskFailsAndThenResumes() throws Exception {
     group.startAll();
     group.waitForConvergence();
-    TestController leader = group.getController(group.waitForLeader());
-    List<String> followerIds = group.findFollowerIds();
+    String leaderId = group.waitForLeader();
+    TestController leader = group.getController(leaderId);
+    List<String> followerIds = listFollowerIds(leaderId);
     group.stopController(followerIds.get(0));
     Path logDirectory = group.getLogDirectory(followerIds.get(1));
     Path movedDirectory = Files.move(logDirectory, logDirectory.resolveSibling("moved"));
@@ -202,11 +206,13 @@ class RatisConsensusTest {
     group.startAll();
     group.waitForConvergence();
     List<Path> obstacles = new ArrayList<>();
-    for (String followerId : group.findFollowerIds()) {
+    String leaderId = group.waitForLeader();
+    for (String followerId : listFollowerIds(leaderId)) {
       Path temporaryFile = group.getLogDirectory(followerId).resolve("raft-meta.tmp");
       obstacles.add(Files.createDirectory(temporaryFile));
     }
-    group.stopController(group.waitForLeader());
+
+    group.stopController(leaderId);
     Thread.sleep(1000);
 
     for (Path obstacle : obstacles) {

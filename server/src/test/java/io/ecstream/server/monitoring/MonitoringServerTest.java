@@ -10,6 +10,7 @@ import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.transport.EventLoops;
+import io.ecstream.server.transport.LoopbackPorts;
 import io.ecstream.server.transport.SocketFixtures;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -36,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MonitoringServerTest {
   private final EventLoopGroup group = EventLoops.createGroup("test", 1);
-  private final String address = SocketFixtures.allocateAddress();
+  private final String address = LoopbackPorts.allocateAddress();
   private final HttpClient client = HttpClient.newHttpClient();
   private volatile boolean isHealthy = true;
   private volatile Optional<String> failure = Optional.empty();

@@ -11,6 +11,7 @@ import io.ecstream.protocol.ClusterIdHeader;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.server.transport.EventLoops;
+import io.ecstream.server.transport.LoopbackPorts;
 import io.ecstream.server.transport.SocketFixtures;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
@@ -52,7 +53,7 @@ class ApiServerTest {
   void theCertificateDecidesWhichServicesAnswer(
       String name, Status.Code resultsCode, Status.Code adminCode, @TempDir Path directory)
       throws IOException {
-    String address = SocketFixtures.allocateAddress();
+    String address = LoopbackPorts.allocateAddress();
     CertificateGenerator.writeCertificates(createConfig(directory, createNode("sink-0", address)));
     EventLoopGroup group = EventLoops.createGroup("test", 1);
     Server server =
@@ -84,7 +85,7 @@ class ApiServerTest {
 
   @Test
   void rejectsOnlyACallThatExpectsAnotherCluster() throws IOException {
-    String address = SocketFixtures.allocateAddress();
+    String address = LoopbackPorts.allocateAddress();
     String service = ResultsGrpc.SERVICE_NAME;
     EventLoopGroup group = EventLoops.createGroup("test", 1);
     Server server =

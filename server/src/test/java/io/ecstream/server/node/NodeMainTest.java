@@ -1,7 +1,7 @@
 package io.ecstream.server.node;
 
+import static io.ecstream.server.transport.LoopbackPorts.allocateAddress;
 import static io.ecstream.server.transport.SocketFixtures.TIMEOUT;
-import static io.ecstream.server.transport.SocketFixtures.allocateAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.server.transport.SocketFixtures;
@@ -54,7 +54,7 @@ class NodeMainTest {
 
   @AfterEach
   void killProcesses() {
-    processes.forEach(Process::destroyForcibly);
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
   }
 
   @Test
@@ -111,6 +111,8 @@ class NodeMainTest {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                // A source or sink touches most of its heap, by default 1/4 of the memory.
+                "-Xmx256m",
                 "-cp",
                 System.getProperty("java.class.path"),
                 NodeMain.class.getName(),
