@@ -89,6 +89,7 @@ final class DriverSelection {
         .setHasCapacity(status.hasCapacity())
         .setIsPeerCurrent(isPeerCurrent(nowNanos))
         .setPeriodBatchCount(handoverPolicy.getPeriodBatchCount())
+        .setClockNanos(nowNanos)
         .build();
   }
 
