@@ -20,6 +20,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
+        <include>bench/peers/*/README.md</include>
         <include>clients/python/examples/*.py</include>
         <include>clients/python/hatch_build.py</include>
         <include>clients/python/pyproject.toml</include>
@@ -28,6 +29,8 @@
         <include>clients/python/src/ecstream/py.typed</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>packing/src/test/resources/vectors.txt</include>
       </includes>
     </fileSet>
     <!-- The Python client is built from this copy, which is a symbolic link in a checkout. -->
