@@ -81,3 +81,27 @@ doubles ended the wait after 1.4 s.
   for the price of a third reduction in every row; not tried.
 - Under AVX2 the encoder (91) and the update (25 us) miss their budgets.
 - Only x86-64 was measured. 128-bit hardware, which includes most AArch64, runs the scalar kernels.
+
+## Stages by vector width
+
+```
+mvn -pl microbench -am package -DskipTests
+java -jar microbench/target/microbench.jar -i 150 -r 4ms \
+  -jvmArgs '--add-modules=jdk.incubator.vector -XX:+UseSerialGC -Xmn16m -Xms1g -XX:+AlwaysPreTouch'
+```
+
+Nanoseconds per row, for 500-row micro-batches under 8+2 on one core of an AMD EPYC with AVX-512 and
+JDK 25. Each is the fastest of the 150 samples. The machine was oversubscribed, and the means were
+typically 2 to 3 times higher.
+
+| Stage | 40 features, AVX-512 | AVX2 | scalar | scalar, C1 only | 1,000 features, AVX-512 |
+| --- | --- | --- | --- | --- | --- |
+| standardize | 12 | 19 | 53 | 63 | 456 |
+| decode and sigmoid, none lost | 15 | 14 | 21 | 51 | 19 |
+| decode and sigmoid, 2 lost | 19 | 21 | 21 | 53 | 30 |
+| gradient and update, all labelled | 27 | 50 | 135 | 182 | 699 |
+| gradient and update, 2% labelled | 2.7 | 3.5 | 4.6 | 9.5 | 24 |
+
+A fully labelled update of 500 rows and 40 features thus takes 13 us, or 37 us when one value in
+10,000 is an outlier of 1e12. [column-kernels.md](column-kernels.md) has the stages on packed rows:
+packing, encoding and products.
