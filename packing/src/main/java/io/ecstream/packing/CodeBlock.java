@@ -50,6 +50,13 @@ final class CodeBlock {
     }
   }
 
+  /** Writes the block of {@code count} codes from {@code firstIndex}, without decoding them. */
+  void writeSlice(int firstIndex, int count, PackedWriter writer) {
+    writer.writeSignedVarint(base);
+    writer.writeByte(width);
+    writer.copyBits(bytes, firstBitOffset + (long) firstIndex * width, (long) count * width);
+  }
+
   private static long readBits(byte[] bytes, long bitOffset) {
     return (long) PackedWriter.LONGS.get(bytes, (int) (bitOffset >>> 3)) >>> ((int) bitOffset & 7);
   }

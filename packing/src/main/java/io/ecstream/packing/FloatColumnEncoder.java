@@ -5,16 +5,19 @@ import static io.ecstream.packing.FloatColumnFormat.MAX_DIGITS;
 import static io.ecstream.packing.FloatColumnFormat.MAX_SHIFT;
 import static io.ecstream.packing.FloatColumnFormat.getPowerOfTen;
 
+import java.util.Arrays;
+
 /**
  * Writes columns in the {@link FloatColumnFormat}: as decimals if the table stays small, and
  * otherwise in binary. The bytes depend only on the column. Not thread-safe.
  */
 final class FloatColumnEncoder {
-  /** Adding this rounds a value below {@link #MAX_INTEGER} to an integer in the sum's low bits. */
+  /** Adding this rounds a value below 2^51 to an integer. */
   private static final double SHIFTER = 0x1.8p52;
 
-  private static final long SHIFTER_BITS = Double.doubleToRawLongBits(SHIFTER);
-  private static final double MAX_INTEGER = 0x1p51;
+  /** A decimal integer has 52 bits, including its sign. */
+  private static final int UNUSED_INTEGER_BITS = 12;
+
   private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
 
   /** With longer integers, many full-precision values would be decimals by coincidence. */
@@ -26,14 +29,24 @@ final class FloatColumnEncoder {
   /** The decimal transform is abandoned above this many entries plus half of the rows read. */
   private static final int INITIAL_TABLE_LIMIT = 8;
 
+  /** These first rows are converted apart, because they usually decide the digit count. */
+  private static final int PROBE_ROW_COUNT = 20;
+
+  /** A table of up to this size, such as NaN and -0.0, is repeated in each slice. */
+  private static final int MAX_REPEATED_TABLE_SIZE = 2;
+
   private static final ThreadLocal<FloatColumnEncoder> ENCODERS =
       ThreadLocal.withInitial(() -> new FloatColumnEncoder(0));
 
   private final long[] integers;
+  private final double[] decodedValues;
+  private final int[] inexactRows;
   private final ValueTable table;
 
   private FloatColumnEncoder(int maxRowCount) {
     integers = new long[maxRowCount];
+    decodedValues = new double[maxRowCount];
+    inexactRows = new int[maxRowCount];
     table = new ValueTable(maxRowCount);
   }
 
@@ -45,24 +58,37 @@ final class FloatColumnEncoder {
     return ENCODERS.get();
   }
 
+  /** Writes the rows from {@code firstRows[i]} up to {@code firstRows[i + 1]} to each writer i. */
+  void writeSlices(PackedColumn column, int[] firstRows, PackedWriter[] writers) {
+    for (int part = 0; part < writers.length; part++) {
+      int rowCount = firstRows[part + 1] - firstRows[part];
+      if (column.table.length <= Math.min(rowCount, MAX_REPEATED_TABLE_SIZE)) {
+        writers[part].writeByte(column.transform);
+        ValueTable.writeEntries(column.table, column.table.length, writers[part]);
+        column.block.writeSlice(firstRows[part], rowCount, writers[part]);
+      } else {
+        recodeSlice(column, firstRows[part], rowCount, writers[part]);
+      }
+    }
+  }
+
   /**
-   * Writes the rows from {@code firstRow} up to {@code endRow} of {@code column}, which has {@code
-   * codes}, with only the table entries and the width that they need.
+   * Writes some rows of {@code column} with only the table entries and the width that they need.
    */
-  void writeSlice(
-      PackedColumn column, long[] codes, int firstRow, int endRow, PackedWriter writer) {
+  private void recodeSlice(PackedColumn column, int firstRow, int rowCount, PackedWriter writer) {
     int tableSize = column.table.length;
-    int rowCount = endRow - firstRow;
-    System.arraycopy(codes, firstRow, integers, 0, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      integers[row] = column.block.readCode(firstRow + row);
+    }
     table.copyEntries(column.table, integers, rowCount);
 
     // Adding MIN_VALUE makes the comparisons unsigned. For the minimum, table indexes wrap around.
     long minBias = Long.MIN_VALUE - tableSize;
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
-    for (int row = firstRow; row < endRow; row++) {
-      min = Math.min(min, codes[row] + minBias);
-      max = Math.max(max, codes[row] + Long.MIN_VALUE);
+    for (int row = 0; row < rowCount; row++) {
+      min = Math.min(min, integers[row] + minBias);
+      max = Math.max(max, integers[row] + Long.MIN_VALUE);
     }
     long minCode = min - minBias;
     long codeCount = max < Long.MIN_VALUE + tableSize ? 0 : max - Long.MIN_VALUE - minCode + 1;
@@ -71,7 +97,8 @@ final class FloatColumnEncoder {
 
   /** Writes the first {@code rowCount} of {@code values}. */
   void writeColumn(double[] values, int rowCount, PackedWriter writer) {
-    if (!tryWriteDecimals(values, rowCount, 0, writer)) {
+    int digitCount = isDecimal(values[0], 1) ? 0 : findDigitCount(values[0], 0);
+    if (!tryWriteDecimals(values, rowCount, digitCount, writer)) {
       writeBinaries(values, rowCount, writer);
     }
   }
@@ -80,56 +107,95 @@ final class FloatColumnEncoder {
   private boolean tryWriteDecimals(
       double[] values, int rowCount, int digitCount, PackedWriter writer) {
     table.clearEntries();
-    double power = getPowerOfTen(digitCount);
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    for (int row = 0; row < rowCount; row++) {
-      double value = values[row];
-      if (isDecimal(value, power)) {
-        long integer = Double.doubleToRawLongBits(value * power + SHIFTER) - SHIFTER_BITS;
-        integers[row] = integer;
-        min = Math.min(min, integer);
-        max = Math.max(max, integer);
-        continue;
-      }
-      if (table.getSize() >= row / ROWS_PER_RARE_ENTRY) {
-        int requiredCount = findDigitCount(value, digitCount);
-        if (requiredCount > digitCount) {
-          return tryWriteDecimals(values, rowCount, requiredCount, writer);
+    int startRow = 0;
+    while (startRow < rowCount) {
+      int endRow = startRow == 0 ? Math.min(rowCount, PROBE_ROW_COUNT) : rowCount;
+      convertDecimals(values, startRow, endRow, getPowerOfTen(digitCount), integers, decodedValues);
+      int inexactCount = findInexactRows(values, startRow, endRow);
+      for (int index = 0; index < inexactCount; index++) {
+        int row = inexactRows[index];
+        if (!Double.isNaN(values[row]) && table.getSize() >= row / ROWS_PER_RARE_ENTRY) {
+          int requiredCount = findDigitCount(values[row], digitCount);
+          if (requiredCount > digitCount) {
+            return tryWriteDecimals(values, rowCount, requiredCount, writer);
+          }
+        }
+        table.addRow(row, Double.doubleToRawLongBits(values[row]));
+        if (table.getSize() > INITIAL_TABLE_LIMIT + row / 2) {
+          return false;
         }
       }
-      table.addRow(row, Double.doubleToRawLongBits(value));
-      if (table.getSize() > INITIAL_TABLE_LIMIT + row / 2) {
-        return false;
-      }
+      startRow = endRow;
     }
-    writeIntegers(digitCount, rowCount, 0, min, min > max ? 0 : max - min + 1, writer);
+    boolean hasIntegers = table.maskRows(integers, rowCount);
+    IntegerRange range = IntegerRange.measureValues(integers, rowCount, -1);
+    writeIntegers(
+        digitCount,
+        rowCount,
+        0,
+        range.min(),
+        hasIntegers ? range.max() - range.min() + 1 : 0,
+        writer);
     return true;
+  }
+
+  /** Has no branch, so that the JIT vectorizes it. */
+  private static void convertDecimals(
+      double[] values,
+      int startRow,
+      int endRow,
+      double power,
+      long[] integers,
+      double[] decodedValues) {
+    for (int row = startRow; row < endRow; row++) {
+      long integer = roundToInteger(values[row] * power);
+      integers[row] = integer;
+      decodedValues[row] = (double) integer / power;
+    }
+  }
+
+  /**
+   * Fills {@link #inexactRows} with the rows that decode to other bits, and returns their count.
+   */
+  private int findInexactRows(double[] values, int startRow, int endRow) {
+    int firstIndex = Arrays.mismatch(values, startRow, endRow, decodedValues, startRow, endRow);
+    int count = 0;
+    // Without a branch, because the rows with missing values are unpredictable.
+    for (int row = firstIndex < 0 ? endRow : startRow + firstIndex; row < endRow; row++) {
+      long difference =
+          Double.doubleToRawLongBits(values[row]) ^ Double.doubleToRawLongBits(decodedValues[row]);
+      inexactRows[count] = row;
+      count += (int) ((difference | -difference) >>> 63);
+    }
+    return count;
   }
 
   /** Zeros and NaN go to the table, because their exponents would widen every code. */
   private void writeBinaries(double[] values, int rowCount, PackedWriter writer) {
     table.clearEntries();
-    long usedBits = 1L << MAX_SHIFT;
-    long min = Long.MAX_VALUE;
-    long max = 0;
     for (int row = 0; row < rowCount; row++) {
-      long bits = Double.doubleToRawLongBits(values[row]);
-      long magnitude = bits & Long.MAX_VALUE;
-      if (magnitude == 0 || magnitude >= INFINITY_BITS) {
-        table.addRow(row, bits);
-      } else {
-        usedBits |= magnitude;
-        min = Math.min(min, magnitude);
-        max = Math.max(max, magnitude);
+      integers[row] = Double.doubleToRawLongBits(values[row]);
+    }
+    IntegerRange magnitudes = IntegerRange.measureValues(integers, rowCount, Long.MAX_VALUE);
+    if (magnitudes.min() == 0 || magnitudes.max() >= INFINITY_BITS) {
+      for (int row = 0; row < rowCount; row++) {
+        long magnitude = integers[row] & Long.MAX_VALUE;
+        if (magnitude == 0 || magnitude >= INFINITY_BITS) {
+          table.addRow(row, integers[row]);
+        }
       }
+      if (!table.maskRows(integers, rowCount)) {
+        writeIntegers(BINARY_TRANSFORM + MAX_SHIFT, rowCount, 0, 0, 0, writer);
+        return;
+      }
+      magnitudes = IntegerRange.measureValues(integers, rowCount, Long.MAX_VALUE);
     }
-    int shift = Long.numberOfTrailingZeros(usedBits);
+    int shift = Math.min(MAX_SHIFT, Long.numberOfTrailingZeros(magnitudes.usedBits()));
     for (int row = 0; row < rowCount; row++) {
-      long bits = Double.doubleToRawLongBits(values[row]);
-      integers[row] = ((bits & Long.MAX_VALUE) >>> shift << 1) | (bits >>> 63);
+      integers[row] = ((integers[row] & Long.MAX_VALUE) >>> shift << 1) | (integers[row] >>> 63);
     }
-    long integerCount = min > max ? 0 : (((max - min) >>> shift) + 1) << 1;
+    long min = magnitudes.min();
+    long integerCount = (((magnitudes.max() - min) >>> shift) + 1) << 1;
     writeIntegers(BINARY_TRANSFORM + shift, rowCount, 0, min >>> shift << 1, integerCount, writer);
   }
 
@@ -161,9 +227,12 @@ final class FloatColumnEncoder {
   }
 
   private static boolean isDecimal(double value, double power) {
-    double integer = (value * power + SHIFTER) - SHIFTER;
-    double decoded = power == 1 ? integer : integer / power;
-    return Math.abs(integer) < MAX_INTEGER
-        && Double.doubleToRawLongBits(decoded) == Double.doubleToRawLongBits(value);
+    double decoded = (double) roundToInteger(value * power) / power;
+    return Double.doubleToRawLongBits(decoded) == Double.doubleToRawLongBits(value);
+  }
+
+  /** Returns the nearest integer if it is in range, and otherwise some integer that is. */
+  private static long roundToInteger(double value) {
+    return (long) ((value + SHIFTER) - SHIFTER) << UNUSED_INTEGER_BITS >> UNUSED_INTEGER_BITS;
   }
 }

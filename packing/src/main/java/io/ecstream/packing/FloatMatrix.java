@@ -113,12 +113,8 @@ public final class FloatMatrix {
       writers[part] = new PackedWriter(bytes.remaining() / writers.length + 16 * columnCount);
     }
     FloatColumnEncoder encoder = FloatColumnEncoder.getThreadEncoder(rowCount);
-    long[] codes = new long[rowCount];
     for (PackedColumn column : columns) {
-      column.block.readCodes(codes, rowCount);
-      for (int part = 0; part < writers.length; part++) {
-        encoder.writeSlice(column, codes, firstRows[part], firstRows[part + 1], writers[part]);
-      }
+      encoder.writeSlices(column, firstRows, writers);
     }
     List<ByteBuffer> parts = new ArrayList<>();
     for (int part = 0; part < writers.length; part++) {

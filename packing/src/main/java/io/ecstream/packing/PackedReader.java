@@ -1,23 +1,29 @@
 package io.ecstream.packing;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Reads what {@link PackedWriter} wrote, and checks every length against the input. */
 public final class PackedReader {
-  /** The input, followed by 8 bytes so that every code can be read with one 64-bit load. */
   private final byte[] bytes;
-
-  private final int size;
+  private final int startOffset;
+  private final int endOffset;
   private int offset;
 
+  /** Reads the array of {@code packed} in place if it is accessible, and otherwise a copy. */
   public PackedReader(ByteBuffer packed) {
-    size = packed.remaining();
-    bytes = new byte[size + Long.BYTES];
-    packed.get(packed.position(), bytes, 0, size);
+    ByteBuffer input =
+        packed.hasArray()
+            ? packed
+            : ByteBuffer.allocate(packed.remaining()).put(packed.duplicate()).flip();
+    bytes = input.array();
+    startOffset = input.arrayOffset() + input.position();
+    endOffset = startOffset + input.remaining();
+    offset = startOffset;
   }
 
   public int readByte() {
-    if (offset == size) {
+    if (offset == endOffset) {
       throw createTruncationError(1);
     }
     return bytes[offset++] & 0xFF;
@@ -51,7 +57,10 @@ public final class PackedReader {
     if (width != Long.SIZE) {
       requireAtMost("a bit width other than 64", width, PackedWriter.MAX_UNALIGNED_WIDTH);
     }
-    return new CodeBlock(base, width, bytes, skipBytes(PackedWriter.countCodeBytes(count, width)));
+    int codeOffset = skipBytes(PackedWriter.countCodeBytes(count, width));
+    return bytes.length - offset >= Long.BYTES
+        ? new CodeBlock(base, width, bytes, codeOffset)
+        : new CodeBlock(base, width, Arrays.copyOfRange(bytes, codeOffset, offset + Long.BYTES), 0);
   }
 
   /** Returns the {@code count} values of an integer block. */
@@ -66,7 +75,7 @@ public final class PackedReader {
 
   /** Advances by {@code byteCount} and returns the previous offset. */
   int skipBytes(long byteCount) {
-    if (byteCount > size - offset) {
+    if (byteCount > endOffset - offset) {
       throw createTruncationError(byteCount);
     }
     int start = offset;
@@ -80,9 +89,10 @@ public final class PackedReader {
   }
 
   public void requireEnd() {
-    if (offset != size) {
+    if (offset != endOffset) {
       throw new IllegalArgumentException(
-          "the packed data has %d bytes, but its values end after %d".formatted(size, offset));
+          "the packed data has %d bytes, but its values end after %d"
+              .formatted(endOffset - startOffset, offset - startOffset));
     }
   }
 
@@ -98,7 +108,7 @@ public final class PackedReader {
   private IllegalArgumentException createTruncationError(long byteCount) {
     return new IllegalArgumentException(
         "%d bytes are needed at offset %d, but the packed data has %d"
-            .formatted(byteCount, offset, size));
+            .formatted(byteCount, offset - startOffset, endOffset - startOffset));
   }
 
   private long readVarint() {

@@ -86,21 +86,9 @@ public final class PackedWriter {
 
   /** Writes the first {@code count} of {@code values} as an integer block. */
   public void writeBlock(long[] values, int count) {
-    long min = count == 0 ? 0 : values[0];
-    long max = min;
-    for (int index = 1; index < count; index++) {
-      min = Math.min(min, values[index]);
-      max = Math.max(max, values[index]);
-    }
-    writeBlock(values, count, min, max - min);
-  }
-
-  /**
-   * Writes an integer block in which no {@code value - base} exceeds the unsigned {@code maxCode}.
-   */
-  void writeBlock(long[] values, int count, long base, long maxCode) {
-    writeSignedVarint(base);
-    writeCodes(values, count, base, maxCode);
+    IntegerRange range = IntegerRange.measureValues(values, count, -1);
+    writeSignedVarint(range.min());
+    writeCodes(values, count, range.min(), range.max() - range.min());
   }
 
   /** Writes the part of an integer block after its base. */
@@ -122,10 +110,36 @@ public final class PackedWriter {
               target, bitOffset, carry, lowPair | (highPair << (2 * width)), GROUP_SIZE * width);
       bitOffset += (long) GROUP_SIZE * width;
     }
-    for (int index = groupedCount; index < count; index++) {
+    int pairedEnd = width <= 2 * MAX_GROUPED_WIDTH ? count & -2 : 0;
+    for (int index = groupedCount; index < pairedEnd; index += 2) {
+      long pair = (values[index] - base) | ((values[index + 1] - base) << width);
+      carry = writeBits(target, bitOffset, carry, pair, 2 * width);
+      bitOffset += 2L * width;
+    }
+    for (int index = pairedEnd; index < count; index++) {
       carry = writeBits(target, bitOffset, carry, values[index] - base, width);
       bitOffset += width;
     }
+    size += byteCount;
+  }
+
+  /**
+   * Writes {@code bitCount} bits of {@code source}, which has 8 more bytes after them, and pads
+   * them with zeros to a whole byte.
+   */
+  void copyBits(byte[] source, long firstBitOffset, long bitCount) {
+    int byteCount = Math.toIntExact((bitCount + Byte.SIZE - 1) >>> 3);
+    reserveBytes(byteCount + Long.BYTES);
+    byte[] target = bytes;
+    int targetOffset = size;
+    int sourceOffset = (int) (firstBitOffset >>> 3);
+    int shift = (int) firstBitOffset & 7;
+    // The shift leaves 7 complete bytes of each load.
+    for (int index = 0; index < byteCount; index += Long.BYTES - 1) {
+      LONGS.set(
+          target, targetOffset + index, (long) LONGS.get(source, sourceOffset + index) >>> shift);
+    }
+    target[targetOffset + (int) (bitCount >>> 3)] &= (byte) ((1 << (bitCount & 7)) - 1);
     size += byteCount;
   }
 

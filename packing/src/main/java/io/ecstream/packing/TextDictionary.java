@@ -10,6 +10,9 @@ final class TextDictionary {
   /** Bounds the time for colliding values. One that is not found in time is stored again. */
   private static final int MAX_PROBE_COUNT = 16;
 
+  /** Values of up to this length take the same number of loads, so their loops are predictable. */
+  private static final int MIN_SCAN_BYTES = 3 * Long.BYTES;
+
   /** The column's bytes, followed by 8 more for the last 64-bit load of a hash. */
   private final byte[] bytes;
 
@@ -33,7 +36,7 @@ final class TextDictionary {
     int slot = computeHash(offset, length) & (slots.length - 1);
     for (int probe = 0; probe < MAX_PROBE_COUNT && slots[slot] != 0; probe++) {
       int entry = slots[slot] - 1;
-      if (findMismatch(entry, offset, length) < 0) {
+      if (matchesEntry(entry, offset, length)) {
         return entry;
       }
       slot = (slot + 1) & (slots.length - 1);
@@ -68,12 +71,28 @@ final class TextDictionary {
     return Arrays.mismatch(bytes, offsets[entry], entryEnd, bytes, offset, offset + length);
   }
 
+  private boolean matchesEntry(int entry, int offset, int length) {
+    if (lengths[entry] != length) {
+      return false;
+    }
+    long difference = 0;
+    for (int index = 0; index < Math.max(length, MIN_SCAN_BYTES); index += Long.BYTES) {
+      difference |= readWord(offsets[entry], length, index) ^ readWord(offset, length, index);
+    }
+    return difference == 0;
+  }
+
+  /** Returns the 8 bytes of a value from {@code index}, or its last bytes if fewer remain. */
+  private long readWord(int offset, int length, int index) {
+    long mask = length >= Long.BYTES ? -1 : (1L << (length * Byte.SIZE)) - 1;
+    int start = Math.min(index, Math.max(0, length - Long.BYTES));
+    return (long) PackedWriter.LONGS.get(bytes, offset + start) & mask;
+  }
+
   private int computeHash(int offset, int length) {
     long hash = length;
-    for (int index = 0; index < length; index += Long.BYTES) {
-      long word = (long) PackedWriter.LONGS.get(bytes, offset + index);
-      int excessBitCount = Math.max(0, index + Long.BYTES - length) * Byte.SIZE;
-      hash = (hash ^ (word & (-1L >>> excessBitCount))) * HASH_MULTIPLIER;
+    for (int index = 0; index < Math.max(length, MIN_SCAN_BYTES); index += Long.BYTES) {
+      hash = (hash ^ readWord(offset, length, index)) * HASH_MULTIPLIER;
       hash ^= hash >>> 32;
     }
     return (int) ((hash * HASH_MULTIPLIER) >>> 32);

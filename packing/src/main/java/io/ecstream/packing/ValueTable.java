@@ -68,12 +68,36 @@ final class ValueTable {
     entryIndexes[rowCount++] = entryIndex;
   }
 
-  /** Writes the table, and sets the integer of each added row to {@code base} plus its index. */
-  void writeTable(PackedWriter writer, long[] integers, long base) {
-    writer.writeVarint(size);
-    for (int index = 0; index < size; index++) {
+  /**
+   * Gives each row of the table, which were added in ascending order, the integer of another row,
+   * so that it does not affect their range.
+   *
+   * @return false if all {@code count} rows are in the table
+   */
+  boolean maskRows(long[] integers, int count) {
+    if (rowCount == count) {
+      return false;
+    }
+    int otherRow = 0;
+    while (otherRow < rowCount && rows[otherRow] == otherRow) {
+      otherRow++;
+    }
+    for (int index = 0; index < rowCount; index++) {
+      integers[rows[index]] = integers[otherRow];
+    }
+    return true;
+  }
+
+  static void writeEntries(long[] entries, int count, PackedWriter writer) {
+    writer.writeVarint(count);
+    for (int index = 0; index < count; index++) {
       writer.writeLong(entries[index]);
     }
+  }
+
+  /** Writes the table, and sets the integer of each added row to {@code base} plus its index. */
+  void writeTable(PackedWriter writer, long[] integers, long base) {
+    writeEntries(entries, size, writer);
     for (int index = 0; index < rowCount; index++) {
       integers[rows[index]] = base + entryIndexes[index];
     }

@@ -107,7 +107,8 @@ class CodecTest {
                 .longs(40)
                 .map(bits -> base + ((bits >> random.nextInt(Long.SIZE)) & maxCode))
                 .toArray();
-        writer.writeBlock(integers, integers.length, base, maxCode);
+        writer.writeSignedVarint(base);
+        writer.writeCodes(integers, integers.length, base, maxCode);
       }
       verifyOperations(writer.toBuffer(), 40, 2);
     }

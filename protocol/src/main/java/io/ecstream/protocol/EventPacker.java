@@ -84,7 +84,7 @@ public final class EventPacker {
 
   /** Throws {@link InvalidEventException} if the features of {@code packed} are malformed. */
   static FloatMatrix viewFeatures(PackedEvents packed, int featureCount) {
-    ByteBuffer features = packed.getFeatures().asReadOnlyByteBuffer();
+    ByteBuffer features = ByteStrings.viewArray(packed.getFeatures());
     return unpackColumn(
         "features", () -> new FloatMatrix(features, packed.getEventCount(), featureCount));
   }

@@ -1,5 +1,6 @@
 package io.ecstream.server.payload;
 
+import io.ecstream.protocol.ByteStrings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Gradient;
@@ -38,7 +39,7 @@ public record Rows(
   public static Rows unpackRows(PackedRows packed, int featureCount) {
     int rowCount = packed.getRowCount();
     return new Rows(
-        new FloatMatrix(packed.getFeatures().asReadOnlyByteBuffer(), rowCount, featureCount),
+        new FloatMatrix(ByteStrings.viewArray(packed.getFeatures()), rowCount, featureCount),
         packed.getIsStandardized(),
         EventPacker.unpackOptionalColumn(packed.getLabels(), rowCount),
         EventPacker.unpackOptionalColumn(packed.getSampleWeights(), rowCount));

@@ -1,5 +1,6 @@
 package io.ecstream.server.runtime;
 
+import io.ecstream.protocol.ByteStrings;
 import com.google.protobuf.ByteString;
 import java.util.zip.CRC32C;
 
@@ -11,7 +12,7 @@ public final class Checksums {
   public static int computeCrc32c(ByteString... parts) {
     CRC32C checksum = new CRC32C();
     for (ByteString part : parts) {
-      part.asReadOnlyByteBufferList().forEach(checksum::update);
+      ByteStrings.viewArrays(part).forEach(checksum::update);
     }
     return (int) checksum.getValue();
   }
