@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class ProduceSession implements SourceStream.Listener, SendWindow.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProduceSession.class);
   private static final long LINGER_MILLIS = 1;
+  private static final long BUNDLE_LINGER_MILLIS = 4;
   private static final long STALL_TIMEOUT_MILLIS = 400;
   private static final int MAX_STALL_DOUBLINGS = 5;
   private static final long MIN_REFUSAL_BACKOFF_MILLIS = 10;
@@ -102,15 +103,12 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
   }
 
   @Override
-  public void onRequestsSealed() {
-    channels.execute(
-        () -> {
-          if (pipeline.isEmpty()) {
-            lastProgressMillis = channels.getClockMillis();
-          }
-          pipeline.addRequests(window.takeRequests());
-          onStateChanged();
-        });
+  public void onRequestsSealed(boolean isBusy) {
+    if (isBusy) {
+      channels.schedule(this::takeSealedRequests, BUNDLE_LINGER_MILLIS);
+    } else {
+      channels.execute(this::takeSealedRequests);
+    }
   }
 
   @Override
@@ -153,6 +151,14 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
     } else {
       stopWithUnknownOutcome(stream.describeProblem());
     }
+  }
+
+  private void takeSealedRequests() {
+    if (pipeline.isEmpty()) {
+      lastProgressMillis = channels.getClockMillis();
+    }
+    pipeline.addRequests(window.takeRequests());
+    onStateChanged();
   }
 
   private void completeRequests(long committedSequence) {
@@ -268,8 +274,9 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
       restartCall();
     }
     while (pipeline.canSend() && selector.getActiveStream().isWritable()) {
-      selector.getActiveStream().sendRequest(pipeline.takeNextMessage());
-      unansweredCount++;
+      ProduceRequest message = pipeline.takeNextMessage();
+      selector.getActiveStream().sendRequest(message);
+      unansweredCount += 1 + message.getBundledRequestsCount();
     }
   }
 

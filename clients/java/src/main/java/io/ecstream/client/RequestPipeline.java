@@ -16,6 +16,10 @@ import java.util.List;
 final class RequestPipeline {
   private static final int MAX_SENT_REQUESTS = 4096;
   private static final int LIMIT_INCREASE_PER_COMMIT = 3;
+  private static final int MAX_BUNDLED_REQUESTS = 31;
+
+  /** In unpacked bytes. A larger request is sent by itself. */
+  private static final int MAX_BUNDLE_BYTES = 1 << 20;
 
   private final long maxSentBytes;
   private final Deque<PendingRequest> sentRequests = new ArrayDeque<>();
@@ -48,8 +52,19 @@ final class RequestPipeline {
         && sentBytes < maxSentBytes;
   }
 
-  /** Marks the next request as sent and returns it. */
+  /** Marks the next requests as sent, and returns the first with the others bundled. */
   ProduceRequest takeNextMessage() {
+    long byteLimit = sentBytes + MAX_BUNDLE_BYTES;
+    ProduceRequest.Builder message = takeNextRequest().toBuilder();
+    while (canSend()
+        && message.getBundledRequestsCount() < MAX_BUNDLED_REQUESTS
+        && sentBytes + unsentRequests.getFirst().byteCount() <= byteLimit) {
+      message.addBundledRequests(takeNextRequest());
+    }
+    return message.build();
+  }
+
+  private ProduceRequest takeNextRequest() {
     PendingRequest request = unsentRequests.removeFirst();
     sentRequests.addLast(request);
     sentBytes += request.byteCount();

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * one call, and a large call cannot starve.
  */
 final class SendWindow {
+  private static final int BUSY_REQUEST_COUNT = 4;
+
   private final ProduceRequest template;
   private final int maxRequestEvents;
   private final long maxBytes;
@@ -39,8 +41,12 @@ final class SendWindow {
 
   /** Is called with the window's lock held. */
   interface Listener {
-    /** {@link #takeRequests} has something to return. */
-    void onRequestsSealed();
+    /**
+     * {@link #takeRequests} has something to return.
+     *
+     * @param isBusy whether the events of several full requests are uncommitted
+     */
+    void onRequestsSealed(boolean isBusy);
 
     /** A batch of single events is waiting for {@link #sealBatch}. */
     void onBatchOpened();
@@ -210,7 +216,8 @@ final class SendWindow {
     sealedSequence += events.getEventCount();
     sealedRequests.add(new PendingRequest(message, byteCount, futures));
     if (sealedRequests.size() == 1) {
-      listener.onRequestsSealed();
+      listener.onRequestsSealed(
+          sealedSequence - reportedSequence > (long) BUSY_REQUEST_COUNT * maxRequestEvents);
     }
   }
 }

@@ -157,8 +157,10 @@ final class SourceStream {
 
     @Override
     public void onMessage(ProduceResponse response) {
-      if (call == ownCall) {
-        handleResponse(response);
+      for (int index = -1;
+          index < response.getBundledResponsesCount() && call == ownCall;
+          index++) {
+        handleResponse(index < 0 ? response : response.getBundledResponses(index));
       }
     }
 

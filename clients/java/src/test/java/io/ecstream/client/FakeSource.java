@@ -105,11 +105,13 @@ final class FakeSource extends FakeNode {
       return new StreamObserver<>() {
         @Override
         public void onNext(ProduceRequest request) {
+          ProduceRequest first = request.toBuilder().clearBundledRequests().build();
           if (isSlow) {
-            delayedRequests.add(request);
+            delayedRequests.add(first);
           } else {
-            handleRequest(request, responses);
+            handleRequest(first, responses);
           }
+          request.getBundledRequestsList().forEach(this::onNext);
         }
 
         @Override

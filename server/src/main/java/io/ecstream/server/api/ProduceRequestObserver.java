@@ -140,9 +140,10 @@ final class ProduceRequestObserver implements StreamObserver<ProduceRequest> {
 
   /** Packing plain requests on the gRPC thread alone would limit the rate of the call. */
   private Runnable prepareBundleHandler(ProduceRequest first) {
+    Stream<ProduceRequest> requests =
+        Stream.concat(Stream.of(first), first.getBundledRequestsList().stream());
     List<Runnable> handlers =
-        Stream.concat(Stream.of(first), first.getBundledRequestsList().stream())
-            .parallel()
+        (first.hasPackedEvents() ? requests : requests.parallel())
             .map(this::prepareHandler)
             .toList();
     return () -> {

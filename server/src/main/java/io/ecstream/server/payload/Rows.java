@@ -1,6 +1,5 @@
 package io.ecstream.server.payload;
 
-import io.ecstream.protocol.ByteStrings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Gradient;
@@ -9,6 +8,7 @@ import io.ecstream.core.model.Model;
 import io.ecstream.packing.ColumnReader;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.packing.FloatMatrixCodec;
+import io.ecstream.protocol.ByteStrings;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.server.wire.PackedRows;

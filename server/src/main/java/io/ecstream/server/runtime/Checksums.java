@@ -1,7 +1,7 @@
 package io.ecstream.server.runtime;
 
-import io.ecstream.protocol.ByteStrings;
 import com.google.protobuf.ByteString;
+import io.ecstream.protocol.ByteStrings;
 import java.util.zip.CRC32C;
 
 /** The checksum of stored and replicated bytes. */

@@ -1,13 +1,17 @@
 package io.ecstream.server.source;
 
 import static io.ecstream.server.runtime.Timeouts.BATCH_LINGER_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.RECORD_GROUP_INTERVAL_NANOS;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Packs whole requests into payloads of at most one micro-batch. */
+/**
+ * Packs whole requests into payloads of at most one micro-batch. Under load it releases them in
+ * groups, whose records then share their writes, syncs and wake-ups on both holders.
+ */
 final class MicroBatcher {
 
   /** With one more request, a payload and its results still fit a log record. */
@@ -16,10 +20,19 @@ final class MicroBatcher {
   /** Keeps the commit, which holds every request's cursor, within the limit of a command. */
   private static final int MAX_RANGE_BYTES = 1 << 20;
 
+  private record SealedBatch(List<PendingRequest> requests, ByteString payload) {}
+
   private final int eventLimit;
   private final BiConsumer<List<PendingRequest>, ByteString> output;
   private final List<PendingRequest> requests = new ArrayList<>();
   private final List<ByteString> payloads = new ArrayList<>();
+  private final List<SealedBatch> sealedBatches = new ArrayList<>();
+  private long sealedEventCount;
+  private long releaseNanos;
+
+  /** Whether the last group had the events of a full micro-batch. */
+  private boolean isLoaded;
+
   private int eventCount;
   private int payloadBytes;
   private int rangeBytes;
@@ -53,10 +66,19 @@ final class MicroBatcher {
             || nowNanos - requests.getFirst().arrivalNanos() >= BATCH_LINGER_TIMEOUT_NANOS)) {
       sealBatch();
     }
+    if (!sealedBatches.isEmpty()
+        && (!isLoaded || nowNanos - releaseNanos >= RECORD_GROUP_INTERVAL_NANOS)) {
+      isLoaded = sealedEventCount >= eventLimit;
+      releaseNanos = nowNanos;
+      sealedEventCount = 0;
+      sealedBatches.forEach(batch -> output.accept(batch.requests(), batch.payload()));
+      sealedBatches.clear();
+    }
   }
 
   private void sealBatch() {
-    output.accept(List.copyOf(requests), ByteString.copyFrom(payloads));
+    sealedBatches.add(new SealedBatch(List.copyOf(requests), ByteString.copyFrom(payloads)));
+    sealedEventCount += eventCount;
     requests.clear();
     payloads.clear();
     eventCount = 0;
