@@ -46,7 +46,7 @@ public record Rows(
   }
 
   public PackedRows packRows() {
-    return packPart(features.viewBytes(), 0, features.getRowCount());
+    return packPart(features.packColumns().viewBytes(), 0, features.getRowCount());
   }
 
   /** Returns the features as the model of {@code learner} sees them. */
@@ -85,7 +85,7 @@ public record Rows(
   /** Returns the rows from {@code firstRows[i]} up to {@code firstRows[i + 1]}, for each i. */
   public List<PackedRows> splitRows(int[] firstRows) {
     List<PackedRows> parts = new ArrayList<>();
-    for (ByteBuffer part : features.splitRows(firstRows)) {
+    for (ByteBuffer part : features.packColumns().splitRows(firstRows)) {
       parts.add(packPart(part, firstRows[parts.size()], firstRows[parts.size() + 1]));
     }
     return parts;
@@ -113,13 +113,10 @@ public record Rows(
   /** {@code partFeatures} is the packed or plain matrix of just these rows. */
   private PackedRows packPart(ByteBuffer partFeatures, int firstRow, int endRow) {
     int rowCount = endRow - firstRow;
-    ByteBuffer packedFeatures =
-        FloatMatrixCodec.isPlain(partFeatures, rowCount, features.getColumnCount())
-            ? FloatMatrixCodec.packMatrix(partFeatures, rowCount, features.getColumnCount())
-            : partFeatures;
+    
     return PackedRows.newBuilder()
         .setRowCount(rowCount)
-        .setFeatures(UnsafeByteOperations.unsafeWrap(packedFeatures))
+        .setFeatures(UnsafeByteOperations.unsafeWrap(partFeatures))
         .setIsStandardized(isStandardized)
         .setLabels(EventPacker.packMatrix(sliceColumn(labels, firstRow, endRow), rowCount))
         .setSampleWeights(

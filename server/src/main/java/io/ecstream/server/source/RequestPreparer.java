@@ -111,12 +111,9 @@ public final class RequestPreparer {
 
   private static PreparedRequest createRejection(
       ProduceRequest request, ProduceResponse.Status status, String message) {
-    int eventCount =
-        request.hasPackedEvents()
-            ? request.getPackedEvents().getEventCount()
-            : Columns.countEvents(request.getEvents());
+    
     return new PreparedRequest(
-        createRange(request).setEventCount(Math.max(1, eventCount)).build(),
+        createRange(request).setEventCount(Math.max(1, Columns.countEvents(request))).build(),
         ByteString.EMPTY,
         ProduceResponse.newBuilder()
             .setStatus(status)
