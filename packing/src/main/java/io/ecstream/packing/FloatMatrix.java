@@ -67,12 +67,17 @@ public final class FloatMatrix {
     };
   }
 
-  /** Returns the packed matrix: this one if it is packed, and a plain one if packing saves nothing. */
-public FloatMatrix packColumns() {
-return isPlain() ? new FloatMatrix(FloatMatrixCodec.packMatrix(bytes, rowCount, columnCount), rowCount, columnCount) : this;
-}
+  /**
+   * Returns the packed matrix: this one if it is packed, and a plain one if packing saves nothing.
+   */
+  public FloatMatrix packColumns() {
+    return isPlain()
+        ? new FloatMatrix(
+            FloatMatrixCodec.packMatrix(bytes, rowCount, columnCount), rowCount, columnCount)
+        : this;
+  }
 
-/** Returns the plain matrix, which is a view of this one if that is plain. */
+  /** Returns the plain matrix, which is a view of this one if that is plain. */
   public ByteBuffer unpackRows() {
     return isPlain()
         ? bytes.slice().order(ByteOrder.LITTLE_ENDIAN)

@@ -3,7 +3,6 @@ package io.ecstream.core.coding;
 import io.ecstream.core.numeric.Float64;
 import io.ecstream.core.numeric.Kernels;
 import io.ecstream.core.numeric.ValueRange;
-import java.util.Arrays;
 
 /**
  * The power-of-two grid of one column of a micro-batch. A value on it is {@code high * 2^(top - 45)
@@ -21,28 +20,28 @@ record ColumnGrid(int topExponent) {
   /** Keeps the units, the shifters and every combination within the normal float64 range. */
   private static final int MAX_TOP_EXPONENT = 900;
 
-private static final int EXPONENT_BIAS = Double.MAX_EXPONENT;
+  private static final int EXPONENT_BIAS = Double.MAX_EXPONENT;
 
   /** Returns the grid that holds the most of the finite {@code values}. */
   static ColumnGrid selectGrid(double[] values, int count) {
     // Indexed by the exponent plus EXPONENT_BIAS.
-int[] valueCounts = new int[2 * (EXPONENT_BIAS + 1)];
-for (int index = 0; index < count; index++) {
-int exponent = Math.getExponent(values[index]);
-valueCounts[exponent + EXPONENT_BIAS] += Math.abs(exponent) < MAX_TOP_EXPONENT ? 1 : 0;
-}
-int topExponent = 0;
-int maxCount = 0;
-int gridCount = 0;
-for (int exponent = 1 - MAX_TOP_EXPONENT; exponent < MAX_TOP_EXPONENT; exponent++) {
-int index = exponent + EXPONENT_BIAS;
-gridCount += valueCounts[index] - valueCounts[index - EXPONENT_COUNT];
-if (gridCount > maxCount) {
-maxCount = gridCount;
-topExponent = exponent + 1;
-}
-}
-return new ColumnGrid(topExponent);
+    int[] valueCounts = new int[2 * (EXPONENT_BIAS + 1)];
+    for (int index = 0; index < count; index++) {
+      int exponent = Math.getExponent(values[index]);
+      valueCounts[exponent + EXPONENT_BIAS] += Math.abs(exponent) < MAX_TOP_EXPONENT ? 1 : 0;
+    }
+    int topExponent = 0;
+    int maxCount = 0;
+    int gridCount = 0;
+    for (int exponent = 1 - MAX_TOP_EXPONENT; exponent < MAX_TOP_EXPONENT; exponent++) {
+      int index = exponent + EXPONENT_BIAS;
+      gridCount += valueCounts[index] - valueCounts[index - EXPONENT_COUNT];
+      if (gridCount > maxCount) {
+        maxCount = gridCount;
+        topExponent = exponent + 1;
+      }
+    }
+    return new ColumnGrid(topExponent);
   }
 
   /** Returns the finest grid for {@code maxMagnitude}, or the nearest if it is out of range. */

@@ -113,7 +113,7 @@ public record Rows(
   /** {@code partFeatures} is the packed or plain matrix of just these rows. */
   private PackedRows packPart(ByteBuffer partFeatures, int firstRow, int endRow) {
     int rowCount = endRow - firstRow;
-    
+
     return PackedRows.newBuilder()
         .setRowCount(rowCount)
         .setFeatures(UnsafeByteOperations.unsafeWrap(partFeatures))

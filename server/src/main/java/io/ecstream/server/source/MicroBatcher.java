@@ -59,15 +59,20 @@ final class MicroBatcher {
     }
   }
 
-  /** Seals a partial micro-batch once it has lingered, or at once if nothing else is in flight. */
+  /**
+   * Releases a group if one is due. It includes a partial micro-batch once that has lingered, or at
+   * once if nothing else is in flight.
+   */
   void poll(long nowNanos, boolean isWriterIdle) {
+    if (isLoaded && nowNanos - releaseNanos < RECORD_GROUP_INTERVAL_NANOS) {
+      return;
+    }
     if (!requests.isEmpty()
         && (isWriterIdle
             || nowNanos - requests.getFirst().arrivalNanos() >= BATCH_LINGER_TIMEOUT_NANOS)) {
       sealBatch();
     }
-    if (!sealedBatches.isEmpty()
-        && (!isLoaded || nowNanos - releaseNanos >= RECORD_GROUP_INTERVAL_NANOS)) {
+    if (!sealedBatches.isEmpty()) {
       isLoaded = sealedEventCount >= eventLimit;
       releaseNanos = nowNanos;
       sealedEventCount = 0;

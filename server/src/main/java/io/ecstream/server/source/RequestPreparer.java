@@ -111,7 +111,7 @@ public final class RequestPreparer {
 
   private static PreparedRequest createRejection(
       ProduceRequest request, ProduceResponse.Status status, String message) {
-    
+
     return new PreparedRequest(
         createRange(request).setEventCount(Math.max(1, Columns.countEvents(request))).build(),
         ByteString.EMPTY,
