@@ -22,12 +22,7 @@ public final class JobDescriptions {
                   case LOGISTIC -> JobDescription.Loss.LOSS_LOGISTIC;
                   case SQUARED -> JobDescription.Loss.LOSS_SQUARED;
                 });
-    if (!job.columns().equals(InputColumns.DEFAULTS)) {
-      description
-          .setStreamColumn(job.columns().stream())
-          .setIdColumn(job.columns().eventId())
-          .setLabelColumn(job.columns().label());
-    }
+
     for (Feature feature : job.features()) {
       description
           .addFeaturesBuilder()
@@ -35,7 +30,17 @@ public final class JobDescriptions {
           .setOffset(feature.offset())
           .setScale(feature.scale());
     }
-    return description.build();
+    return job.columns().equals(InputColumns.DEFAULTS)
+        ? description.build()
+        : replaceColumns(description.build(), job.columns());
+  }
+
+  public static JobDescription replaceColumns(JobDescription job, InputColumns columns) {
+    return job.toBuilder()
+        .setStreamColumn(columns.stream())
+        .setIdColumn(columns.eventId())
+        .setLabelColumn(columns.label())
+        .build();
   }
 
   public static InputColumns getColumns(JobDescription job) {

@@ -1,9 +1,13 @@
 package io.ecstream.cli.csv;
 
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.core.model.InputColumns;
 import io.ecstream.protocol.v1.JobDescription;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /** Selects the feature columns of an input for a cluster that has had several jobs. */
 public final class InputFeatures {
@@ -11,17 +15,38 @@ public final class InputFeatures {
 
   /**
    * Returns those of {@code jobs} whose features are all in {@code header}. If there is none, it
-   * returns the last job, so that the parser reports which of its columns are missing.
+   * returns the last job, so that the parser reports which of its columns are missing. Where the
+   * header lacks a job's stream, id or label column, the name from an earlier job is used.
    */
   public static List<JobDescription> findMatchingJobs(CsvHeader header, List<JobDescription> jobs) {
-    List<JobDescription> matches =
-        jobs.size() == 1
-            ? jobs
-            : jobs.stream()
-                .filter(
-                    job -> listNames(job).stream().allMatch(name -> header.findColumn(name) >= 0))
-                .toList();
+    if (jobs.size() == 1) {
+      return jobs;
+    }
+    List<JobDescription> matches = new ArrayList<>();
+    InputColumns columns = InputColumns.DEFAULTS;
+    for (JobDescription job : jobs) {
+      columns = inheritColumns(header, job, columns);
+      if (listNames(job).stream().allMatch(name -> header.findColumn(name) >= 0)) {
+        matches.add(JobDescriptions.replaceColumns(job, columns));
+      }
+    }
     return matches.isEmpty() ? List.of(jobs.getLast()) : matches;
+  }
+
+  private static InputColumns inheritColumns(
+      CsvHeader header, JobDescription job, InputColumns earlier) {
+    BinaryOperator<String> selectName =
+        (name, earlierName) ->
+            header.findColumn(name) < 0
+                    && header.findColumn(earlierName) >= 0
+                    && !listNames(job).contains(earlierName)
+                ? earlierName
+                : name;
+    InputColumns own = JobDescriptions.getColumns(job);
+    return new InputColumns(
+        selectName.apply(own.stream(), earlier.stream()),
+        selectName.apply(own.eventId(), earlier.eventId()),
+        selectName.apply(own.label(), earlier.label()));
   }
 
   /** Returns the last of {@code jobs}, with the features that only the others have appended. */

@@ -80,9 +80,11 @@ public final class CsvSender {
 
   private long sendFile(ProducerInspector inspector, Path file, @Nullable String producerId)
       throws IOException, InterruptedException {
-    List<JobDescription> jobs = inspector.fetchJobs();
-    try (EventCsvReader reader =
-        EventCsvReader.open(file, csvOptions, header -> new InputLayout(header, jobs).parsedJob)) {
+    List<JobDescription> jobs =
+        new ColumnNameSelector(
+                file, csvOptions, events -> fetchCandidates(inspector, events, producerId))
+            .selectColumnNames(inspector.fetchJobs());
+    try (EventCsvReader reader = InputLayout.openReader(file, csvOptions, jobs)) {
       InputLayout layout = new InputLayout(reader.getHeader(), jobs);
       InputPosition position = new InputPosition(reader, layout);
       List<EventColumns> leadingEvents =

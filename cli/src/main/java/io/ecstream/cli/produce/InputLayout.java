@@ -3,6 +3,8 @@ package io.ecstream.cli.produce;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.cli.csv.CsvHeader;
+import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.IdParser;
 import io.ecstream.cli.csv.InputFeatures;
 import io.ecstream.core.model.FeatureMapping;
@@ -10,8 +12,10 @@ import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 
@@ -32,7 +36,7 @@ final class InputLayout {
   private final FeatureMapping sentMapping;
   private final FeatureMapping hashedMapping;
 
-  /** {@code jobs} has one job for each list of feature names that the cluster has had, in order. */
+  /** {@code jobs} has one job for each list of column names that the cluster has had, in order. */
   InputLayout(CsvHeader header, List<JobDescription> jobs) {
     List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
     sentJob = matches.getLast();
@@ -45,6 +49,11 @@ final class InputLayout {
         InputFeatures.listNames(jobs.getLast()).stream()
             .filter(name -> !sentNames.contains(name))
             .toList();
+  }
+
+  static EventCsvReader openReader(Path file, CsvOptions options, List<JobDescription> jobs)
+      throws IOException {
+    return EventCsvReader.open(file, options, header -> new InputLayout(header, jobs).parsedJob);
   }
 
   EventColumns selectSentColumns(EventColumns events) {

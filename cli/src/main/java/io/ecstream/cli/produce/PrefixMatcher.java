@@ -7,6 +7,7 @@ import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Compares the start of an input with the events that a producer id has committed. */
@@ -37,22 +38,29 @@ final class PrefixMatcher {
    */
   CommittedState selectCandidate(List<CommittedState> candidates)
       throws IOException, InterruptedException {
-    CommittedState selected = candidates.getFirst();
-    if (candidates.size() > 1 && reader.isRegularFile()) {
-      try (EventCsvReader secondReader = readerFactory.openReader()) {
-        InputPosition position = new InputPosition(secondReader, layout);
-        for (CommittedState candidate :
-            candidates.stream()
-                .sorted(Comparator.comparingLong(CommittedState::committedSequence))
-                .toList()) {
-          if (position.skipToIndex(candidate.committedSequence())
-              && position.matchesCursor(candidate.cursor())) {
-            selected = candidate;
-          }
-        }
+    if (candidates.size() == 1 || !reader.isRegularFile()) {
+      return candidates.getFirst();
+    }
+    try (EventCsvReader secondReader = readerFactory.openReader()) {
+      return findLongestMatch(new InputPosition(secondReader, layout), candidates)
+          .orElse(candidates.getFirst());
+    }
+  }
+
+  /** Like {@link #selectCandidate}, for the input of {@code position}; empty if none matches. */
+  static Optional<CommittedState> findLongestMatch(
+      InputPosition position, List<CommittedState> candidates) throws InterruptedException {
+    Optional<CommittedState> match = Optional.empty();
+    for (CommittedState candidate :
+        candidates.stream()
+            .sorted(Comparator.comparingLong(CommittedState::committedSequence))
+            .toList()) {
+      if (position.skipToIndex(candidate.committedSequence())
+          && position.matchesCursor(candidate.cursor())) {
+        match = Optional.of(candidate);
       }
     }
-    return selected;
+    return match;
   }
 
   /** Advances {@code position} past the events of {@code state}, or throws if the input differs. */

@@ -151,6 +151,28 @@ class JobUpdateTest {
             "initial", "export", "before job update", "job update at batch", "import at batch");
   }
 
+  @Test
+  void filesKeepTheirLabelsAndResumeWhenAJobUpdateChangesTheColumnNames() throws Exception {
+    String job = "{features: [{name: x}, {name: y}], columns: {event_id: %s, label: %s}}";
+    String started = "shipment,parcel,late,x,y\n1,11,1,0,0\n2,12,0,0,0\n";
+    updateJob(job.formatted("shipment", "late"));
+    runSuccessfully("produce", config, writeFile(started));
+
+    updateJob(job.formatted("parcel", "delayed"));
+    runSuccessfully("produce", config, writeFile(started + "3,13,1,0,0\n"));
+    assertThat(cluster.countEvents()).isEqualTo(3);
+    runSuccessfully("produce", config, writeFile("shipment,late,x,y\n4,1,0,0\n"));
+    Path bothNames = writeFile("shipment,parcel,late,delayed,x,y\n5,15,0,1,0,0\n");
+    runSuccessfully("produce", config, bothNames);
+    runSuccessfully("produce", config, bothNames);
+
+    consumeResults();
+    assertThat(Files.readString(directory.resolve("results.csv")).lines().skip(1))
+        .map(row -> String.join(",", List.of(row.split(",", -1)).subList(4, 6)))
+        .as("event_id and label")
+        .containsExactly("1,1", "2,0", "3,1", "4,1", "15,1");
+  }
+
   private static void assertSameTrainingState(String actual, String expected) throws IOException {
     for (String pointer : List.of("/weights", "/state/optimizer_state")) {
       assertThat(parseJson(actual).at(pointer))

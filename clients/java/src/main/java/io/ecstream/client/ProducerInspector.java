@@ -25,7 +25,7 @@ public final class ProducerInspector implements AutoCloseable {
     this.caller = new UnaryCaller(channels, config.timeout(), 0);
   }
 
-  /** Returns the last job of each list of feature names that the cluster has had, oldest first. */
+  /** Returns the last job of each list of column names that the cluster has had, oldest first. */
   public List<JobDescription> fetchJobs() throws InterruptedException {
     List<JobDescription> jobs = new ArrayList<>();
     GetJobRequest request = GetJobRequest.newBuilder().setIsLatest(true).build();

@@ -153,7 +153,9 @@ public final class ChangeRequests {
 
     Job previous = getLatestLearner().getJob();
     previous.validateSuccessor(job);
-    boolean keepsNames = previous.getFeatureNames().equals(job.getFeatureNames());
+    boolean keepsNames =
+        previous.getFeatureNames().equals(job.getFeatureNames())
+            && previous.columns().equals(job.columns());
     return createCommand(ChangeKind.CHANGE_KIND_JOB_UPDATE)
         .setJob(JobCodec.encodeJob(job, keepsNames ? jobs.getFeaturesEpoch(epoch) : epoch + 1));
   }

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The jobs that job updates have committed. Epoch 0 is the configured job, which is not stored.
  *
- * <p>A job that changed the feature names is kept forever, since a producer or a retained payload
- * may still use its columns. These jobs may take half of {@code max_job_bytes}. Any other job
- * before the checkpoint is evicted when a new job needs the space.
+ * <p>A job that changed the feature or column names is kept forever, since a producer or a retained
+ * payload may still use its columns. These jobs may take half of {@code max_job_bytes}. Any other
+ * job before the checkpoint is evicted when a new job needs the space.
  */
 final class JobTable {
   /** Also bounds the number of jobs. */
