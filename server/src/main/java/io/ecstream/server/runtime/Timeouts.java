@@ -89,6 +89,9 @@ public final class Timeouts {
    */
   public static final long SCORING_OUTAGE_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
 
+  /** From a commit to its results, until sources accept only as fast as the cluster scores. */
+  public static final long MAX_SCORING_LAG_NANOS = MILLISECONDS.toNanos(1000);
+
   /** Bounds of the wait for a copy whose target confirms no record. */
   public static final long MIN_COPY_TARGET_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 

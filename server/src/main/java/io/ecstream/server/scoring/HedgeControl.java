@@ -33,6 +33,7 @@ final class HedgeControl {
   private static final int MIN_WAIT_ROUND_TRIPS = 3;
   private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
   private static final int MAX_MIN_WAIT_SHIFT = 5;
+  private static final int HANDOVER_WAIT_DELAYS = 5;
 
   private final PeerMonitor peers;
   private final AttemptSender sender;
@@ -45,6 +46,7 @@ final class HedgeControl {
   private double budgetBatches = MAX_BUDGET_BATCHES;
   private long lastProgressNanos;
   private long lastCheckNanos;
+  private boolean followsHandover;
 
   HedgeControl(
       ClusterConfig config,
@@ -72,6 +74,14 @@ final class HedgeControl {
     return window.getBatchLimit();
   }
 
+  /**
+   * Delays hedges until the first round trip is measured. The replies to the previous driver may
+   * still fill the links, and hedges would only queue behind them (journal/fairness.md).
+   */
+  void recordHandover() {
+    followsHandover = true;
+  }
+
   /** Call before the manifest is stored in {@code task}. */
   void recordManifest(BatchTask task, long nowNanos) {
     if (task.findEvents() == null) {
@@ -81,6 +91,7 @@ final class HedgeControl {
 
   void recordDecodable(BatchTask task, long nowNanos) {
     latency.recordDecodable(task, nowNanos);
+    followsHandover = false;
     deliveryNanosByHolder.put(task.getAttempt().holderId, nowNanos);
     expectMissingReplies(task, nowNanos);
   }
@@ -146,7 +157,9 @@ final class HedgeControl {
    */
   private long computeMinWaitNanos(BatchTask task, long nowNanos) {
     long congestionNanos =
-        (long) (MIN_WAIT_ROUND_TRIPS * latency.getLatencyNanos(nowNanos)) - maxDelayNanos;
+        followsHandover
+            ? HANDOVER_WAIT_DELAYS * maxDelayNanos
+            : (long) (MIN_WAIT_ROUND_TRIPS * latency.getLatencyNanos(nowNanos)) - maxDelayNanos;
     int shift =
         Math.min(task.getFailedAttemptCount() + 1 - IMMEDIATE_ATTEMPT_COUNT, MAX_MIN_WAIT_SHIFT);
     return Math.clamp(

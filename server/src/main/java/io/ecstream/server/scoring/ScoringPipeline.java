@@ -98,6 +98,11 @@ public final class ScoringPipeline {
     pool.replaceProcessors(config, environment.getNanoTime());
   }
 
+  /** Notes that this pipeline replaces that of a running sink, which was too slow. */
+  public void recordHandover() {
+    hedgeControl.recordHandover();
+  }
+
   /** Takes a message from a holder or a processor. */
   public void handleMessage(NodeMessage message) {
     switch (message.getKindCase()) {

@@ -76,6 +76,10 @@ final class DriverSelection {
     return state == STATE_DRIVING;
   }
 
+  boolean isPeerHandingOver() {
+    return peer.getState() == STATE_HANDING_OVER;
+  }
+
   /** A driver ignores the lead of a peer that it replaces, whose last results may still arrive. */
   boolean followsPeer(long nowNanos) {
     return !isDriving() || (peer.getState() == STATE_DRIVING && isPeerCurrent(nowNanos));
@@ -141,7 +145,7 @@ final class DriverSelection {
     status = newStatus;
     commits.recordCommits(status.checkpointBatch(), status.committedEndBatch(), nowNanos);
     if (state == STATE_STANDBY) {
-      boolean isHandover = peer.getState() == STATE_HANDING_OVER && isPeerCurrent(nowNanos);
+      boolean isHandover = isPeerHandingOver() && isPeerCurrent(nowNanos);
       if (isHandover || hasPeerTimedOut(nowNanos) || isPeerUnableToHandOver(nowNanos)) {
         enterState(STATE_DRIVING, nowNanos);
         handoverPolicy.startDriving(status, peer, nowNanos);

@@ -159,6 +159,9 @@ final class ScoringDriver {
     if (selection.isDriving() && pipeline == null) {
       LOGGER.info("Driving the processors from micro-batch {}", checkpoint.getNextBatch());
       pipeline = createPipeline();
+      if (selection.isPeerHandingOver()) {
+        pipeline.recordHandover();
+      }
     } else if (!selection.isDriving() && pipeline != null) {
       LOGGER.info("Following {} from micro-batch {}", peerId, checkpoint.getNextBatch());
       pipeline = null;

@@ -5,6 +5,7 @@ import static io.ecstream.server.runtime.Timeouts.THROTTLE_TIMEOUT_NANOS;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.wire.DriverHeartbeat;
 import io.ecstream.server.wire.ProducerRange;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -16,7 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
- * Delays the accepted requests of flooding producers while the {@link FloodWindow} is full. Results
+ * Delays the accepted requests of each producer while its {@link FloodWindow} is full. Results
  * leave in one order, so a quiet producer can pass a flood only here (journal/fairness.md).
  */
 final class FloodThrottle {
@@ -57,12 +58,13 @@ final class FloodThrottle {
   }
 
   void recordAnswer(PendingRequest request, BatchOrder order) {
+    shares.addReleasedEvents(request.range().getProducerId(), -request.range().getEventCount());
     window.recordAnswer(request, order.getNextOffset());
   }
 
-  /** Notes a sink's first micro-batch without results. */
-  void recordSinkProgress(long nextBatch) {
-    scoredBatchCount = Math.max(scoredBatchCount, nextBatch);
+  void recordHeartbeat(DriverHeartbeat heartbeat, long nowNanos) {
+    scoredBatchCount = Math.max(scoredBatchCount, heartbeat.getNextBatch());
+    window.recordDriverClock(heartbeat.getClockNanos(), nowNanos);
   }
 
   /** Releases the requests that may proceed, one per producer in turn. */
@@ -84,8 +86,7 @@ final class FloodThrottle {
       queuesByProducer.remove(producerId);
       return false;
     }
-    if (shares.isFlooding(producerId)
-        && !window.hasCapacity(endOffset, nowNanos)
+    if (!window.hasCapacity(shares.classifyRate(producerId), endOffset, nowNanos)
         && nowNanos - queue.lastReleaseNanos() < THROTTLE_TIMEOUT_NANOS) {
       return false;
     }
@@ -94,6 +95,7 @@ final class FloodThrottle {
     if (!queue.requests().isEmpty()) {
       queuesByProducer.put(producerId, new ProducerQueue(queue.requests(), nowNanos));
     }
+    shares.addReleasedEvents(producerId, delayed.request().range().getEventCount());
     window.recordRelease(delayed.request(), nowNanos);
     output.accept(delayed.request(), delayed.payload());
     return true;

@@ -2,13 +2,15 @@ package io.ecstream.server.source;
 
 import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
 
+import io.ecstream.server.source.ProducerShares.RateClass;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The number of unscored events up to which a flooding producer may send: as many as the cluster
- * scores within the {@link LatencyTarget}. By Little's law, that is then every event's latency.
- * While scoring has stopped there is no limit, since none would help a quiet producer.
+ * The number of unscored events up to which a producer may send. For a flood, that is as many as
+ * the cluster scores within the {@link LatencyTarget}, which by Little's law is then every event's
+ * latency. For producers of similar rates it is the {@link OverloadLimit}. While scoring has
+ * stopped there is no limit, since none would produce a result earlier.
  */
 final class FloodWindow {
   private static final double RATE_TIME_CONSTANT_NANOS = 200e6;
@@ -20,6 +22,7 @@ final class FloodWindow {
   private final double minEventCount;
   private final int sourceCount;
   private final LatencyTarget target;
+  private final OverloadLimit overloadLimit = new OverloadLimit();
   private double scoredEventsPerNano;
   private double localEventsPerNano;
   private long scoredOffset;
@@ -27,6 +30,7 @@ final class FloodWindow {
   private long localAnsweredCount;
   private long lastPollNanos;
   private long lastProgressNanos;
+  private boolean isProbingFlood;
   private @Nullable Sample sample;
 
   FloodWindow(int batchEventLimit, int sourceCount, long nowNanos) {
@@ -35,6 +39,10 @@ final class FloodWindow {
     target = new LatencyTarget(nowNanos);
     lastPollNanos = nowNanos;
     lastProgressNanos = nowNanos;
+  }
+
+  void recordDriverClock(long driverNanos, long nowNanos) {
+    target.recordDriverClock(driverNanos, nowNanos);
   }
 
   void recordRelease(PendingRequest request, long nowNanos) {
@@ -57,8 +65,9 @@ final class FloodWindow {
     // The first offset after a start covers the cluster's whole history.
     long scoredCount = scoredOffset == 0 ? 0 : newScoredOffset - scoredOffset;
     scoredOffset = newScoredOffset;
-    // A probe lowers the rates, but not what the cluster can score.
-    if (!target.isProbing()) {
+    // A probe of a flood lowers the rates, but not what the cluster can score.
+    isProbingFlood &= target.isProbing();
+    if (!isProbingFlood) {
       double decayFactor =
           StrictMath.exp((double) (lastPollNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
       scoredEventsPerNano =
@@ -75,16 +84,35 @@ final class FloodWindow {
       target.recordResults(sample.releaseNanos(), nowNanos);
       sample = null;
     }
+    overloadLimit.poll(
+        new OverloadLimit.Progress(
+            scoredOffset,
+            endOffset,
+            scoredCount,
+            estimateUnscoredCount(endOffset),
+            scoredEventsPerNano,
+            nowNanos - lastProgressNanos),
+        nowNanos);
+  }
+
+  /** Returns whether a producer of {@code rateClass} may send another request. */
+  boolean hasCapacity(RateClass rateClass, long endOffset, long nowNanos) {
+    isProbingFlood |= rateClass == RateClass.FLOODING && target.isProbing();
+    double unscoredCount = estimateUnscoredCount(endOffset);
+    return unscoredCount < minEventCount
+        || switch (rateClass) {
+          case QUIET -> true;
+          case BUSY -> !overloadLimit.isReached(unscoredCount);
+          case FLOODING ->
+              unscoredCount < scoredEventsPerNano * (double) target.getTargetNanos()
+                  || nowNanos - lastProgressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
+        };
   }
 
   /** The other sources' uncommitted events are estimated in proportion to their rate. */
-  boolean hasCapacity(long endOffset, long nowNanos) {
+  private double estimateUnscoredCount(long endOffset) {
     double rateRatio = scoredEventsPerNano / Math.max(Double.MIN_NORMAL, localEventsPerNano);
-    double unscoredCount =
-        (double) (endOffset - scoredOffset)
-            + (double) localUncommittedCount * Math.clamp(rateRatio, 1, sourceCount);
-    double eventLimit = scoredEventsPerNano * (double) target.getTargetNanos();
-    return unscoredCount < Math.max(minEventCount, eventLimit)
-        || nowNanos - lastProgressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
+    return (double) (endOffset - scoredOffset)
+        + (double) localUncommittedCount * Math.clamp(rateRatio, 1, sourceCount);
   }
 }

@@ -3,41 +3,46 @@ package io.ecstream.server.source;
 import java.util.LongSummaryStatistics;
 
 /**
- * The latency up to which a flood may fill the queues: twice the latency of empty queues, so that
- * slow disks or links do not throttle it, and at least {@link #MIN_TARGET_NANOS}. A periodic probe
- * lowers the target to measure that latency. Two probes in sequence must agree to raise it.
+ * The latency up to which a flood may fill the queues: twice the lowest latency of the last two
+ * periods, so that slow disks or links do not throttle it, and at least {@link #MIN_TARGET_NANOS}.
+ *
+ * <p>A period starts with a probe, which lowers the target in order to empty the queues. The
+ * periods follow the clock of the driving sink: a source that probed alone would measure the queues
+ * that the other sources fill, and each would raise the target of the others.
  */
 final class LatencyTarget {
-  private static final long MIN_TARGET_NANOS = 70_000_000;
+  static final long MIN_TARGET_NANOS = 60_000_000;
+  static final long PERIOD_NANOS = 3_000_000_000L;
   private static final long MAX_TARGET_NANOS = 1_000_000_000;
-  private static final long MIN_PERIOD_NANOS = 2_000_000_000;
-  private static final int MIN_TARGETS_PER_PERIOD = 6;
   private static final int PROBE_DIVISOR = 8;
 
-  private LongSummaryStatistics probeLatencies = new LongSummaryStatistics();
-  private long targetNanos = MIN_TARGET_NANOS;
-  private long previousLatencyNanos;
-  private long probeStartNanos;
+  private LongSummaryStatistics latencies = new LongSummaryStatistics();
+  private long previousMinLatencyNanos = Long.MAX_VALUE;
+  private long periodIndex;
+  private long periodStartNanos;
   private boolean isProbing;
 
   LatencyTarget(long nowNanos) {
-    probeStartNanos = nowNanos;
+    periodStartNanos = nowNanos;
+  }
+
+  void recordDriverClock(long driverNanos, long nowNanos) {
+    // The index also changes with the driver.
+    if (driverNanos / PERIOD_NANOS != periodIndex
+        && nowNanos - periodStartNanos > PERIOD_NANOS / 2) {
+      isProbing = 2 * latencies.getAverage() > MIN_TARGET_NANOS;
+      previousMinLatencyNanos = latencies.getMin();
+      latencies = new LongSummaryStatistics();
+      periodStartNanos = nowNanos;
+    }
+    periodIndex = driverNanos / PERIOD_NANOS;
   }
 
   /** Notes that a request that was released at {@code releaseNanos} now has its results. */
   void recordResults(long releaseNanos, long nowNanos) {
-    long elapsedNanos = nowNanos - probeStartNanos;
-    if (!isProbing) {
-      if (elapsedNanos > Math.max(MIN_PERIOD_NANOS, MIN_TARGETS_PER_PERIOD * targetNanos)) {
-        isProbing = true;
-        probeStartNanos = nowNanos;
-        probeLatencies = new LongSummaryStatistics();
-      }
-    } else if (releaseNanos - probeStartNanos > targetNanos * 3 / 4) {
-      probeLatencies.accept(nowNanos - releaseNanos);
-      if (elapsedNanos > targetNanos * 3 / 2) {
-        finishProbe();
-      }
+    latencies.accept(nowNanos - releaseNanos);
+    if (releaseNanos - periodStartNanos > computeFullTargetNanos()) {
+      isProbing = false;
     }
   }
 
@@ -46,15 +51,11 @@ final class LatencyTarget {
   }
 
   long getTargetNanos() {
-    return isProbing ? targetNanos / PROBE_DIVISOR : targetNanos;
+    return computeFullTargetNanos() / (isProbing ? PROBE_DIVISOR : 1);
   }
 
-  private void finishProbe() {
-    long latencyNanos = (long) probeLatencies.getAverage();
-    targetNanos =
-        Math.clamp(
-            2 * Math.min(latencyNanos, previousLatencyNanos), MIN_TARGET_NANOS, MAX_TARGET_NANOS);
-    previousLatencyNanos = latencyNanos;
-    isProbing = false;
+  private long computeFullTargetNanos() {
+    long minLatencyNanos = Math.min(latencies.getMin(), previousMinLatencyNanos);
+    return 2 * Math.clamp(minLatencyNanos, MIN_TARGET_NANOS / 2, MAX_TARGET_NANOS / 2);
   }
 }

@@ -17,8 +17,11 @@ import java.util.Map;
 final class ProducerShares {
   private static final long DECAY_INTERVAL_NANOS = 20_000_000;
 
-  /** With this factor per interval, a recent count is that of about one second. */
-  private static final double RECENT_DECAY_FACTOR = 0.98;
+  /** With this factor per interval, a recent count is that of about 500 ms. */
+  private static final double RECENT_DECAY_FACTOR = 0.96;
+
+  /** A peak count decays in about 4 s, so that a flood is still known as one after a stall. */
+  private static final double PEAK_DECAY_FACTOR = 0.995;
 
   /** A producer without a commit for this long needs no protection from a flood. */
   private static final long IDLE_TIMEOUT_NANOS = 5_000_000_000L;
@@ -28,10 +31,21 @@ final class ProducerShares {
   /** An idle producer with a smaller fraction of the backlog is forgotten. */
   private static final double MIN_TRACKED_FRACTION = 1e-3;
 
+  /** How the rate of a producer compares with those of the other active producers. */
+  enum RateClass {
+    /** Below half of the mean. */
+    QUIET,
+    BUSY,
+
+    /** Not quiet, and with over {@link #MIN_FLOOD_RATIO} times the peak rate of another. */
+    FLOODING
+  }
+
   private static final class Share {
     double retainedEventCount;
     double recentEventCount;
-    long uncommittedEventCount;
+    double peakEventCount;
+    long releasedEventCount;
     long uncommittedBytes;
     long lastCommitNanos;
   }
@@ -39,6 +53,7 @@ final class ProducerShares {
   private final Map<String, Share> sharesByProducer = new LinkedHashMap<>();
   private final Interval decayInterval = Interval.ofNanos(DECAY_INTERVAL_NANOS);
   private DoubleSummaryStatistics recentCounts = new DoubleSummaryStatistics();
+  private double minPeakEventCount = Double.POSITIVE_INFINITY;
   private long releasedOffset;
   private long uncommittedBytes;
 
@@ -64,19 +79,22 @@ final class ProducerShares {
 
   /** Counts a request that this source has accepted, until {@link #removeRequest}. */
   void addRequest(PendingRequest request) {
-    ProducerRange range = request.range();
-    addUncommitted(range.getProducerId(), range.getEventCount(), request.chargedBytes());
+    addUncommittedBytes(request.range().getProducerId(), request.chargedBytes());
   }
 
   void removeRequest(PendingRequest request) {
-    ProducerRange range = request.range();
-    addUncommitted(range.getProducerId(), -range.getEventCount(), -request.chargedBytes());
+    addUncommittedBytes(request.range().getProducerId(), -request.chargedBytes());
   }
 
-  private void addUncommitted(String producerId, long eventCount, long byteCount) {
-    Share share = getShare(producerId);
-    share.uncommittedEventCount += eventCount;
-    share.uncommittedBytes += byteCount;
+  /**
+   * Counts events that have passed the throttle; {@code eventCount} is negative at their answer.
+   */
+  void addReleasedEvents(String producerId, long eventCount) {
+    getShare(producerId).releasedEventCount += eventCount;
+  }
+
+  private void addUncommittedBytes(String producerId, long byteCount) {
+    getShare(producerId).uncommittedBytes += byteCount;
     uncommittedBytes += byteCount;
   }
 
@@ -94,15 +112,15 @@ final class ProducerShares {
     return Math.min(1, getShare(producerId).retainedEventCount / totalCount);
   }
 
-  /**
-   * Returns whether the producer sends at least half the mean of the active producers, and more
-   * than {@link #MIN_FLOOD_RATIO} times as much as one of them. Equal producers never do.
-   */
-  boolean isFlooding(String producerId) {
+  RateClass classifyRate(String producerId) {
     Share share = getShare(producerId);
-    double eventCount = Math.max(share.recentEventCount, (double) share.uncommittedEventCount);
-    return eventCount > MIN_FLOOD_RATIO * recentCounts.getMin()
-        && eventCount >= recentCounts.getAverage() / 2;
+    double eventCount = share.recentEventCount + (double) share.releasedEventCount;
+    if (eventCount < recentCounts.getAverage() / 2) {
+      return RateClass.QUIET;
+    }
+    return Math.max(eventCount, share.peakEventCount) > MIN_FLOOD_RATIO * minPeakEventCount
+        ? RateClass.FLOODING
+        : RateClass.BUSY;
   }
 
   /** The backlog holds the events from {@code startOffset} to {@code endOffset}. */
@@ -115,12 +133,16 @@ final class ProducerShares {
         (double) (endOffset - startOffset) / (double) Math.max(1, endOffset - releasedOffset);
     releasedOffset = startOffset;
     recentCounts = new DoubleSummaryStatistics();
+    minPeakEventCount = Double.POSITIVE_INFINITY;
     for (var iterator = sharesByProducer.values().iterator(); iterator.hasNext(); ) {
       Share share = iterator.next();
       share.retainedEventCount *= retainedFraction;
       share.recentEventCount *= RECENT_DECAY_FACTOR;
+      share.peakEventCount =
+          Math.max(share.recentEventCount, share.peakEventCount * PEAK_DECAY_FACTOR);
       if (share.recentEventCount > 0 && nowNanos - share.lastCommitNanos < IDLE_TIMEOUT_NANOS) {
         recentCounts.accept(share.recentEventCount);
+        minPeakEventCount = Math.min(minPeakEventCount, share.peakEventCount);
       } else if (share.uncommittedBytes == 0
           && share.retainedEventCount
               <= MIN_TRACKED_FRACTION * (double) (endOffset - startOffset)) {

@@ -153,7 +153,7 @@ public final class SourceRole implements Role {
       replicator.recordDriver(senderId);
     }
     if (message.hasDriverHeartbeat()) {
-      throttle.recordSinkProgress(message.getDriverHeartbeat().getNextBatch());
+      throttle.recordHeartbeat(message.getDriverHeartbeat(), environment.getNanoTime());
     }
     resultBackup.handleMessage(senderId, message);
     if (message.hasStoreOutcome()) {

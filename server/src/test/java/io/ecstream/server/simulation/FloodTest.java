@@ -33,12 +33,20 @@ final class FloodTest {
     assertThat(run.maxAnswerNanos).isBetween(1L, 200_000_000L);
   }
 
-  /** The limited route carries the replies of the processors, or the second copies. */
+  /**
+   * The limited route carries the replies of the processors, or the second copies. With seeds 12
+   * and 37 the start of the flood causes handovers between the sinks.
+   */
   @ParameterizedTest
-  @CsvSource({"processor.*, sink.*, 300000", "source.*, (source|sink).*, 2000000"})
+  @CsvSource({
+    "processor.*, sink.*, 300000, 1",
+    "processor.*, sink.*, 300000, 12",
+    "processor.*, sink.*, 300000, 37",
+    "source.*, (source|sink).*, 2000000, 1"
+  })
   void quietProducerKeepsItsLatencyWhileAFloodSaturatesALink(
-      String senders, String receivers, long bytesPerSecond) {
-    FloodedCluster run = new FloodedCluster(1, UNREACHED_BACKLOG_BYTES);
+      String senders, String receivers, long bytesPerSecond, long seed) {
+    FloodedCluster run = new FloodedCluster(seed, UNREACHED_BACKLOG_BYTES);
     var _ =
         new GrayFaults(run.cluster)
             .limitLink(

@@ -7,6 +7,7 @@ import io.ecstream.server.simulation.LoadedCluster.Figures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +56,18 @@ final class OverloadTest {
     assertThat(figures.twoDriverMillis()).isZero();
     assertThat(figures.takeoverCount()).isLessThan(7);
     assertThat(figures.dispatchesPerBatch()).isLessThan(2);
+  }
+
+  @Test
+  void lagStaysBoundedUnderALastingOverload() {
+    LoadedCluster run = new LoadedCluster(1);
+    // Carries the replies for about half of the load.
+    var _ = run.faults.limitLink((senderId, _) -> senderId.startsWith("processor"), 500_000);
+
+    Figures figures = run.measureInterval(Duration.ofSeconds(10));
+
+    assertThat(figures.finalLagMillis()).as("%s", figures).isBetween(500L, 2500L);
+    assertThat(figures.resultCount()).as("%s", figures).isGreaterThan(50_000);
   }
 
   @ParameterizedTest

@@ -1,0 +1,64 @@
+package io.ecstream.server.source;
+
+import static io.ecstream.server.runtime.Timeouts.MAX_SCORING_LAG_NANOS;
+
+/**
+ * The limit on the unscored events while scoring progresses, but lags by more than {@code
+ * MAX_SCORING_LAG_NANOS}. Accepting more would take cores, disks and links from scoring
+ * (journal/overload.md).
+ *
+ * <p>The limit starts above the current count and falls gradually, so that producers continue while
+ * the backlog of an outage drains.
+ */
+final class OverloadLimit {
+  /** Covers the events that arrive while scoring regains its rate after a pause. */
+  private static final double INITIAL_LIMIT_FACTOR = 1.25;
+
+  /** Producers get the remainder of the scoring rate while the limit falls. */
+  private static final double DECREASE_PER_SCORED_EVENT = 1.0 / 8;
+
+  /** Exceeds the lag at which the limit applies, so that a lasting overload never suspends it. */
+  private static final double TARGET_LAG_NANOS = 1.25 * MAX_SCORING_LAG_NANOS;
+
+  private double eventLimit;
+  private boolean isActive;
+  private long timedOffset;
+  private long timingStartNanos;
+  private long previousLagNanos;
+
+  /**
+   * The state of scoring at one poll.
+   *
+   * @param scoredCount the events scored since the previous poll
+   * @param unscoredCount includes the events that await their commit
+   * @param stallNanos how long committed events have waited without any new result
+   */
+  record Progress(
+      long scoredOffset,
+      long endOffset,
+      long scoredCount,
+      double unscoredCount,
+      double scoredEventsPerNano,
+      long stallNanos) {}
+
+  void poll(Progress progress, long nowNanos) {
+    if (progress.scoredOffset() >= timedOffset) {
+      previousLagNanos = timedOffset == 0 ? 0 : nowNanos - timingStartNanos;
+      timedOffset = progress.endOffset();
+      timingStartNanos = nowNanos;
+    }
+    eventLimit =
+        Math.max(
+            progress.scoredEventsPerNano() * TARGET_LAG_NANOS,
+            isActive
+                ? eventLimit - DECREASE_PER_SCORED_EVENT * (double) progress.scoredCount()
+                : INITIAL_LIMIT_FACTOR * progress.unscoredCount());
+    isActive =
+        Math.max(previousLagNanos, nowNanos - timingStartNanos) > MAX_SCORING_LAG_NANOS
+            && progress.stallNanos() < MAX_SCORING_LAG_NANOS;
+  }
+
+  boolean isReached(double unscoredCount) {
+    return isActive && unscoredCount >= eventLimit;
+  }
+}

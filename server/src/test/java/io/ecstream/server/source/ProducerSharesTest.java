@@ -1,0 +1,50 @@
+package io.ecstream.server.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.server.source.ProducerShares.RateClass;
+import io.ecstream.server.wire.ProducerRange;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ProducerSharesTest {
+  private static final int STEP_MILLIS = 20;
+
+  private final ProducerShares shares = new ProducerShares();
+  private long nowNanos;
+
+  @Test
+  void floodStaysFloodingWhileItIsThrottledDuringAStall() {
+    commitEvents(2000, Map.of("flood", 100, "quiet", 10));
+    assertThat(shares.classifyRate("quiet")).isEqualTo(RateClass.QUIET);
+
+    commitEvents(2000, Map.of("flood", 10, "quiet", 10));
+
+    assertThat(shares.classifyRate("flood")).isEqualTo(RateClass.FLOODING);
+    assertThat(shares.classifyRate("quiet")).isNotEqualTo(RateClass.FLOODING);
+  }
+
+  @Test
+  void failoverOfOneProducerDoesNotMakeAnEqualOneFlooding() {
+    commitEvents(2000, Map.of("first", 100, "second", 100));
+
+    commitEvents(1000, Map.of("first", 100));
+
+    assertThat(shares.classifyRate("first")).isEqualTo(RateClass.BUSY);
+  }
+
+  private void commitEvents(int durationMillis, Map<String, Integer> eventCountsPerStep) {
+    for (int millis = 0; millis < durationMillis; millis += STEP_MILLIS) {
+      nowNanos += STEP_MILLIS * 1_000_000L;
+      eventCountsPerStep.forEach(
+          (producerId, eventCount) ->
+              shares.recordCommit(
+                  ProducerRange.newBuilder()
+                      .setProducerId(producerId)
+                      .setEventCount(eventCount)
+                      .build(),
+                  nowNanos));
+      shares.poll(0, 0, nowNanos);
+    }
+  }
+}
