@@ -173,7 +173,7 @@ public final class OverloadRun {
     }
     double elapsedMicros = (System.nanoTime() - startNanos) / 1e3;
     System.out.printf(
-        "offered %.2fM/s, delivered %.3fM/s, %smax %d ms, late %d s (last %d), %s%n",
+        "offered %.2f, delivered %.2fM/s, %smax %d ms, late %d s (last %d), %s%n",
         (offeredCount.get() - startOfferedCount) / elapsedMicros,
         (resultCount.get() - startResultCount) / elapsedMicros,
         hasQuietProducer ? "quiet " : "",
