@@ -108,6 +108,12 @@ groups:
         annotations:
           summary: >-
             Subscription {{ $labels.subscription }} is {{ $value | humanize }} events behind. Consume or delete it.
+      - alert: EcstreamSubscriptionExpired
+        expr: max by (job) (ecstream_expired_subscriptions) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            A subscription has exceeded its max_lag and gets no results. Find it with `ecstream subscription list`, delete it and create it again.
       - alert: EcstreamProducerIdsNearLimit
         expr: max by (job) (ecstream_producer_ids_usage_ratio) > 0.8
         for: 1h

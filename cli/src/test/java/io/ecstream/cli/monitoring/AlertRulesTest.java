@@ -59,6 +59,7 @@ class AlertRulesTest {
         new Failure("DiskFailing", "storage_failures_total", "0+1x70"),
         new Failure("BacklogNearLimit", "backlog_bytes", "8x70", "backlog_max_bytes", "10x70"),
         new Failure("SubscriptionLagging", "subscription_lag_events", "20000000x70"),
+        new Failure("SubscriptionExpired", "expired_subscriptions", "1x70"),
         new Failure("ProducerIdsNearLimit", "producer_ids_usage_ratio", "0.9x70"),
         new Failure(
             "WorkRepeated",

@@ -3,6 +3,7 @@ package io.ecstream.server.status;
 import com.google.common.collect.Comparators;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.status.ClusterStatus.SubscriptionLag;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +21,7 @@ final class SubscriptionLags {
   private final NamedGauges gauges;
   private List<SubscriptionLag> highestLags = List.of();
   private int totalCount;
+  private volatile long expiredCount;
 
   SubscriptionLags(MeterRegistry registry) {
     gauges =
@@ -28,10 +30,14 @@ final class SubscriptionLags {
             "ecstream.subscription.lag.events",
             "subscription",
             "Committed events that the subscription has not consumed");
+    Gauge.builder("ecstream.expired.subscriptions", () -> expiredCount)
+        .description("Subscriptions that have exceeded their max_lag and receive no results")
+        .register(registry);
   }
 
   void replaceSubscriptions(List<Subscription> subscriptions) {
     totalCount = subscriptions.size();
+    expiredCount = subscriptions.stream().filter(Subscription::getIsExpired).count();
     highestLags =
         subscriptions.stream().collect(Comparators.least(MAX_LISTED_COUNT, ORDER)).stream()
             .map(

@@ -7,10 +7,24 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SubscriptionLagsTest {
+  @Test
+  void countsExpiredSubscriptions() {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    new SubscriptionLags(registry)
+        .replaceSubscriptions(
+            List.of(
+                Subscription.newBuilder().setName("active").build(),
+                Subscription.newBuilder().setName("expired").setIsExpired(true).build()));
+
+    assertThat(registry.scrape().lines()).contains("ecstream_expired_subscriptions 1.0");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1024, 20_000})
   void exportsOnlyTheHighestLags(int subscriptionCount) {
@@ -29,14 +43,16 @@ class SubscriptionLagsTest {
 
     lags.replaceSubscriptions(subscriptions);
     assertThat(lags.getTotalCount()).isEqualTo(subscriptionCount);
-    assertThat(registry.scrape().lines().filter(line -> !line.startsWith("#")))
+    assertThat(
+            registry.scrape().lines().filter(line -> line.startsWith("ecstream_subscription_lag")))
         .hasSize(1024)
         .contains(
             "ecstream_subscription_lag_events{subscription=\"s%d\"} %d.0"
                 .formatted(subscriptionCount, subscriptionCount));
 
     lags.replaceSubscriptions(subscriptions.subList(0, 1));
-    assertThat(registry.scrape().lines().filter(line -> !line.startsWith("#")))
+    assertThat(
+            registry.scrape().lines().filter(line -> line.startsWith("ecstream_subscription_lag")))
         .containsExactly("ecstream_subscription_lag_events{subscription=\"s1\"} 1.0");
   }
 }
