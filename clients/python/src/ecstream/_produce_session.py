@@ -59,7 +59,7 @@ class ProduceSession:
         self._refusal_backoff_seconds = 0.0
         self._resume_seconds = 0.0
         self._progress_seconds = 0.0
-        self._fruitless_failover_count = 0
+        self._failover_count_since_commit = 0
 
     def commit_requests(self, requests: Iterable[PendingRequest], timeout_seconds: float) -> None:
         """Returns when all are committed. The timeout restarts at each commit."""
@@ -117,7 +117,7 @@ class ProduceSession:
                 self._rewind_requests()
 
     def _fail_over_if_needed(self) -> None:
-        doubling_count = min(self._fruitless_failover_count, _MAX_STALL_DOUBLINGS)
+        doubling_count = min(self._failover_count_since_commit, _MAX_STALL_DOUBLINGS)
         stall_seconds = self._clock.seconds - self._progress_seconds
         is_stalled = stall_seconds >= _STALL_TIMEOUT_SECONDS * 2**doubling_count
         end_sequence = self._requests[max(0, self._sent_count - 1)].end_sequence
@@ -130,9 +130,9 @@ class ProduceSession:
             _LOGGER.info(
                 "producer %r resends after %s", self._producer_id, self._describe_problem()
             )
-        if self._fruitless_failover_count > 0:
+        if self._failover_count_since_commit > 0:
             self._sent_limit = 1
-        self._fruitless_failover_count += 1
+        self._failover_count_since_commit += 1
         previous_stream = self._stream
         self._selector.select_stream(target)
         previous_stream.reopen_call()
@@ -183,7 +183,7 @@ class ProduceSession:
                 _MAX_SENT_REQUESTS, self._sent_limit + _LIMIT_INCREASE_PER_COMMIT
             )
             self._progress_seconds = self._clock.seconds
-            self._fruitless_failover_count = 0
+            self._failover_count_since_commit = 0
             self._refusal_backoff_seconds = 0
             self._refusal = ""
 

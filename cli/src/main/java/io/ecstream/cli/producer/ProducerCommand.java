@@ -7,7 +7,6 @@ import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ControlCharacters;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.client.AdminClient;
-import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.ListProducersResponse;
 import io.ecstream.protocol.v1.ProducerDescription;
 import java.io.IOException;
@@ -43,7 +42,7 @@ public final class ProducerCommand {
           String prefix,
       @Option(names = "--json", description = "Print JSON.") boolean printsJson)
       throws IOException, InterruptedException {
-    try (AdminClient admin = openAdminClient(configOption)) {
+    try (AdminClient admin = configOption.createAdminClient()) {
       ListProducersResponse response = admin.listProducers(prefix);
       StandardOutput.writeText(
           printsJson ? formatJson(response) : formatTable(response.getProducersList()));
@@ -84,7 +83,7 @@ public final class ProducerCommand {
       throw new ParameterException(
           spec.subcommands().get("delete"), "pass either producer ids or a nonempty --prefix");
     }
-    try (AdminClient admin = openAdminClient(configOption)) {
+    try (AdminClient admin = configOption.createAdminClient()) {
       List<ProducerDescription> producers = new ArrayList<>();
       if (prefix != null) {
         producers.addAll(admin.listProducers(prefix).getProducersList());
@@ -107,10 +106,6 @@ public final class ProducerCommand {
               .formatted(producerId));
     }
     return producer;
-  }
-
-  private static AdminClient openAdminClient(ConfigOption configOption) {
-    return new AdminClient(ClientConfigs.createAdmin(configOption.readConfig()));
   }
 
   private static String formatTable(List<ProducerDescription> producers) {

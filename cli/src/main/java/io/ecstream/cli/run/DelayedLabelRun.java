@@ -1,11 +1,11 @@
 package io.ecstream.cli.run;
 
-import com.google.common.primitives.Doubles;
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ExportModelResponse;
@@ -88,15 +88,11 @@ final class DelayedLabelRun {
   /** Trains on the remaining labels. Call this once. */
   JobOutcome finishRun() {
     advanceTime(Double.POSITIVE_INFINITY);
-    double[] coefficients = model.getCoefficients();
     ExportModelResponse.Builder export =
         ExportModelResponse.newBuilder()
             .setModelVersion(model.getVersion())
-            .setNextBatch(batchCount);
-    export
-        .getCoefficientsBuilder()
-        .addAllWeights(Doubles.asList(coefficients).subList(0, job.getFeatureCount()))
-        .setIntercept(coefficients[job.getFeatureCount()]);
+            .setNextBatch(batchCount)
+            .setCoefficients(CoefficientArrays.toMessage(model.getCoefficients()));
     return new JobOutcome(job, predictions.build().toArray(), export.build());
   }
 

@@ -21,13 +21,13 @@ import io.ecstream.server.wire.DriverHeartbeat;
 final class HandoverPolicy {
   private static final long PERIOD_NANOS = 200_000_000;
 
-  private static final int MAX_TENURE_DOUBLINGS = 7;
-  private static final long TENURE_DECAY_NANOS = 30_000_000_000L;
+  private static final int MAX_BACKOFF_DOUBLINGS = 7;
+  private static final long BACKOFF_DECAY_NANOS = 30_000_000_000L;
 
   private final CommitTimeline commits;
-  private final AdaptiveTimeout minTenure =
-      new AdaptiveTimeout(2 * PERIOD_NANOS, MAX_TENURE_DOUBLINGS, TENURE_DECAY_NANOS);
-  private long tenureStartNanos;
+  private final AdaptiveTimeout handoverBackoff =
+      new AdaptiveTimeout(2 * PERIOD_NANOS, MAX_BACKOFF_DOUBLINGS, BACKOFF_DECAY_NANOS);
+  private long drivingStartNanos;
   private long periodStartNanos;
   private long periodStartBatch;
   private long periodStartLagNanos;
@@ -44,13 +44,13 @@ final class HandoverPolicy {
   }
 
   void startDriving(Status status, DriverHeartbeat peer, long nowNanos) {
-    tenureStartNanos = nowNanos;
+    drivingStartNanos = nowNanos;
     deliveryNanos = nowNanos;
     predecessorBatchCount =
         peer.getState() == DriverHeartbeat.State.STATE_HANDING_OVER
             ? peer.getPeriodBatchCount()
             : 0;
-    minTenure.recordExpiry(nowNanos);
+    handoverBackoff.recordExpiry(nowNanos);
     startPeriod(findUndeliveredBatch(status, peer), nowNanos);
   }
 
@@ -70,9 +70,9 @@ final class HandoverPolicy {
         && isPeerCurrent
         && canPeerDrive(status, peer, nowNanos)
         && isTrialDue(nowNanos)) {
-      // After a failed trial the predecessor drives for its whole tenure.
+      // After a failed trial the predecessor drives for its whole backoff.
       periodBatchCount = 2 * periodBatchCount < predecessorBatchCount ? 0 : periodBatchCount;
-      minTenure.recordExpiry(nowNanos);
+      handoverBackoff.recordExpiry(nowNanos);
       return true;
     }
     return false;
@@ -86,8 +86,8 @@ final class HandoverPolicy {
   }
 
   private boolean isTrialDue(long nowNanos) {
-    return nowNanos - tenureStartNanos >= minTenure.getTimeout(nowNanos)
-        || (deliveryNanos > tenureStartNanos && nowNanos - deliveryNanos >= DELIVERY_TIMEOUT_NANOS)
+    return nowNanos - drivingStartNanos >= handoverBackoff.getTimeout(nowNanos)
+        || (deliveryNanos > drivingStartNanos && nowNanos - deliveryNanos >= DELIVERY_TIMEOUT_NANOS)
         || 2 * periodBatchCount < predecessorBatchCount;
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.packing.FloatMatrix;
+import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
@@ -52,7 +53,7 @@ final class ModelQuality {
 
   private void sampleRows(ResultBatch batch, int[] rows) {
     budget.chargeCost(rows.length);
-    int rowCount = SamplingQueue.countRows(batch);
+    int rowCount = Columns.countResults(batch);
     boolean isPacked = batch.hasPackedEvents();
     PackedEvents packed = batch.getPackedEvents();
     EventColumns plain = batch.getEvents();

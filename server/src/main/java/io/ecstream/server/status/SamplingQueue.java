@@ -1,5 +1,6 @@
 package io.ecstream.server.status;
 
+import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -32,18 +33,14 @@ final class SamplingQueue {
 
   private record Entry(ResultBatch batch, long arrivalNanos) {}
 
-  static int countRows(ResultBatch batch) {
-    return batch.getPredictions().size() / Double.BYTES;
-  }
-
   void addResults(ResultBatch batch, long nowNanos) {
-    if (countRows(batch) == 0
+    if (Columns.countResults(batch) == 0
         || batch.getFirstOffset() < nextOffset
         || entriesByOffset.putIfAbsent(batch.getFirstOffset(), new Entry(batch, nowNanos))
             != null) {
       return;
     }
-    queuedRowCount += countRows(batch);
+    queuedRowCount += Columns.countResults(batch);
     queuedBytes += batch.getSerializedSize();
     while (entriesByOffset.size() > 1
         && (queuedRowCount > MAX_ROW_COUNT || queuedBytes > MAX_BYTES)) {
@@ -61,7 +58,7 @@ final class SamplingQueue {
     if (firstOffset > nextOffset && nowNanos - first.arrivalNanos() < GAP_TIMEOUT_NANOS) {
       return null;
     }
-    int rowCount = countRows(first.batch());
+    int rowCount = Columns.countResults(first.batch());
     int firstRow = (int) Math.max(0, nextOffset - firstOffset);
     int endRow = Math.min(rowCount, firstRow + MAX_SLICE_ROW_COUNT);
     nextOffset = firstOffset + endRow;
@@ -73,8 +70,8 @@ final class SamplingQueue {
 
   private void removeFirstBatch() {
     ResultBatch batch = entriesByOffset.pollFirstEntry().getValue().batch();
-    queuedRowCount -= countRows(batch);
+    queuedRowCount -= Columns.countResults(batch);
     queuedBytes -= batch.getSerializedSize();
-    nextOffset = batch.getFirstOffset() + countRows(batch);
+    nextOffset = batch.getFirstOffset() + Columns.countResults(batch);
   }
 }
