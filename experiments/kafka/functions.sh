@@ -36,12 +36,16 @@ END
   broker_pid=$!
 }
 
+# Prints the rate of every 2 s in the log $1, in thousands.
+list_rates() {
+  sed -nE 's/.*\(([0-9,]+),[0-9]{3}\/s\)$/\1/p' "$1" | tr -d , | xargs
+}
+
 # Arguments: title, then those of 'ecstream kafka'.
 time_connector() {
   local log=$work_directory/connector.log
   { time $ecstream kafka "${@:2}" "$config" --bootstrap-server "$BROKER"; } &>"$log"
-  # The rate of every 2 s in thousands, then the mean rate and the times.
-  echo "$1: $(sed -nE 's/.*\(([0-9,]+),[0-9]{3}\/s\)$/\1/p' "$log" | tr -d , | xargs) $(tail -1 "$log")"
+  echo "$1: $(list_rates "$log") $(tail -1 "$log")"
 }
 
 # Arguments: title, topic, options.

@@ -2,8 +2,9 @@
 
 import math
 import queue
+import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 
 from ecstream._packing.elements import encode_varint
 from ecstream.v1.ecstream_pb2 import ProduceRequest
@@ -53,3 +54,26 @@ def bundle_requests(factories: queue.SimpleQueue[RequestFactory | None]) -> Iter
         if factories.empty() or bundled_count == _MAX_BUNDLED_REQUESTS:
             yield b"".join(parts)
             parts = []
+
+
+def prefetch_messages(messages: Iterator[bytes]) -> Generator[bytes, None, None]:
+    """Builds the next of `messages` on a thread, since gRPC asks for it only after a transfer."""
+    built_messages: queue.SimpleQueue[bytes | None] = queue.SimpleQueue()
+    demands: queue.SimpleQueue[bool] = queue.SimpleQueue()
+
+    def build_messages() -> None:
+        try:
+            for message in messages:
+                built_messages.put(message)
+                if not demands.get():
+                    return
+        finally:
+            built_messages.put(None)
+
+    threading.Thread(target=build_messages, name="ecstream-encoder", daemon=True).start()
+    try:
+        for message in iter(built_messages.get, None):
+            demands.put(True)
+            yield message
+    finally:
+        demands.put(False)

@@ -3,7 +3,7 @@
 import queue
 from collections.abc import Iterator
 
-from ecstream._bundles import RequestFactory, bundle_requests
+from ecstream._bundles import RequestFactory, bundle_requests, prefetch_messages
 from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status
 from ecstream._streaming import (
     CONNECTION_TIMEOUT_SECONDS,
@@ -99,7 +99,7 @@ class SourceStream:
         # The queue is unbounded, but holds at most one response per request in flight.
         self.reader: ResponseReader[ProduceResponse] = ResponseReader(
             produce(
-                bundle_requests(self._requests),
+                prefetch_messages(bundle_requests(self._requests)),
                 metadata=self._nodes.call_metadata,
             ),
             self._clock,

@@ -1,25 +1,17 @@
 package io.ecstream.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Result;
-import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.List;
-import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KafkaExporter {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
-  private static final int ENCODED_BATCH_COUNT = 32;
 
   private final String topic;
   private final String subscription;
@@ -93,17 +84,18 @@ public final class KafkaExporter {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void copyResults(Subscriber subscriber, TransactionWriter writer, long endOffset)
       throws IOException, InterruptedException {
-    while (subscriber.getNextOffset() < Math.max(endOffset, nextOffset)) {
-      List<ResultColumns> batches = subscriber.poll(POLL_TIMEOUT);
-      for (ResultColumns batch : batches) {
-        if (batch.getFirstOffset() < nextOffset && nextOffset <= batch.getNextOffset()) {
-          checkLastResult(batch);
-          subscriber.commitAsync(nextOffset);
-        }
-      }
-      Iterator<ProducerRecord<byte[], byte[]>> records =
-          encodeBatches(batches, nextOffset, endOffset);
-      while (records.hasNext()) {
+    ResultRecords records =
+        new ResultRecords(
+            subscriber,
+            topic,
+            nextOffset,
+            endOffset,
+            result -> {
+              checkLastResult(result);
+              subscriber.commitAsync(nextOffset);
+            });
+    while (!records.isExhausted()) {
+      if (records.pollRecords(POLL_TIMEOUT)) {
         TransactionWriter.Transaction transaction = writer.writeTransaction(records);
         nextOffset = ResultJson.decodeOffset(transaction.lastRecord().value()) + 1;
         listener.onCommit(transaction.recordCount());
@@ -113,37 +105,9 @@ public final class KafkaExporter {
     subscriber.commit(nextOffset);
   }
 
-  /** Encodes ahead of the iterator on other threads, since one thread must send all records. */
-  private Iterator<ProducerRecord<byte[], byte[]>> encodeBatches(
-      List<ResultColumns> batches, long firstOffset, long endOffset) {
-    return batches.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                ENCODED_BATCH_COUNT, batch -> encodeBatch(batch, firstOffset, endOffset)))
-        .flatMap(List::stream)
-        .iterator();
-  }
-
-  private List<ProducerRecord<byte[], byte[]>> encodeBatch(
-      ResultColumns batch, long firstOffset, long endOffset) {
-    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>(batch.getRowCount());
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      Result result = batch.getResult(row);
-      if (firstOffset <= result.offset() && result.offset() < endOffset) {
-        records.add(
-            new ProducerRecord<>(
-                topic, result.stream().getBytes(UTF_8), ResultJson.encodeResult(result)));
-      }
-    }
-    return records;
-  }
-
-  private void checkLastResult(ResultColumns batch) {
-    for (Result result : batch) {
-      if (result.offset() == nextOffset - 1
-          && !Arrays.equals(ResultJson.encodeResult(result), lastResult)) {
-        throw createMismatchException("that result differs from the cluster's");
-      }
+  private void checkLastResult(Result result) {
+    if (!Arrays.equals(ResultJson.encodeResult(result), lastResult)) {
+      throw createMismatchException("that result differs from the cluster's");
     }
   }
 

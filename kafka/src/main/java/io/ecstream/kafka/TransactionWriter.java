@@ -1,7 +1,6 @@
 package io.ecstream.kafka;
 
 import java.time.Duration;
-import java.util.Iterator;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -48,14 +47,14 @@ final class TransactionWriter implements AutoCloseable {
    * Commits at least one of {@code records}. A commit stalls the writes for far longer than a flush
    * does, so a fast transaction has several segments.
    */
-  Transaction writeTransaction(Iterator<ProducerRecord<byte[], byte[]>> records)
-      throws InterruptedException {
+  Transaction writeTransaction(ResultRecords records) throws InterruptedException {
     long startNanos = System.nanoTime();
     int recordCount = 0;
     try {
       producer.beginTransaction();
       Segment segment = writeSegment(records);
-      while (records.hasNext() && limit.allowsFurtherSegment(System.nanoTime() - startNanos)) {
+      while (records.pollRecords(Duration.ZERO)
+          && limit.allowsFurtherSegment(System.nanoTime() - startNanos)) {
         producer.flush();
         limit.recordSegment(segment.byteCount(), System.nanoTime() - segment.startNanos());
         recordCount += segment.recordCount();
@@ -74,18 +73,17 @@ final class TransactionWriter implements AutoCloseable {
   }
 
   /** Returns once the producer has accepted records up to the size limit. */
-  private Segment writeSegment(Iterator<ProducerRecord<byte[], byte[]>> records)
-      throws InterruptedException {
+  private Segment writeSegment(ResultRecords records) throws InterruptedException {
     long startNanos = System.nanoTime();
     int recordCount = 0;
     long byteCount = 0;
     ProducerRecord<byte[], byte[]> record;
     do {
-      record = records.next();
+      record = records.takeRecord();
       sender.addRecord(record);
       recordCount++;
       byteCount += record.key().length + record.value().length;
-    } while (byteCount < limit.getMaxBytes() && records.hasNext());
+    } while (byteCount < limit.getMaxBytes() && records.pollRecords(Duration.ZERO));
     sender.awaitSends();
     return new Segment(startNanos, recordCount, byteCount, record);
   }

@@ -1,7 +1,6 @@
 package io.ecstream.cli.csv;
 
 import java.io.IOException;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +14,7 @@ final class RecordSplitter {
    * @param unterminatedLine the line of the last row if the input ends in it without a line break,
    *     or 0
    */
-  @SuppressWarnings("ArrayRecordComponent")
-  record TextBlock(char[] text, long firstLine, int rowCount, long unterminatedLine) {}
+  record TextBlock(String text, long firstLine, int rowCount, long unterminatedLine) {}
 
   private static final int READ_CHARS = 1 << 16;
   private static final int MAX_RECORD_CHARS = 8 << 20;
@@ -33,6 +31,9 @@ final class RecordSplitter {
   private int recordStart;
   private int position;
   private int limit;
+
+  /** Covers the characters of the last read, which end at {@code limit}. */
+  private SyntaxSearch search = new SyntaxSearch(buffer, 0, 0);
 
   private long blockLine;
   private long recordLine;
@@ -80,7 +81,7 @@ final class RecordSplitter {
     }
     TextBlock block =
         new TextBlock(
-            Arrays.copyOfRange(buffer, blockStart, recordStart),
+            new String(buffer, blockStart, recordStart - blockStart),
             blockLine,
             rowCount,
             unterminatedLine);
@@ -93,27 +94,18 @@ final class RecordSplitter {
     while (failure == null
         && rowCount < maxRowCount
         && recordStart - blockStart < MAX_BLOCK_CHARS) {
-      position = skipOrdinaryCharacters(buffer, position, limit);
+      position = position == limit ? limit : search.findNextIndex(position);
       if (position == limit) {
         return false;
       }
       char character = buffer[position++];
       if (character == '"') {
         handleQuote();
-      } else if (character == '\r' || character == '\n') {
+      } else {
         handleLineBreak(character);
       }
     }
     return true;
-  }
-
-  private static int skipOrdinaryCharacters(char[] text, int start, int end) {
-    for (int index = start; index < end; index++) {
-      if (text[index] <= '"') {
-        return index;
-      }
-    }
-    return end;
   }
 
   /** A quote opens at the start of a field, or after a closing quote as the second of a pair. */
@@ -191,6 +183,7 @@ final class RecordSplitter {
     }
     int charCount = input.reader().read(buffer, limit, READ_CHARS);
     if (charCount >= 0) {
+      search = new SyntaxSearch(buffer, limit, charCount);
       limit += charCount;
     } else if (isInQuotes) {
       stopReading("a quote is not closed before the end of the input");

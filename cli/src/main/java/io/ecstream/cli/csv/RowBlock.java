@@ -2,7 +2,7 @@ package io.ecstream.cli.csv;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import io.ecstream.cli.csv.RecordSplitter.TextBlock;
-import java.io.CharArrayReader;
+import java.io.StringReader;
 import java.util.function.Consumer;
 
 /** Consecutive rows of a CSV that are not yet parsed. */
@@ -36,7 +36,7 @@ public final class RowBlock {
     try {
       for (CsvRow _ :
           CsvHeader.configureParser(header.delimiter(), header.isPadded())
-              .build(row.new Loader(block.firstLine()), new CharArrayReader(block.text()))) {
+              .build(row.new Loader(block.firstLine()), new StringReader(block.text()))) {
         if (!row.isBlank()) {
           row.checkFieldCount();
           if (!row.repeatsHeader()) {

@@ -3,6 +3,7 @@ package io.ecstream.cli.produce;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.OptionalLong;
 
 /**
@@ -27,27 +28,19 @@ record EventChecksums(long sum, long weightedSum) {
     ByteBuffer textIds = Columns.viewColumn(events.getTextIds());
     ByteBuffer labels = Columns.viewColumn(events.getLabels());
     ByteBuffer weights = Columns.viewColumn(events.getSampleWeights());
-    ByteBuffer features = Columns.viewColumn(events.getFeatures());
-    int featureCount = features.remaining() / Double.BYTES / eventCount;
+    LongBuffer features = Columns.viewColumn(events.getFeatures()).asLongBuffer();
+    long[] rowFeatures = new long[features.remaining() / eventCount];
     long newSum = sum;
     long newWeightedSum = weightedSum;
     for (int row = 0; row < eventCount; row++) {
-      long state = 1;
-      for (int remaining = streamLengths.getChar(); remaining > 0; remaining--) {
-        state = mixValue(state, streamNames.get());
-      }
+      long state = mixBytes(1, streamNames, streamLengths.getChar());
       state = mixValue(state, eventIds.getLong());
-      int textIdLength = textIdLengths.hasRemaining() ? textIdLengths.getChar() : 0;
-      for (int index = 0; index < textIdLength; index++) {
-        state = mixValue(state, textIds.get());
-      }
+      state = mixBytes(state, textIds, textIdLengths.hasRemaining() ? textIdLengths.getChar() : 0);
       state = mixValue(state, labels.getLong());
       state =
           mixValue(state, weights.hasRemaining() ? weights.getLong() : Double.doubleToLongBits(1));
-      for (int index = 0; index < featureCount; index++) {
-        state = mixValue(state, features.getLong());
-      }
-      long checksum = (state * MULTIPLIER) >>> 32;
+      features.get(rowFeatures);
+      long checksum = (mixValues(state, rowFeatures) * MULTIPLIER) >>> 32;
       newSum += checksum;
       newWeightedSum += (firstIndex + row) * checksum;
     }
@@ -63,6 +56,20 @@ record EventChecksums(long sum, long weightedSum) {
     }
     long index = weightedDifference / difference;
     return index >= 0 && index < eventCount ? OptionalLong.of(index) : OptionalLong.empty();
+  }
+
+  private static long mixBytes(long state, ByteBuffer bytes, int byteCount) {
+    for (int index = 0; index < byteCount; index++) {
+      state = mixValue(state, bytes.get());
+    }
+    return state;
+  }
+
+  private static long mixValues(long state, long[] values) {
+    for (long value : values) {
+      state = mixValue(state, value);
+    }
+    return state;
   }
 
   private static long mixValue(long state, long value) {

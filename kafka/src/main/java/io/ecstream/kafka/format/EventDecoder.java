@@ -10,9 +10,7 @@ import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +27,10 @@ public final class EventDecoder {
   private final EventValidator validator;
   private final boolean allowsAbsentFeatures;
   private final List<String> fieldNames;
-  private final Map<String, Integer> fieldIndexes = new HashMap<>();
+
+  // A decoder is used for as long as its command runs.
+  @SuppressWarnings("ThreadLocalUsage")
+  private final ThreadLocal<FieldMatcher> matchers;
 
   public EventDecoder(JobDescription job, EventFormat format) {
     this.validator = new EventValidator(job);
@@ -46,9 +47,7 @@ public final class EventDecoder {
             .toList();
     // A feature replaces an earlier field of its name, since a job of 0.2.0 can have the feature
     // served_prediction.
-    for (int index = 0; index < fieldNames.size(); index++) {
-      fieldIndexes.put(fieldNames.get(index).intern(), index);
-    }
+    this.matchers = ThreadLocal.withInitial(() -> new FieldMatcher(fieldNames));
   }
 
   /** Throws {@link InvalidEventException}, whose reason names the field. */
@@ -65,22 +64,18 @@ public final class EventDecoder {
     double[] numbers = new double[fieldNames.size()];
     Arrays.fill(numbers, Double.NaN);
     BitSet presentFields = new BitSet(fieldNames.size());
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      JsonToken token = parser.nextToken();
-      Integer index = fieldIndexes.get(name);
-      if (index == null) {
-        parser.skipChildren();
-        continue;
-      }
+    FieldMatcher matcher = matchers.get();
+    int index = FieldMatcher.NO_FIELD;
+    while ((index = matcher.readField(parser, index)) != FieldMatcher.NO_FIELD) {
       if (presentFields.get(index)) {
-        throw new InvalidEventException("field '%s' occurs twice".formatted(name));
+        throw new InvalidEventException("field '%s' occurs twice".formatted(fieldNames.get(index)));
       }
       presentFields.set(index);
       if (index > EVENT_ID) {
         numbers[index] = JsonFields.parseNumber(parser);
       } else if (index == STREAM) {
         stream = JsonFields.parseText(parser);
-      } else if (token == JsonToken.VALUE_STRING) {
+      } else if (parser.hasToken(JsonToken.VALUE_STRING)) {
         textId = parser.getText();
       } else {
         eventId = JsonFields.parseIntegerId(parser);
