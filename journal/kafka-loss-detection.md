@@ -11,6 +11,7 @@ sources of 4.4.0 and from runs against its broker.
 | Situation | Decision | Rejected |
 | --- | --- | --- |
 | An unclean election reuses offsets | Store each partition's leader epoch and pass it to `seek`, so that the consumer asks the leader for the divergence. Varints keep 500 partitions in 4,096 bytes, up to offset 2^42 and epoch 16,382 in all of them | 12 fixed bytes allow only 339 partitions. Continuing without `--skip-deleted` hides the lost records that were never imported |
+| The election removes only records that the import has not read | Store each partition's last observed high watermark with its leader epoch, and validate it with a separate consumer when a later epoch appears. These ends use the cursor's spare bytes, which suffice for about 250 lagging partitions | Keeping them only in memory forgets the loss at the restart that the report causes. Waiting for the periodic request would let one leaderless partition stop the others |
 | A partition is added and trimmed | Only the first import starts at the earliest offsets; a later partition starts at 0 | |
 | An open transaction under `--until-end` | The end is the high watermark, not the last stable offset | |
 | Compaction | Report each gap in the offsets if the policy includes `compact` | Refusing compacted topics breaks those with unique keys. Batch headers would tell a transaction marker from a removed record, but only internal classes expose them |
@@ -21,7 +22,8 @@ With 3 brokers, 150 imported records, an unclean election that kept 50, and 150 
 imported 50 and exited 0. Now the import exits 1, and with `--skip-deleted` imports all 150, whether or
 not it was running during the election.
 
-Still undetected: records that Kafka lost by truncation beyond the import's position, compaction before a
+Still undetected: records that were written and truncated after the import last saw the partition's end,
+of which the new leader has no trace, compaction before a
 change of the policy to `delete`, and a re-creation of which the broker that is asked has not yet seen
 even the deletion. Still reported though harmless: transaction markers on a compacted topic, and aborted
 records that were written and deleted while no import ran.

@@ -71,6 +71,11 @@ public final class KafkaClients {
     return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
+  /** Without the leaders, {@code seek} defers the validation of a leader epoch to a poll. */
+  static void loadLeaders(Consumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
+    consumer.beginningOffsets(partitions);
+  }
+
   Producer<byte[], byte[]> createTransactionalProducer(String transactionalId) {
     Map<String, Object> settings = copyProperties();
     settings.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);

@@ -39,6 +39,14 @@ public final class LossReporter {
         "with the new records from offset " + divergentOffset);
   }
 
+  void reportBacklogTruncation(int partition, long divergentOffset, long endOffset) {
+    reportLoss(
+        partition,
+        "Kafka truncated the log to offset %d, as an unclean leader election does; the unread records through at least offset %d are lost"
+            .formatted(divergentOffset, endOffset - 1),
+        "without them");
+  }
+
   /** For a truncation to an unknown offset, after which no offset is safe to continue at. */
   KafkaException createTruncationException(int partition, long nextOffset) {
     return new KafkaException(

@@ -88,8 +88,7 @@ final class PartitionReader implements AutoCloseable {
   private void assignPartitions(List<Assignment> assignments) throws InterruptedException {
     List<TopicPartition> partitions = assignments.stream().map(Assignment::partition).toList();
     consumer.assign(Stream.concat(consumer.assignment().stream(), partitions.stream()).toList());
-    // This loads the leaders, without which seek defers the validation of an epoch to a poll.
-    consumer.beginningOffsets(partitions);
+    KafkaClients.loadLeaders(consumer, partitions);
     for (Assignment assignment : assignments) {
       consumer.seek(assignment.partition(), assignment.nextOffset());
     }

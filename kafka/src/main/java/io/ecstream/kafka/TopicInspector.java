@@ -1,12 +1,18 @@
 package io.ecstream.kafka;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 
@@ -53,6 +59,25 @@ final class TopicInspector {
       throws InterruptedException {
     return KafkaClients.fetchOffsets(
         admin, topic, partitionCount, specification, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** Requests the high watermark of each partition, with its current leader epoch. */
+  Future<Map<Integer, OffsetAndMetadata>> requestEndOffsets(int partitionCount) {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      request.put(new TopicPartition(topic, partition), OffsetSpec.latest());
+    }
+    return admin.listOffsets(request).all().thenApply(TopicInspector::convertOffsets);
+  }
+
+  private static Map<Integer, OffsetAndMetadata> convertOffsets(
+      Map<TopicPartition, ListOffsetsResultInfo> response) {
+    Map<Integer, OffsetAndMetadata> offsets = new HashMap<>();
+    response.forEach(
+        (partition, end) ->
+            offsets.put(
+                partition.partition(), new OffsetAndMetadata(end.offset(), end.leaderEpoch(), "")));
+    return offsets;
   }
 
   /** Returns the offset of each partition's first open transaction, or else its end. */

@@ -9,21 +9,30 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The next offset of each partition of a topic, with the leader epoch of the record before it. As a
- * producer cursor it is:
+ * The next offset of each partition of a topic, with the leader epoch of the record before it. A
+ * partition with unread records also has a backlog end: a high watermark that the import has
+ * observed, with the leader epoch at that time. As a producer cursor it is:
  *
  * <pre>
- * int8      format, 4
+ * int8      format, 5
  * byte[16]  topic id, big-endian, which changes when a topic is deleted and created again
+ * varint    partition count
  * for partition 0, 1, ...
  *   varint  next offset
  *   varint  leader epoch + 1, or 0 if it is unknown
+ * for as many backlog ends as fit
+ *   varint  partition
+ *   varint  offset
+ *   varint  leader epoch + 1
  * </pre>
  *
  * Format 2 has only a big-endian int64 offset per partition.
@@ -32,12 +41,14 @@ final class TopicPosition {
   /** As many as fit a cursor of 4096 bytes, with offsets below 2^42 and epochs below 16,383. */
   static final int MAX_PARTITION_COUNT = 500;
 
-  private static final byte FORMAT = 4;
+  private static final byte FORMAT = 5;
   private static final byte FORMAT_WITHOUT_EPOCHS = 2;
   private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
+  private static final int MAX_BACKLOG_END_BYTES = 2 + 10 + 5;
 
   private final Uuid topicId;
   private final List<OffsetAndMetadata> nextOffsets = new ArrayList<>();
+  private final Map<Integer, OffsetAndMetadata> backlogEnds = new TreeMap<>();
 
   /** Creates a position that has no partitions yet. */
   TopicPosition(Uuid topicId) {
@@ -58,11 +69,11 @@ final class TopicPosition {
     }
     CodedInputStream input = cursor.substring(HEADER_BYTES).newCodedInput();
     try {
+      for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
+        nextOffsets.add(readOffset(input));
+      }
       while (!input.isAtEnd()) {
-        long offset = input.readUInt64();
-        int epoch = input.readUInt32() - 1;
-        nextOffsets.add(
-            new OffsetAndMetadata(offset, epoch < 0 ? Optional.empty() : Optional.of(epoch), ""));
+        backlogEnds.put(input.readUInt32(), readOffset(input));
       }
     } catch (IOException e) {
       throw new KafkaException(
@@ -76,9 +87,15 @@ final class TopicPosition {
     CodedOutputStream output = CodedOutputStream.newInstance(cursor);
     try {
       output.writeRawBytes(createHeader(FORMAT));
+      output.writeUInt32NoTag(nextOffsets.size());
       for (OffsetAndMetadata next : nextOffsets) {
-        output.writeUInt64NoTag(next.offset());
-        output.writeUInt32NoTag(next.leaderEpoch().orElse(-1) + 1);
+        writeOffset(output, next);
+      }
+      for (Map.Entry<Integer, OffsetAndMetadata> end : backlogEnds.entrySet()) {
+        if (output.spaceLeft() >= MAX_BACKLOG_END_BYTES) {
+          output.writeUInt32NoTag(end.getKey());
+          writeOffset(output, end.getValue());
+        }
       }
     } catch (IOException e) {
       throw new KafkaException(
@@ -107,6 +124,45 @@ final class TopicPosition {
 
   void setNextOffset(int partition, OffsetAndMetadata next) {
     nextOffsets.set(partition, next);
+    removeReachedBacklogEnd(partition);
+  }
+
+  @Nullable OffsetAndMetadata getBacklogEnd(int partition) {
+    return backlogEnds.get(partition);
+  }
+
+  void setBacklogEnd(int partition, OffsetAndMetadata end) {
+    backlogEnds.put(partition, end);
+    removeReachedBacklogEnd(partition);
+  }
+
+  void removeBacklogEnd(int partition) {
+    backlogEnds.remove(partition);
+  }
+
+  /** Returns the leader epoch, or -1 if it is unknown. */
+  static int getEpoch(OffsetAndMetadata offset) {
+    return offset.leaderEpoch().orElse(-1);
+  }
+
+  /** A later leader epoch may have reused the offsets, so its records do not count. */
+  private void removeReachedBacklogEnd(int partition) {
+    OffsetAndMetadata next = nextOffsets.get(partition);
+    backlogEnds.computeIfPresent(
+        partition,
+        (_, end) -> next.offset() >= end.offset() && getEpoch(next) <= getEpoch(end) ? null : end);
+  }
+
+  private static OffsetAndMetadata readOffset(CodedInputStream input) throws IOException {
+    long offset = input.readUInt64();
+    int epoch = input.readUInt32() - 1;
+    return new OffsetAndMetadata(offset, epoch < 0 ? Optional.empty() : Optional.of(epoch), "");
+  }
+
+  private static void writeOffset(CodedOutputStream output, OffsetAndMetadata offset)
+      throws IOException {
+    output.writeUInt64NoTag(offset.offset());
+    output.writeUInt32NoTag(getEpoch(offset) + 1);
   }
 
   private ByteString createHeader(byte format) {

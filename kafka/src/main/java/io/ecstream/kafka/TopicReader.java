@@ -7,14 +7,18 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every partition of a topic from a {@link TopicPosition}. Partition p belongs to the {@link
@@ -29,6 +33,8 @@ final class TopicReader implements AutoCloseable {
   private final TopicPosition position;
   private final ConnectorListener listener;
   private final StepQueue queue;
+  private final LossReporter losses;
+  private final BacklogCheck backlogCheck;
   private final Map<Integer, PartitionReader> readers = new HashMap<>();
 
   /** Steps whose records are known to be of the position's topic id. */
@@ -38,6 +44,8 @@ final class TopicReader implements AutoCloseable {
   private final Map<Integer, Long> unreachedEndOffsets = new HashMap<>();
 
   private long describedNanos = System.nanoTime();
+  private long endOffsetsRequestNanos = System.nanoTime();
+  private @Nullable Future<Map<Integer, OffsetAndMetadata>> endOffsetsRequest;
 
   TopicReader(
       KafkaClients kafka,
@@ -52,6 +60,9 @@ final class TopicReader implements AutoCloseable {
     this.position = position;
     this.listener = listener;
     this.queue = new StepQueue(decoder);
+    this.losses =
+        new LossReporter(options.topic(), options.skipsDeletedRecords(), listener::onSkip);
+    this.backlogCheck = new BacklogCheck(kafka, options.topic(), position, losses);
   }
 
   void startReaders() throws InterruptedException {
@@ -59,9 +70,11 @@ final class TopicReader implements AutoCloseable {
     if (position.getPartitionCount() == 0) {
       topic.fetchOffsets(partitionCount, OffsetSpec.earliest()).forEach(position::addPartition);
     }
-    List<Long> endOffsets = topic.fetchOffsets(partitionCount, OffsetSpec.latest());
-    endOffsets.forEach(offset -> unreachedEndOffsets.put(unreachedEndOffsets.size(), offset));
+    Map<Integer, OffsetAndMetadata> endOffsets =
+        KafkaClients.awaitResult(topic.requestEndOffsets(partitionCount));
+    endOffsets.forEach((partition, end) -> unreachedEndOffsets.put(partition, end.offset()));
     assignPartitions(0, partitionCount);
+    endOffsets.forEach(this::recordBacklogEnd);
     if (options.stopsAtEnd()) {
       reportOpenTransactions(endOffsets);
     }
@@ -76,11 +89,13 @@ final class TopicReader implements AutoCloseable {
   Optional<ImportStep> pollStep() throws InterruptedException {
     if (verifiedSteps.isEmpty()) {
       takeSteps();
+      refreshBacklogEnds();
     }
     if (verifiedSteps.isEmpty()) {
       return Optional.empty();
     }
     ImportStep step = queue.awaitStep(verifiedSteps.remove());
+    step.nextOffsets().forEach(backlogCheck::checkBacklog);
     step.nextOffsets()
         .forEach(
             (partition, next) -> {
@@ -101,6 +116,34 @@ final class TopicReader implements AutoCloseable {
         || System.nanoTime() - describedNanos > TopicInspector.REFRESH_INTERVAL.toNanos()) {
       assignPartitions(position.getPartitionCount(), fetchPartitionCount());
       verifiedSteps.addAll(steps);
+    }
+  }
+
+  /**
+   * Never waits, and ignores a failure, so that a leaderless partition does not stop the others.
+   */
+  private void refreshBacklogEnds() throws InterruptedException {
+    if (endOffsetsRequest == null) {
+      if (System.nanoTime() - endOffsetsRequestNanos > TopicInspector.REFRESH_INTERVAL.toNanos()) {
+        endOffsetsRequest = topic.requestEndOffsets(position.getPartitionCount());
+        endOffsetsRequestNanos = System.nanoTime();
+      }
+    } else if (endOffsetsRequest.isDone()) {
+      if (endOffsetsRequest.state() == Future.State.SUCCESS) {
+        topic.describeSameTopic();
+        endOffsetsRequest.resultNow().forEach(this::recordBacklogEnd);
+      }
+      endOffsetsRequest = null;
+    }
+  }
+
+  private void recordBacklogEnd(int partition, OffsetAndMetadata end) {
+    backlogCheck.checkBacklog(partition, end);
+    position.setBacklogEnd(partition, end);
+    // After a truncation, the log may never reach its initial end again.
+    if (end.offset() < unreachedEndOffsets.getOrDefault(partition, 0L)) {
+      unreachedEndOffsets.put(partition, end.offset());
+      unreachedEndOffsets.remove(partition, position.getNextOffset(partition).offset());
     }
   }
 
@@ -140,18 +183,19 @@ final class TopicReader implements AutoCloseable {
     if (reader != null) {
       reader.addPartitions(assignments);
     } else {
-      LossReporter losses =
-          new LossReporter(options.topic(), options.skipsDeletedRecords(), listener::onSkip);
+
       readers.put(
           readerIndex,
           new PartitionReader(kafka.createConsumer(), topic, losses, queue, assignments));
     }
   }
 
-  private void reportOpenTransactions(List<Long> endOffsets) throws InterruptedException {
+  private void reportOpenTransactions(Map<Integer, OffsetAndMetadata> endOffsets)
+      throws InterruptedException {
     List<Long> stableOffsets = topic.fetchStableOffsets(endOffsets.size());
     for (int partition = 0; partition < endOffsets.size(); partition++) {
-      if (stableOffsets.get(partition) < endOffsets.get(partition)) {
+      if (stableOffsets.get(partition)
+          < Objects.requireNonNull(endOffsets.get(partition)).offset()) {
         listener.onWarning(
             "topic '%s', partition %d has an open transaction at offset %d; the import waits until it ends"
                 .formatted(options.topic(), partition, stableOffsets.get(partition)));

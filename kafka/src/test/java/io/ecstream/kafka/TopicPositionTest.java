@@ -26,7 +26,7 @@ class TopicPositionTest {
 
     assertThat(position.getNextOffset(1)).isEqualTo(new OffsetAndMetadata(300));
     assertThat(position.toCursor())
-        .isEqualTo(ByteString.fromHex("04" + TOPIC_ID_HEX + "0801" + "ac0200"));
+        .isEqualTo(ByteString.fromHex("05" + TOPIC_ID_HEX + "02" + "0801" + "ac0200"));
   }
 
   @Test
@@ -55,10 +55,32 @@ class TopicPositionTest {
     assertThatThrownBy(position::toCursor).hasMessageContaining("exceed a cursor of 4096 bytes");
   }
 
+  @Test
+  void storesABacklogEndUntilARecordOfItsEpochReachesIt() {
+    for (int partition = 0; partition < 3; partition++) {
+      position.addPartition(0);
+      position.setBacklogEnd(partition, createOffset(9, 4));
+    }
+    position.setNextOffset(0, createOffset(8, 4));
+    position.setNextOffset(1, createOffset(9, 4));
+    position.setNextOffset(2, createOffset(9, 5));
+    TopicPosition loaded = new TopicPosition(TOPIC_ID);
+
+    assertThat(loaded.loadCursor(position.toCursor())).isTrue();
+    assertThat(loaded.getBacklogEnd(0)).isEqualTo(createOffset(9, 4));
+    assertThat(loaded.getBacklogEnd(1)).isNull();
+    assertThat(loaded.getBacklogEnd(2)).isEqualTo(createOffset(9, 4));
+  }
+
+  private static OffsetAndMetadata createOffset(long offset, int epoch) {
+    return new OffsetAndMetadata(offset, Optional.of(epoch), "");
+  }
+
   private void fillPartitions(OffsetAndMetadata next) {
     for (int partition = 0; partition < TopicPosition.MAX_PARTITION_COUNT; partition++) {
       position.addPartition(0);
       position.setNextOffset(partition, next);
+      position.setBacklogEnd(partition, createOffset(Long.MAX_VALUE, 20_000));
     }
   }
 }

@@ -87,19 +87,14 @@ abstract class ImportLossCases extends KafkaFixture {
   /** As after an unclean leader election, a new leader epoch reuses imported offsets. */
   @Test
   void reportsATruncatedLogAndContinuesAtTheDivergence() throws Exception {
-    Path partitionDirectory = directory.resolve("data").resolve(inputTopic + "-0");
-    Path segment = partitionDirectory.resolve("%020d.log".formatted(0));
+
     producer.send(createRecord(0, 0)).get();
-    byte[] survivingBytes = Files.readAllBytes(segment);
+    byte[] survivingBytes = Files.readAllBytes(findSegmentFile("log"));
     sendEvent(0, 1);
     sendEvent(0, 2);
     producer.flush();
     runSuccessfully(listImportArguments("--until-end"));
-    broker.shutDown();
-    Files.write(segment, survivingBytes);
-    // The broker recovers a segment that has no index.
-    Files.delete(partitionDirectory.resolve("%020d.index".formatted(0)));
-    broker = broker.restart();
+    restartWithLog(survivingBytes);
     sendEvent(0, 3);
     sendEvent(0, 4);
     producer.flush();
@@ -109,6 +104,30 @@ abstract class ImportLossCases extends KafkaFixture {
     runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
     runSuccessfully(listImportArguments("--until-end"));
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void reportsATruncationOfUnreadRecordsButNoCleanElection() throws Exception {
+    sendEvent(0, 0);
+    producer.send(new ProducerRecord<>(inputTopic, 0, "key", "invalid")).get();
+    byte[] survivingBytes = Files.readAllBytes(findSegmentFile("log"));
+    sendEvent(0, 1);
+    sendEvent(0, 2);
+    producer.flush();
+    assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-invalid");
+    restartWithLog(Files.readAllBytes(findSegmentFile("log")));
+    assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-invalid");
+
+    restartWithLog(survivingBytes);
+    sendEvent(0, 3);
+    sendEvent(0, 4);
+    producer.flush();
+
+    assertThat(runForFailure(listImportArguments("--until-end", "--skip-invalid")))
+        .contains("truncated the log to offset 2", "through at least offset 3", "--skip-deleted");
+    runSuccessfully(listImportArguments("--until-end", "--skip-invalid", "--skip-deleted"));
+    runSuccessfully(listImportArguments("--until-end"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 3L, 4L);
   }
 
   @Test
@@ -129,5 +148,18 @@ abstract class ImportLossCases extends KafkaFixture {
 
     assertThat(cluster.countEvents()).isEqualTo(firstOffset + 1);
     assertThat(log).content().contains("deleted and created again");
+  }
+
+  private Path findSegmentFile(String extension) {
+    return directory.resolve("data", inputTopic + "-0", "%020d.%s".formatted(0, extension));
+  }
+
+  /** Starts a new leader epoch, in which partition 0 consists of {@code segmentBytes}. */
+  private void restartWithLog(byte[] segmentBytes) throws Exception {
+    broker.shutDown();
+    Files.write(findSegmentFile("log"), segmentBytes);
+    // The broker recovers a segment that has no index.
+    Files.delete(findSegmentFile("index"));
+    broker = broker.restart();
   }
 }

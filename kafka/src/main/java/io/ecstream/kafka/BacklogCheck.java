@@ -1,0 +1,46 @@
+package io.ecstream.kafka;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Detects a truncation of unread records. A consumer validates only its own position against a new
+ * leader's log, so this validates the last known end of the partition too.
+ */
+record BacklogCheck(KafkaClients kafka, String topic, TopicPosition position, LossReporter losses) {
+
+  /**
+   * Validates and removes the backlog end of {@code partition} if {@code observed} has a later
+   * leader epoch.
+   */
+  void checkBacklog(int partition, OffsetAndMetadata observed) {
+    OffsetAndMetadata end = position.getBacklogEnd(partition);
+    if (end != null && TopicPosition.getEpoch(observed) > TopicPosition.getEpoch(end)) {
+      findDivergence(new TopicPartition(topic, partition), end)
+          .ifPresent(offset -> losses.reportBacklogTruncation(partition, offset, end.offset()));
+      position.removeBacklogEnd(partition);
+    }
+  }
+
+  private OptionalLong findDivergence(TopicPartition partition, OffsetAndMetadata end) {
+    try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
+      consumer.assign(List.of(partition));
+      KafkaClients.loadLeaders(consumer, List.of(partition));
+      consumer.seek(partition, end);
+      consumer.position(partition);
+      return OptionalLong.empty();
+    } catch (LogTruncationException e) {
+      // Kafka gives no offset if it does not know the epoch.
+      return OptionalLong.of(
+          Objects.requireNonNullElse(
+                  e.divergentOffsets().get(partition),
+                  position.getNextOffset(partition.partition()))
+              .offset());
+    }
+  }
+}
