@@ -10,7 +10,7 @@ import pytest
 from measure_throughput import generate_features
 
 from ecstream import Events
-from ecstream._bundles import MessageParts, RequestFactory, bundle_requests
+from ecstream._bundles import MessageParts, RequestFactory, bundle_requests, prefetch_messages
 from ecstream._packing.decoding import unpack_integers, unpack_matrix
 from ecstream._request_encoder import RequestEncoder
 from ecstream.v1.ecstream_pb2 import JobDescription, ProduceRequest
@@ -77,6 +77,21 @@ def test_queued_requests_share_messages_as_far_as_the_rate_allows(
 
     assert list(itertools.chain(*sequences)) == list(range(200))
     assert (len(sequences[0]), max(map(len, sequences))) == (1, expected_max_count)
+
+
+def test_prefetching_builds_one_message_ahead_and_ends_with_the_call() -> None:
+    builder_threads: list[threading.Thread] = []
+
+    def build_message(index: int) -> bytes:
+        builder_threads.append(threading.current_thread())
+        return bytes([index])
+
+    assert list(prefetch_messages(iter([b"a", b"b"]))) == [b"a", b"b"]
+    messages = prefetch_messages(map(build_message, range(10)))
+    assert next(messages) == b"\0"
+    messages.close()
+    builder_threads[0].join()
+    assert len(builder_threads) == 2
 
 
 def test_a_busy_process_sends_plain_requests(monkeypatch: pytest.MonkeyPatch) -> None:
