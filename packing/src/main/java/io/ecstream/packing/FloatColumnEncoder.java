@@ -209,7 +209,7 @@ final class FloatColumnEncoder {
     writer.writeByte(transform);
     table.writeTable(writer, integers, base);
     writer.writeSignedVarint(base + offset);
-    writer.writeCodes(integers, rowCount, base, integerCount + table.getSize() - 1);
+    writer.writeCodes(integers, rowCount, base, 0, integerCount + table.getSize() - 1);
   }
 
   /** Returns the fewest digits above {@code digitCount} that express a value, else digitCount. */

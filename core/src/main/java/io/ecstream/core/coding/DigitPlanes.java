@@ -10,18 +10,9 @@ import io.ecstream.packing.PackedWriter;
 final class DigitPlanes {
   private DigitPlanes() {}
 
-  /** Writes the first {@code count} of {@code digits}, and leaves them shifted. */
+  /** Writes the first {@code count} of {@code digits}. */
   static void writePlane(long[] digits, int count, PackedWriter writer) {
-    long usedBits = Long.MIN_VALUE;
-    for (int index = 0; index < count; index++) {
-      usedBits |= digits[index];
-    }
-    int shift = Long.numberOfTrailingZeros(usedBits);
-    for (int index = 0; index < count; index++) {
-      digits[index] >>= shift;
-    }
-    writer.writeByte(shift);
-    writer.writeBlock(digits, count);
+    writer.writeShiftedBlock(digits, count);
   }
 
   static void readPlane(PackedReader reader, long[] digits, int count) {

@@ -41,8 +41,11 @@ public interface Kernels {
   /** Returns the smallest magnitude other than 0 and NaN, or infinity if there is none. */
   double findMinMagnitude(double[] values, int length);
 
-  /**
-   * Rounds each value to {@code highs[i]} ulps of {@code highShifter}, and the remainder to {@code
+  /** Sets {@code marks[i]} to {@code mark} where {@code values[i] == value}; returns their count. */
+int markEqualValues(double[] values, double value, long mark, long[] marks, int length);
+
+/**
+ * Rounds each value to {@code highs[i]} ulps of {@code highShifter}, and the remainder to {@code
    * lows[i]} ulps of {@code lowShifter}.
    */
   void splitValues(

@@ -49,7 +49,18 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
-  public void splitValues(
+  public int markEqualValues(double[] values, double value, long mark, long[] marks, int length) {
+int count = 0;
+for (int index = 0; index < length; index++) {
+boolean isEqual = values[index] == value;
+marks[index] = isEqual ? mark : marks[index];
+count += isEqual ? 1 : 0;
+}
+return count;
+}
+
+@Override
+public void splitValues(
       double[] values,
       double highShifter,
       double lowShifter,

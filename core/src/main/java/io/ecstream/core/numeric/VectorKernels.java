@@ -1,5 +1,6 @@
 package io.ecstream.core.numeric;
 
+import jdk.incubator.vector.VectorMask;
 import static io.ecstream.core.numeric.Float64.INTEGER_SHIFTER;
 import static io.ecstream.core.numeric.KernelConstants.EXP_COEFFICIENTS;
 import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_BIAS;
@@ -72,7 +73,18 @@ final class VectorKernels implements Kernels {
   }
 
   @Override
-  public void splitValues(
+  public int markEqualValues(double[] values, double value, long mark, long[] marks, int length) {
+int count = 0;
+for (int index = 0; index < length; index += LANE_COUNT) {
+VectorMask<Long> isEqual = DoubleVector.fromArray(DOUBLES, values, index).eq(value).cast(LONGS);
+LongVector.fromArray(LONGS, marks, index).blend(mark, isEqual).intoArray(marks, index);
+count += isEqual.trueCount();
+}
+return count;
+}
+
+@Override
+public void splitValues(
       double[] values,
       double highShifter,
       double lowShifter,

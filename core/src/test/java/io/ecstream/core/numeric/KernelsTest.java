@@ -100,7 +100,11 @@ class KernelsTest {
     long[] sums = new long[ROW_LENGTH];
     kernels.splitValues(values, 0x1.8p10, 0x1.8p-35, highs, lows, LENGTH);
     kernels.combineIntegers(highs, new int[] {0, STRIDE}, new long[] {2, -3}, sums, ROW_LENGTH);
-    return new Object[] {values, highs, lows, sums};
+    values[9] = -0.0;
+int zeroCount = kernels.markEqualValues(values, 0, 7, lows, LENGTH);
+assertThat(zeroCount).isEqualTo(Arrays.stream(values).filter(value -> value == 0).count());
+assertThat(lows[9]).isEqualTo(7);
+return new Object[] {values, highs, lows, sums};
   }
 
   private static void assertSameBits(Function<Kernels, Object> operation) {
