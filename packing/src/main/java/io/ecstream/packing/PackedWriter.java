@@ -92,48 +92,56 @@ public final class PackedWriter {
   }
 
   /**
- * Writes as one byte the number of trailing zero bits that the first {@code count} of {@code values} share, and then an integer block of the values without those bits.
- */
-public void writeShiftedBlock(long[] values, int count) {
-IntegerRange range = IntegerRange.measureValues(values, count, -1);
-int shift = Long.numberOfTrailingZeros(range.usedBits() | Long.MIN_VALUE);
-writeByte(shift);
-writeSignedVarint(range.min() >> shift);
-writeCodes(values, count, range.min(), shift, (range.max() - range.min()) >>> shift);
-}
+   * Writes as one byte the number of trailing zero bits that the first {@code count} of {@code
+   * values} share, and then an integer block of the values without those bits.
+   */
+  public void writeShiftedBlock(long[] values, int count) {
+    IntegerRange range = IntegerRange.measureValues(values, count, -1);
+    int shift = Long.numberOfTrailingZeros(range.usedBits() | Long.MIN_VALUE);
+    writeByte(shift);
+    writeSignedVarint(range.min() >> shift);
+    writeCodes(values, count, range.min(), shift, (range.max() - range.min()) >>> shift);
+  }
 
-/** Writes the part of an integer block after its base: the codes {@code (value - base) >>> shift}, of which none exceeds the unsigned {@code maxCode}. */
-void writeCodes(long[] values, int count, long base, int shift, long maxCode) {
-int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maxCode);
-int width = bitCount > MAX_UNALIGNED_WIDTH ? Long.SIZE : bitCount;
-writeByte(width);
-int byteCount = Math.toIntExact(countCodeBytes(count, width));
-reserveBytes(byteCount + Long.BYTES);
-byte[] target = bytes;
-long bitOffset = (long) size * Byte.SIZE;
-long carry = 0;
-int groupedCount = width <= MAX_GROUPED_WIDTH ? count & -GROUP_SIZE : 0;
-for (int index = 0; index < groupedCount; index += GROUP_SIZE) {
-long lowPair = joinPair(values, index, base, shift, width);
-long highPair = joinPair(values, index + 2, base, shift, width);
-carry = writeBits(target, bitOffset, carry, lowPair | (highPair << (2 * width)), GROUP_SIZE * width);
-bitOffset += (long) GROUP_SIZE * width;
-}
-int pairedEnd = width <= 2 * MAX_GROUPED_WIDTH ? count & -2 : 0;
-for (int index = groupedCount; index < pairedEnd; index += 2) {
-carry = writeBits(target, bitOffset, carry, joinPair(values, index, base, shift, width), 2 * width);
-bitOffset += 2L * width;
-}
-for (int index = pairedEnd; index < count; index++) {
-carry = writeBits(target, bitOffset, carry, (values[index] - base) >>> shift, width);
-bitOffset += width;
-}
-size += byteCount;
-}
+  /**
+   * Writes the part of an integer block after its base: the codes {@code (value - base) >>> shift},
+   * of which none exceeds the unsigned {@code maxCode}.
+   */
+  void writeCodes(long[] values, int count, long base, int shift, long maxCode) {
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maxCode);
+    int width = bitCount > MAX_UNALIGNED_WIDTH ? Long.SIZE : bitCount;
+    writeByte(width);
+    int byteCount = Math.toIntExact(countCodeBytes(count, width));
+    reserveBytes(byteCount + Long.BYTES);
+    byte[] target = bytes;
+    long bitOffset = (long) size * Byte.SIZE;
+    long carry = 0;
+    int groupedCount = width <= MAX_GROUPED_WIDTH ? count & -GROUP_SIZE : 0;
+    for (int index = 0; index < groupedCount; index += GROUP_SIZE) {
+      long lowPair = joinPair(values, index, base, shift, width);
+      long highPair = joinPair(values, index + 2, base, shift, width);
+      carry =
+          writeBits(
+              target, bitOffset, carry, lowPair | (highPair << (2 * width)), GROUP_SIZE * width);
+      bitOffset += (long) GROUP_SIZE * width;
+    }
+    int pairedEnd = width <= 2 * MAX_GROUPED_WIDTH ? count & -2 : 0;
+    for (int index = groupedCount; index < pairedEnd; index += 2) {
+      carry =
+          writeBits(
+              target, bitOffset, carry, joinPair(values, index, base, shift, width), 2 * width);
+      bitOffset += 2L * width;
+    }
+    for (int index = pairedEnd; index < count; index++) {
+      carry = writeBits(target, bitOffset, carry, (values[index] - base) >>> shift, width);
+      bitOffset += width;
+    }
+    size += byteCount;
+  }
 
-private static long joinPair(long[] values, int index, long base, int shift, int width) {
-return ((values[index] - base) >>> shift) | ((values[index + 1] - base) >>> shift << width);
-}
+  private static long joinPair(long[] values, int index, long base, int shift, int width) {
+    return ((values[index] - base) >>> shift) | ((values[index + 1] - base) >>> shift << width);
+  }
 
   /**
    * Writes {@code bitCount} bits of {@code source}, which has 8 more bytes after them, and pads

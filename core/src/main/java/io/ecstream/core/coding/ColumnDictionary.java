@@ -17,7 +17,8 @@ final class ColumnDictionary {
 
   /**
    * Sets each row's indicator to 1 in the byte of its entry, so that one combination of indicators
-   * sums the coefficients of every entry at once. No value is NaN. Overwrites the padding of both arrays.
+   * sums the coefficients of every entry at once. No value is NaN. Overwrites the padding of both
+   * arrays.
    *
    * @return the number of {@link #entries}, or 0 if there are more than {@link #MAX_SIZE}
    */
@@ -41,7 +42,9 @@ final class ColumnDictionary {
         if (size == MAX_SIZE) {
           return 0;
         }
-        markedCount += KERNELS.markEqualValues(values, values[row], 1L << (size * Byte.SIZE), indicators, length);
+        markedCount +=
+            KERNELS.markEqualValues(
+                values, values[row], 1L << (size * Byte.SIZE), indicators, length);
         entries[size++] = values[row];
       }
     }

@@ -21,6 +21,8 @@ record ColumnGrid(int topExponent) {
   private static final int MAX_TOP_EXPONENT = 900;
 
   private static final int EXPONENT_BIAS = Double.MAX_EXPONENT;
+  private static final int[] ZERO_OFFSET = {0};
+  private static final long[] UNIT_FACTOR = {1};
 
   /** Returns the grid that holds the most of the finite {@code values}. */
   static ColumnGrid selectGrid(double[] values, int count) {
@@ -69,9 +71,26 @@ record ColumnGrid(int topExponent) {
 
   /** Splits the first {@code count} of {@code values}, all of which are on this grid. */
   void splitValues(double[] values, int count, long[] highs, long[] lows) {
+    combineLimbs(values, ZERO_OFFSET, UNIT_FACTOR, count, highs, lows);
+  }
+
+  /**
+   * Sets each of {@code count} sums i to the sum of {@code factors[j]} times that limb of {@code
+   * values[offsets[j] + i]}.
+   */
+  void combineLimbs(
+      double[] values, int[] offsets, long[] factors, int count, long[] highSums, long[] lowSums) {
     double highShifter = Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(getHighExponent());
     double lowShifter = Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(getLowExponent());
     Kernels.getPreferred()
-        .splitValues(values, highShifter, lowShifter, highs, lows, Kernels.alignLength(count));
+        .combineLimbs(
+            values,
+            offsets,
+            factors,
+            highShifter,
+            lowShifter,
+            highSums,
+            lowSums,
+            Kernels.alignLength(count));
   }
 }

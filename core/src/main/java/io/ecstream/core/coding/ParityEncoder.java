@@ -16,13 +16,19 @@ final class ParityEncoder {
   private final ErasureCode code;
   private final PackedWriter[] writers;
   private final long[][] coefficients;
+
+  /** Like {@link #coefficients}, but 0 for a data piece without a row in the last stripe. */
+  private final long[][] lastStripeCoefficients;
+
+  private final int[] lastStripeRows;
   private final ColumnDictionary dictionary = new ColumnDictionary();
   private int[] firstRows = {};
   private int rowCount;
   private int stripeCount;
+  private int lastStripe;
   private double[] values = {};
-  private long[] highs = {};
-  private long[] lows = {};
+  private long[] indicators = {};
+
   private long[] highSums = {};
   private long[] lowSums = {};
 
@@ -33,21 +39,23 @@ final class ParityEncoder {
     Arrays.setAll(writers, _ -> new PackedWriter(0));
     coefficients = new long[writers.length][];
     Arrays.setAll(coefficients, parity -> ParityMatrix.copyRow(parity, code.getDataPieceCount()));
+    lastStripeCoefficients = new long[writers.length][code.getDataPieceCount()];
+    lastStripeRows = new int[code.getDataPieceCount()];
   }
 
   List<ByteBuffer> encodePieces(ColumnReader columns) {
     resetScratch(columns.getRowCount());
-    Arrays.fill(highs, 0, rowCount, 1);
+    Arrays.fill(indicators, 0, rowCount, 1);
     for (int parity = 0; parity < writers.length; parity++) {
       writers[parity].clearBytes();
       writers[parity].writeVarint(stripeCount);
-      combineRows(parity, highs, highSums);
+      combineRows(parity, indicators, highSums);
       writers[parity].writeBlock(highSums, stripeCount);
     }
     for (int column = 0; column < columns.getColumnCount(); column++) {
       columns.readColumn(values);
       ColumnGrid grid = writeGrid(column);
-      int entryCount = dictionary.encodeIndicators(values, rowCount, highs);
+      int entryCount = dictionary.encodeIndicators(values, rowCount, indicators);
       if (entryCount > 0 && entryCount < stripeCount) {
         writeDictionaryColumn(grid, entryCount);
       } else {
@@ -60,11 +68,19 @@ final class ParityEncoder {
   private void resetScratch(int rowCount) {
     this.rowCount = rowCount;
     stripeCount = code.countPieceRows(code.getDataPieceCount(), rowCount);
+    lastStripe = Math.max(0, stripeCount - 1);
     firstRows = code.computeFirstRows(rowCount);
+    for (int piece = 0; piece < lastStripeRows.length; piece++) {
+      lastStripeRows[piece] = firstRows[piece] + lastStripe;
+      for (int parity = 0; parity < writers.length; parity++) {
+        lastStripeCoefficients[parity][piece] =
+            lastStripeRows[piece] < firstRows[piece + 1] ? coefficients[parity][piece] : 0;
+      }
+    }
     if (values.length < rowCount + ColumnReader.PADDING) {
       values = new double[rowCount + ColumnReader.PADDING];
-      highs = new long[values.length];
-      lows = new long[values.length];
+      indicators = new long[values.length];
+
       highSums = new long[stripeCount + ColumnReader.PADDING];
       lowSums = new long[stripeCount + ColumnReader.PADDING];
     }
@@ -107,10 +123,14 @@ final class ParityEncoder {
   }
 
   private void writeGridColumn(ColumnGrid grid) {
-    grid.splitValues(values, rowCount, highs, lows);
     for (int parity = 0; parity < writers.length; parity++) {
-      combineRows(parity, highs, highSums);
-      combineRows(parity, lows, lowSums);
+      grid.combineLimbs(
+          values, lastStripeRows, lastStripeCoefficients[parity], 1, highSums, lowSums);
+      long lastHighSum = highSums[0];
+      long lastLowSum = lowSums[0];
+      grid.combineLimbs(values, firstRows, coefficients[parity], lastStripe, highSums, lowSums);
+      highSums[lastStripe] = lastHighSum;
+      lowSums[lastStripe] = lastLowSum;
       DigitPlanes.propagateCarries(highSums, lowSums, stripeCount, ColumnGrid.LIMB_BITS);
       writers[parity].writeByte(0);
       DigitPlanes.writePlane(highSums, stripeCount, writers[parity]);
@@ -118,7 +138,7 @@ final class ParityEncoder {
     }
   }
 
-  /** Expects the rows' indicators in {@link #highs}. */
+  /** Expects the rows' indicators in {@link #indicators}. */
   private void writeDictionaryColumn(ColumnGrid grid, int entryCount) {
     for (int parity = 0; parity < writers.length; parity++) {
       PackedWriter writer = writers[parity];
@@ -126,7 +146,7 @@ final class ParityEncoder {
       grid.splitValues(dictionary.entries, entryCount, highSums, lowSums);
       DigitPlanes.writePlane(highSums, entryCount, writer);
       DigitPlanes.writePlane(lowSums, entryCount, writer);
-      combineRows(parity, highs, highSums);
+      combineRows(parity, indicators, highSums);
       for (int entry = 0; entry < entryCount - 1; entry++) {
         for (int stripe = 0; stripe < stripeCount; stripe++) {
           lowSums[stripe] = (byte) highSums[stripe];
@@ -139,14 +159,12 @@ final class ParityEncoder {
 
   /** Sets each stripe's sum to the parity's combination of the {@code integers} of its rows. */
   private void combineRows(int parity, long[] integers, long[] sums) {
-    long[] factors = coefficients[parity];
-    Kernels.getPreferred()
-        .combineIntegers(integers, firstRows, factors, sums, Kernels.alignLength(stripeCount));
-    for (int piece = 0; piece < factors.length; piece++) {
-      if (firstRows[piece + 1] - firstRows[piece] < stripeCount) {
-        // The piece has no row in the last stripe, so the kernel has added the following element.
-        sums[stripeCount - 1] -= factors[piece] * integers[firstRows[piece + 1]];
-      }
-    }
+    Kernels kernels = Kernels.getPreferred();
+    kernels.combineIntegers(
+        integers, lastStripeRows, lastStripeCoefficients[parity], sums, Kernels.ALIGNMENT);
+    long lastSum = sums[0];
+    kernels.combineIntegers(
+        integers, firstRows, coefficients[parity], sums, Kernels.alignLength(lastStripe));
+    sums[lastStripe] = lastSum;
   }
 }

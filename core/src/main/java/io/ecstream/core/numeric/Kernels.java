@@ -41,19 +41,23 @@ public interface Kernels {
   /** Returns the smallest magnitude other than 0 and NaN, or infinity if there is none. */
   double findMinMagnitude(double[] values, int length);
 
-  /** Sets {@code marks[i]} to {@code mark} where {@code values[i] == value}; returns their count. */
-int markEqualValues(double[] values, double value, long mark, long[] marks, int length);
-
-/**
- * Rounds each value to {@code highs[i]} ulps of {@code highShifter}, and the remainder to {@code
-   * lows[i]} ulps of {@code lowShifter}.
+  /**
+   * Sets {@code marks[i]} to {@code mark} where {@code values[i] == value}; returns their count.
    */
-  void splitValues(
+  int markEqualValues(double[] values, double value, long mark, long[] marks, int length);
+
+  /**
+   * Like {@link #combineIntegers}, for each of the two limbs of the values: a value rounded to ulps
+   * of {@code highShifter}, and the remainder rounded to ulps of {@code lowShifter}.
+   */
+  void combineLimbs(
       double[] values,
+      int[] offsets,
+      long[] factors,
       double highShifter,
       double lowShifter,
-      long[] highs,
-      long[] lows,
+      long[] highSums,
+      long[] lowSums,
       int length);
 
   /** Sets each {@code sums[i]} to the sum of {@code factors[j] * integers[offsets[j] + i]}. */

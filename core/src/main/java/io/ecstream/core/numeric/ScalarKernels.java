@@ -50,30 +50,39 @@ final class ScalarKernels implements Kernels {
 
   @Override
   public int markEqualValues(double[] values, double value, long mark, long[] marks, int length) {
-int count = 0;
-for (int index = 0; index < length; index++) {
-boolean isEqual = values[index] == value;
-marks[index] = isEqual ? mark : marks[index];
-count += isEqual ? 1 : 0;
-}
-return count;
-}
+    int count = 0;
+    for (int index = 0; index < length; index++) {
+      boolean isEqual = values[index] == value;
+      marks[index] = isEqual ? mark : marks[index];
+      count += isEqual ? 1 : 0;
+    }
+    return count;
+  }
 
-@Override
-public void splitValues(
+  @Override
+  public void combineLimbs(
       double[] values,
+      int[] offsets,
+      long[] factors,
       double highShifter,
       double lowShifter,
-      long[] highs,
-      long[] lows,
+      long[] highSums,
+      long[] lowSums,
       int length) {
     long highShifterBits = Double.doubleToRawLongBits(highShifter);
     long lowShifterBits = Double.doubleToRawLongBits(lowShifter);
     for (int index = 0; index < length; index++) {
-      double high = values[index] + highShifter;
-      double low = (values[index] - (high - highShifter)) + lowShifter;
-      highs[index] = Double.doubleToRawLongBits(high) - highShifterBits;
-      lows[index] = Double.doubleToRawLongBits(low) - lowShifterBits;
+      long highSum = 0;
+      long lowSum = 0;
+      for (int term = 0; term < factors.length; term++) {
+        double value = values[offsets[term] + index];
+        double high = value + highShifter;
+        double low = (value - (high - highShifter)) + lowShifter;
+        highSum += factors[term] * (Double.doubleToRawLongBits(high) - highShifterBits);
+        lowSum += factors[term] * (Double.doubleToRawLongBits(low) - lowShifterBits);
+      }
+      highSums[index] = highSum;
+      lowSums[index] = lowSum;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.ecstream.core.numeric;
 
-import jdk.incubator.vector.VectorMask;
 import static io.ecstream.core.numeric.Float64.INTEGER_SHIFTER;
 import static io.ecstream.core.numeric.KernelConstants.EXP_COEFFICIENTS;
 import static io.ecstream.core.numeric.KernelConstants.EXP_SCALE_BIAS;
@@ -14,6 +13,7 @@ import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -74,31 +74,40 @@ final class VectorKernels implements Kernels {
 
   @Override
   public int markEqualValues(double[] values, double value, long mark, long[] marks, int length) {
-int count = 0;
-for (int index = 0; index < length; index += LANE_COUNT) {
-VectorMask<Long> isEqual = DoubleVector.fromArray(DOUBLES, values, index).eq(value).cast(LONGS);
-LongVector.fromArray(LONGS, marks, index).blend(mark, isEqual).intoArray(marks, index);
-count += isEqual.trueCount();
-}
-return count;
-}
+    int count = 0;
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      VectorMask<Long> isEqual =
+          DoubleVector.fromArray(DOUBLES, values, index).eq(value).cast(LONGS);
+      LongVector.fromArray(LONGS, marks, index).blend(mark, isEqual).intoArray(marks, index);
+      count += isEqual.trueCount();
+    }
+    return count;
+  }
 
-@Override
-public void splitValues(
+  @Override
+  public void combineLimbs(
       double[] values,
+      int[] offsets,
+      long[] factors,
       double highShifter,
       double lowShifter,
-      long[] highs,
-      long[] lows,
+      long[] highSums,
+      long[] lowSums,
       int length) {
     long highShifterBits = Double.doubleToRawLongBits(highShifter);
     long lowShifterBits = Double.doubleToRawLongBits(lowShifter);
     for (int index = 0; index < length; index += LANE_COUNT) {
-      DoubleVector value = DoubleVector.fromArray(DOUBLES, values, index);
-      DoubleVector high = value.add(highShifter);
-      DoubleVector low = value.sub(high.sub(highShifter)).add(lowShifter);
-      high.reinterpretAsLongs().sub(highShifterBits).intoArray(highs, index);
-      low.reinterpretAsLongs().sub(lowShifterBits).intoArray(lows, index);
+      LongVector highSum = LongVector.zero(LONGS);
+      LongVector lowSum = LongVector.zero(LONGS);
+      for (int term = 0; term < factors.length; term++) {
+        DoubleVector value = DoubleVector.fromArray(DOUBLES, values, offsets[term] + index);
+        DoubleVector high = value.add(highShifter);
+        DoubleVector low = value.sub(high.sub(highShifter)).add(lowShifter);
+        highSum = highSum.add(high.reinterpretAsLongs().sub(highShifterBits).mul(factors[term]));
+        lowSum = lowSum.add(low.reinterpretAsLongs().sub(lowShifterBits).mul(factors[term]));
+      }
+      highSum.intoArray(highSums, index);
+      lowSum.intoArray(lowSums, index);
     }
   }
 

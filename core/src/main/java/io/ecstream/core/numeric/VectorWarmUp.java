@@ -62,7 +62,9 @@ public final class VectorWarmUp {
     probes.add(length -> kernels.standardizeValues(values, zeros, zeros, length));
     probes.add(length -> kernels.standardizeColumn(values, 0, 1, length));
     probes.add(length -> kernels.markEqualValues(values, 0, 1, integers, length));
-probes.add(length -> kernels.splitValues(values, 1.5, 1.5, integers, integers, length));
+    probes.add(
+        length ->
+            kernels.combineLimbs(values, offsets, factors, 1.5, 1.5, integers, integers, length));
     probes.add(length -> kernels.combineIntegers(integers, offsets, factors, integers, length));
     probes.add(length -> kernels.findMinMagnitude(values, length));
     probes.add(length -> kernels.findMaxMagnitude(values, length));

@@ -98,13 +98,21 @@ class KernelsTest {
     long[] highs = new long[LENGTH];
     long[] lows = new long[LENGTH];
     long[] sums = new long[ROW_LENGTH];
-    kernels.splitValues(values, 0x1.8p10, 0x1.8p-35, highs, lows, LENGTH);
+    kernels.combineLimbs(
+        values,
+        new int[] {0, 5},
+        new long[] {4, -1},
+        0x1.8p10,
+        0x1.8p-35,
+        highs,
+        lows,
+        LENGTH - Kernels.ALIGNMENT);
     kernels.combineIntegers(highs, new int[] {0, STRIDE}, new long[] {2, -3}, sums, ROW_LENGTH);
     values[9] = -0.0;
-int zeroCount = kernels.markEqualValues(values, 0, 7, lows, LENGTH);
-assertThat(zeroCount).isEqualTo(Arrays.stream(values).filter(value -> value == 0).count());
-assertThat(lows[9]).isEqualTo(7);
-return new Object[] {values, highs, lows, sums};
+    int zeroCount = kernels.markEqualValues(values, 0, 7, lows, LENGTH);
+    assertThat(zeroCount).isEqualTo(Arrays.stream(values).filter(value -> value == 0).count());
+    assertThat(lows[9]).isEqualTo(7);
+    return new Object[] {values, highs, lows, sums};
   }
 
   private static void assertSameBits(Function<Kernels, Object> operation) {
