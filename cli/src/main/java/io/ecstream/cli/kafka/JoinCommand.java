@@ -3,17 +3,16 @@ package io.ecstream.cli.kafka;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.cli.ConfigOption;
-import io.ecstream.client.ProducerInspector;
 import io.ecstream.kafka.join.JoinCounter;
 import io.ecstream.kafka.join.JoinListener;
 import io.ecstream.kafka.join.JoinOptions;
 import io.ecstream.kafka.join.LabelJoin;
-import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -98,18 +97,14 @@ final class JoinCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JobDescription job;
-    try (ProducerInspector inspector =
-        new ProducerInspector(ClientConfigs.create(configOption.readConfig()))) {
-      job = inspector.fetchJobs().getLast();
-    }
+    List<JobDescription> jobs = KafkaCommand.fetchJobs(configOption);
     JoinOptions options =
         new JoinOptions(
             new JoinOptions.Topics(eventsTopic, resultsTopic, labelsTopic, kafkaOptions.topic),
             window,
             keptShare,
             partitionCount,
-            recordOptions.createFormat(job),
+            recordOptions.createFormat(jobs),
             recordOptions.skipsInvalid,
             recordOptions.skipsDeleted);
     LabelJoin join =
@@ -119,7 +114,7 @@ final class JoinCommand implements Callable<Integer> {
             stateDirectory,
             threadOption.getThreadCount());
     join.joinLabels(
-        job,
+        jobs.getLast(),
         options,
         new PrintingListener(spec.commandLine().getOut(), spec.commandLine().getErr()));
     return 0;

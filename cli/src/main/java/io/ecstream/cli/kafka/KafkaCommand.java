@@ -4,6 +4,7 @@ import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.consume.SubscriptionOptions;
 import io.ecstream.client.Producer;
+import io.ecstream.client.ProducerInspector;
 import io.ecstream.client.ProducerOptions;
 import io.ecstream.kafka.ConnectorListener;
 import io.ecstream.kafka.ImportOptions;
@@ -11,8 +12,10 @@ import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.KafkaExporter;
 import io.ecstream.kafka.KafkaImporter;
 import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,11 +54,12 @@ public final class KafkaCommand {
     KafkaClients kafka = kafkaOptions.createClients();
     String id = producerId != null ? producerId : "kafka-" + kafkaOptions.topic;
     PrintWriter errors = spec.commandLine().getErr();
+    List<JobDescription> jobs = fetchJobs(configOption);
     try (Producer producer =
             Producer.open(
                 ClientConfigs.create(configOption.readConfig()),
                 id,
-                ProducerOptions.DEFAULTS.withLatestJob());
+                ProducerOptions.DEFAULTS.withJobEpoch(jobs.getLast().getJobEpoch()));
         ProgressReporter progress = new ProgressReporter(errors, "events acknowledged")) {
       ImportOptions options =
           new ImportOptions(
@@ -63,7 +67,7 @@ public final class KafkaCommand {
               stopsAtEnd,
               recordOptions.skipsInvalid,
               recordOptions.skipsDeleted,
-              recordOptions.createFormat(producer.getJob()),
+              recordOptions.createFormat(jobs),
               threadOption.getThreadCount());
       progress.setProblemSupplier(() -> producer.getStatus().problem());
       KafkaImporter.importTopic(kafka, producer, options, new PrintingListener(progress, errors));
@@ -93,6 +97,13 @@ public final class KafkaCommand {
               ClientConfigs.create(configOption.readConfig()),
               subscriptionOptions.getEndOffset());
       progress.printSummary();
+    }
+  }
+
+  static List<JobDescription> fetchJobs(ConfigOption configOption) throws InterruptedException {
+    try (ProducerInspector inspector =
+        new ProducerInspector(ClientConfigs.create(configOption.readConfig()))) {
+      return inspector.fetchJobs();
     }
   }
 

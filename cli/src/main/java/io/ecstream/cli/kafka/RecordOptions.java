@@ -4,6 +4,7 @@ import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.protocol.v1.JobDescription;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The mixin that determines which records are valid events, and which may be skipped. */
@@ -21,9 +22,14 @@ final class RecordOptions {
       description = "Treat an absent feature as a missing value.")
   private boolean allowsAbsentFeatures;
 
-  EventFormat createFormat(JobDescription job) {
-    InputColumns columns = JobDescriptions.getColumns(job);
+  /** {@code jobs} is the result of {@code ProducerInspector.fetchJobs}. */
+  EventFormat createFormat(List<JobDescription> jobs) {
+    InputColumns columns = JobDescriptions.getColumns(jobs.getLast());
     return new EventFormat(
-        columns.stream(), columns.eventId(), columns.label(), allowsAbsentFeatures);
+        columns.stream(),
+        columns.eventId(),
+        columns.label(),
+        jobs.stream().map(job -> JobDescriptions.getColumns(job).label()).toList(),
+        allowsAbsentFeatures);
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a Kafka record to a valid event; docs/kafka.md has the format. Thread-safe. */
 public final class EventDecoder {
-  // The indexes of the fields. The features follow.
+  // The indexes of the fields. The features follow, and then the earlier label fields.
   private static final int STREAM = 0;
   private static final int EVENT_ID = 1;
   private static final int LABEL = 2;
@@ -27,6 +27,7 @@ public final class EventDecoder {
   private final EventValidator validator;
   private final boolean allowsAbsentFeatures;
   private final List<String> fieldNames;
+  private final int featureEndIndex;
 
   // A decoder is used for as long as its command runs.
   @SuppressWarnings("ThreadLocalUsage")
@@ -35,7 +36,7 @@ public final class EventDecoder {
   public EventDecoder(JobDescription job, EventFormat format) {
     this.validator = new EventValidator(job);
     this.allowsAbsentFeatures = format.allowsAbsentFeatures();
-    this.fieldNames =
+    List<String> currentNames =
         Stream.concat(
                 Stream.of(
                     format.streamField(),
@@ -44,6 +45,12 @@ public final class EventDecoder {
                     "sample_weight",
                     EventFormat.SERVED_PREDICTION_FIELD),
                 job.getFeaturesList().stream().map(JobDescription.Feature::getName))
+            .toList();
+    this.featureEndIndex = currentNames.size();
+    this.fieldNames =
+        Stream.concat(
+                currentNames.stream(),
+                format.earlierLabelFields().stream().filter(name -> !currentNames.contains(name)))
             .toList();
     // A feature replaces an earlier field of its name, since a job of 0.2.0 can have the feature
     // served_prediction.
@@ -82,13 +89,16 @@ public final class EventDecoder {
       }
     }
     JsonFields.requireEnd(parser);
+    if (presentFields.length() > featureEndIndex && !presentFields.get(LABEL)) {
+      numbers[LABEL] = numbers[presentFields.length() - 1];
+    }
     checkRequiredFields(presentFields, !Double.isNaN(numbers[LABEL]));
     return new Event(
         stream != null ? stream : decodeKey(key),
         eventId,
         numbers[LABEL],
         Double.isNaN(numbers[SAMPLE_WEIGHT]) ? 1 : numbers[SAMPLE_WEIGHT],
-        Arrays.copyOfRange(numbers, FIRST_FEATURE, numbers.length),
+        Arrays.copyOfRange(numbers, FIRST_FEATURE, featureEndIndex),
         textId,
         numbers[SERVED_PREDICTION]);
   }
@@ -98,10 +108,10 @@ public final class EventDecoder {
       throw JsonFields.createAbsenceException(fieldNames.get(EVENT_ID));
     }
     int absentIndex = presentFields.nextClearBit(FIRST_FEATURE);
-    if (absentIndex == fieldNames.size()) {
+    if (absentIndex >= featureEndIndex) {
       return;
     }
-    boolean hasFeatures = presentFields.nextSetBit(FIRST_FEATURE) >= 0;
+    boolean hasFeatures = !presentFields.get(FIRST_FEATURE, featureEndIndex).isEmpty();
     if (hasLabel && !hasFeatures) {
       throw new InvalidEventException(
           "the record has a label but none of the job's features, such as '%s'; repeat the event's features with its label, or let 'ecstream kafka join' add them"

@@ -12,6 +12,7 @@ import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,29 @@ class RecordFormatTest {
         .usingRecursiveComparison()
         .withComparatorForType(Double::compare, Double.class)
         .isEqualTo(new Event("Köln", 9007199254740993L, 1, 2, new double[] {0.1, Double.NaN}));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "late": 1 | 1
+          "late": 1, "label": 0 | 1
+          "late": 1, "delayed": 0 | 0
+          "late": 1, "delayed": null | NaN
+          "other": 1 | NaN
+          """)
+  void readsTheLabelFieldOfAnEarlierJobIfTheCurrentOneIsAbsent(
+      String fields, double expectedLabel) {
+    EventFormat format =
+        new EventFormat("stream", "event_id", "delayed", List.of("label", "x", "late"), false);
+    byte[] value = ("{\"event_id\": 1, \"x\": 1, \"y\": 2, " + fields + "}").getBytes(UTF_8);
+
+    Event event = new EventDecoder(JOB, format).decodeEvent("key".getBytes(UTF_8), value);
+
+    assertThat(Double.valueOf(event.label())).isEqualTo(Double.valueOf(expectedLabel));
+    assertThat(event.features()).containsExactly(1, 2);
   }
 
   @Test
@@ -108,7 +132,7 @@ class RecordFormatTest {
             .getBytes(UTF_8);
 
     assertThat(
-            new EventDecoder(JOB, new EventFormat("depot", "parcel", "late", false))
+            new EventDecoder(JOB, new EventFormat("depot", "parcel", "late", List.of(), false))
                 .decodeEvent(null, value))
         .usingRecursiveComparison()
         .isEqualTo(
@@ -153,6 +177,6 @@ class RecordFormatTest {
 
   private static EventDecoder createDecoder(boolean allowsAbsentFeatures) {
     return new EventDecoder(
-        JOB, new EventFormat("stream", "event_id", "label", allowsAbsentFeatures));
+        JOB, new EventFormat("stream", "event_id", "label", List.of(), allowsAbsentFeatures));
   }
 }

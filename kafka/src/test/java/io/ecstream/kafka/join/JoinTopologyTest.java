@@ -223,7 +223,7 @@ class JoinTopologyTest {
             Duration.ofSeconds(WINDOW_SECONDS),
             keptShare,
             1,
-            new EventFormat("depot", "parcel", "late", false),
+            new EventFormat("depot", "parcel", "late", List.of(), false),
             skipsInvalidRecords,
             false);
     Properties settings = new Properties();
