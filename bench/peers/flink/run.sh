@@ -8,6 +8,7 @@ source write-config.sh
 
 set -a
 : "${STEPS:=1500000:0.02}"
+: "${DATA:=freight}"
 : "${MEASURE_SECONDS:=10}"
 : "${WARM_UP_RATE:=1500000}"
 : "${WARM_UP_SECONDS:=12}"
@@ -18,6 +19,9 @@ set -a
 : "${KEEP_LOGS:=0}"
 : "${SYNC_EVENTS:=0}"
 # journal/flink-peer.md has the measurements behind the remaining defaults.
+: "${COMPRESSION:=lz4}"
+: "${ZSTD_LEVEL:=-1}"
+: "${PRODUCER_BATCH_KIB:=4096}"
 : "${PARTITION_COUNT:=8}"
 : "${SOURCE_PARALLELISM:=8}"
 : "${TASK_MANAGER_COUNT:=2}"
@@ -39,14 +43,14 @@ exit_with_error() {
   exit 2
 }
 
+[[ $DATA =~ ^(freight|gaussian)$ ]] || exit_with_error "DATA=$DATA: expected freight or gaussian"
+[[ $COMPRESSION =~ ^(none|lz4|snappy|zstd)$ ]] ||
+  exit_with_error "COMPRESSION=$COMPRESSION: expected none, lz4, snappy or zstd"
 [[ $SYNC_EVENTS =~ ^[01]$ ]] || exit_with_error "SYNC_EVENTS=$SYNC_EVENTS: expected 0 or 1"
 [[ -z $(ss -Hltn "sport >= :$BASE_PORT and sport <= :$REST_PORT") ]] ||
   exit_with_error "a port in $BASE_PORT-$REST_PORT is in use; change BASE_PORT"
 
-if [[ ! -f target/build.stamp || -n $(find pom.xml ./*/pom.xml benchmark/src -newer target/build.stamp) ]]; then
-  mvn -q compile >&2
-  mkdir -p target && touch target/build.stamp
-fi
+./build.sh
 
 mkdir -p "$RUN_ROOT" "$DATA_ROOT"
 RUN_DIRECTORY=$(mktemp -d "$RUN_ROOT/flink-peer-run.XXXXXX")

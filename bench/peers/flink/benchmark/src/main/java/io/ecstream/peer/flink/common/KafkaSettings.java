@@ -26,7 +26,8 @@ public final class KafkaSettings {
     properties.setProperty("acks", "all");
     properties.setProperty("enable.idempotence", "true");
     properties.setProperty("linger.ms", Settings.getString("LINGER_MS"));
-    properties.setProperty("batch.size", Integer.toString(4 << 20));
+    properties.setProperty(
+        "batch.size", Integer.toString(Settings.getInt("PRODUCER_BATCH_KIB") << 10));
     properties.setProperty("max.request.size", Integer.toString(8 << 20));
     properties.setProperty("buffer.memory", Integer.toString(64 << 20));
     return properties;

@@ -2,11 +2,19 @@ package io.ecstream.peer.flink.driver;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.ecstream.core.model.Job;
+import io.ecstream.peer.flink.common.RecordFormat;
 import io.ecstream.peer.flink.common.Settings;
 import io.ecstream.peer.flink.job.TrainingJob;
+import io.ecstream.verify.workload.SyntheticData;
+import io.ecstream.verify.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.DoubleFunction;
 
 /**
  * Submits the job, runs the warm-up and STEPS, and prints a JSON line for each step and one for the
@@ -26,34 +34,47 @@ public final class BenchmarkDriver {
           exception.printStackTrace();
           Runtime.getRuntime().halt(2);
         });
-    System.exit(runBenchmark(createSteps()) ? 0 : 1);
+    SyntheticData data = SyntheticData.valueOf(Settings.getString("DATA").toUpperCase(Locale.ROOT));
+    Job job = data.createJob(RecordFormat.FEATURE_COUNT);
+    System.exit(runBenchmark(job, createSteps(job, data)) ? 0 : 1);
   }
 
-  private static List<Step> createSteps() {
+  private static List<Step> createSteps(Job job, SyntheticData data) {
+    Map<Double, EventPool> poolByLabelShare = new HashMap<>();
+    DoubleFunction<EventPool> pools =
+        labelShare ->
+            poolByLabelShare.computeIfAbsent(
+                labelShare,
+                _ -> new EventPool(new Workload(job, data, Settings.getInt("SEED"), labelShare)));
     List<Step> steps = new ArrayList<>();
     Duration warmUpDuration =
         Duration.ofSeconds(Settings.getInt("WARM_UP_SECONDS")).dividedBy(WARM_UP_STEP_COUNT);
     for (int index = 0; index < WARM_UP_STEP_COUNT; index++) {
       // The rate doubles from step to step, up to WARM_UP_RATE.
       long rate = Settings.getInt("WARM_UP_RATE") >> (WARM_UP_STEP_COUNT - 1 - index);
-      steps.add(new Step(index, rate, WARM_UP_LABEL_SHARE, Step.Fault.NONE, warmUpDuration));
+      steps.add(
+          new Step(
+              index,
+              rate,
+              WARM_UP_LABEL_SHARE,
+              pools.apply(WARM_UP_LABEL_SHARE),
+              Step.Fault.NONE,
+              warmUpDuration));
     }
     Duration duration = StepRecorder.SETTLING_TIME.plusSeconds(Settings.getInt("MEASURE_SECONDS"));
     for (String text : Settings.getString("STEPS").split(",")) {
-      steps.add(Step.parseStep(steps.size(), text, duration));
+      steps.add(Step.parseStep(steps.size(), text, pools, duration));
     }
     return steps;
   }
 
-  private static boolean runBenchmark(List<Step> steps) throws Exception {
+  private static boolean runBenchmark(Job job, List<Step> steps) throws Exception {
     Topics.createTopics();
-    FlinkClient flink = new FlinkClient(TrainingJob.submitJob());
-    Workload workload = new Workload(Settings.getInt("SEED"));
-    ResultVerifier verifier =
-        new ResultVerifier(workload, steps, Settings.getInt("PARTITION_COUNT"));
+    FlinkClient flink = new FlinkClient(TrainingJob.submitJob(job));
+    ResultVerifier verifier = new ResultVerifier(job, steps, Settings.getInt("PARTITION_COUNT"));
     ResultReader reader = new ResultReader(verifier);
     reader.startReading();
-    StepRunner runner = new StepRunner(workload, flink, reader);
+    StepRunner runner = new StepRunner(flink, reader);
     for (int index = 0; index < steps.size() && !runner.hasTimedOut(); index++) {
       ObjectNode report = runner.runStep(steps.get(index));
       (index < WARM_UP_STEP_COUNT ? System.err : System.out).println(report);

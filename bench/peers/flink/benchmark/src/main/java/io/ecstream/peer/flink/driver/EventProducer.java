@@ -6,6 +6,8 @@ import static io.ecstream.peer.flink.common.RecordFormat.EVENT_RECORD_BYTES;
 
 import io.ecstream.peer.flink.common.KafkaSettings;
 import io.ecstream.peer.flink.common.Settings;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Properties;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -13,7 +15,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** The open-loop load of one input partition. */
 final class EventProducer {
-  private final Workload workload;
+
   private final int partition;
   private final int partitionCount = Settings.getInt("PARTITION_COUNT");
 
@@ -23,12 +25,15 @@ final class EventProducer {
 
   private final KafkaProducer<byte[], byte[]> producer;
 
-  EventProducer(Workload workload, int partition) {
-    this.workload = workload;
+  EventProducer(int partition) {
+
     this.partition = partition;
     Properties properties = KafkaSettings.createProducerProperties();
     properties.setProperty(
         "max.in.flight.requests.per.connection", Settings.getString("MAX_IN_FLIGHT_REQUESTS"));
+    // Only the input is compressed: the results are small, and one thread writes them.
+    properties.setProperty("compression.type", Settings.getString("COMPRESSION"));
+    properties.setProperty("compression.zstd.level", Settings.getString("ZSTD_LEVEL"));
     producer =
         new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     producer.partitionsFor(KafkaSettings.INPUT_TOPIC);
@@ -36,18 +41,23 @@ final class EventProducer {
 
   /** Sends each micro-batch when its last event is due. A failed send leaves results missing. */
   void sendEvents(Step step, StepRecorder recorder) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startCpuNanos = threads.getCurrentThreadCpuTime();
     // send() copies the value into the record accumulator, so the array is reusable.
     byte[] record = new byte[EVENT_RECORD_BYTES];
     for (long batchNumber = partition;
         batchNumber < step.getBatchCount() && !recorder.isOverloaded();
         batchNumber += partitionCount) {
-      workload.writeBatch(step, batchNumber, record);
-      recorder.sleepUntil(step.getSendNanos((batchNumber + 1) * BATCH_SIZE - 1));
+      step.events().writeBatch(step.getFirstEventId(batchNumber), record);
+      long sendNanos = step.getSendNanos((batchNumber + 1) * BATCH_SIZE - 1);
+      recorder.sleepUntil(sendNanos);
       recorder.recordSentBatch();
       producer.send(
           new ProducerRecord<>(KafkaSettings.INPUT_TOPIC, partition, null, record),
           (metadata, exception) -> {
-            if (exception != null) {
+            if (exception == null) {
+              recorder.recordAcknowledgement(sendNanos);
+            } else {
               System.err.println("send to partition " + partition + " failed: " + exception);
             }
           });
@@ -55,5 +65,6 @@ final class EventProducer {
         recorder.markOverloaded();
       }
     }
+    recorder.recordProducerCpuTime(threads.getCurrentThreadCpuTime() - startCpuNanos);
   }
 }

@@ -14,8 +14,19 @@ import java.util.TreeMap;
  * @param cpuSecondsByName user and system time of each running process
  * @param loopbackBytes bytes sent on the loopback interface by the whole machine, with headers
  * @param writtenBytes bytes of disk-backed page cache that the brokers dirtied; 0 on tmpfs
+ * @param stealSeconds CPU time that the hypervisor withheld from the machine
  */
-record ResourceSample(Map<String, Double> cpuSecondsByName, long loopbackBytes, long writtenBytes) {
+record ResourceSample(
+    Map<String, Double> cpuSecondsByName,
+    long loopbackBytes,
+    long writtenBytes,
+    double stealSeconds,
+    long clockNanos) {
+  /** The first line of /proc/stat has the steal time in this field, in ticks of USER_HZ. */
+  private static final int STEAL_FIELD_INDEX = 8;
+
+  private static final double TICKS_PER_SECOND = 100;
+
   static ResourceSample takeSample() throws IOException {
     Map<String, Double> cpuSecondsByName = new HashMap<>();
     long writtenBytes = 0;
@@ -28,8 +39,13 @@ record ResourceSample(Map<String, Double> cpuSecondsByName, long loopbackBytes, 
       }
     }
     String loopbackBytes = Files.readString(Path.of("/sys/class/net/lo/statistics/tx_bytes"));
+    String stealTicks = Files.readString(Path.of("/proc/stat")).split(" +")[STEAL_FIELD_INDEX];
     return new ResourceSample(
-        cpuSecondsByName, Long.parseLong(loopbackBytes.strip()), writtenBytes);
+        cpuSecondsByName,
+        Long.parseLong(loopbackBytes.strip()),
+        writtenBytes,
+        Long.parseLong(stealTicks) / TICKS_PER_SECOND,
+        System.nanoTime());
   }
 
   /** Reports the increases since {@code earlier}. A process that has exited is not counted. */
@@ -46,6 +62,9 @@ record ResourceSample(Map<String, Double> cpuSecondsByName, long loopbackBytes, 
         (role, seconds) -> cpu.put(role, Math.round(seconds * 1e8 / eventCount) / 100.0));
     report.put("loopback_bytes_per_event", (loopbackBytes - earlier.loopbackBytes) / eventCount);
     report.put("written_bytes_per_event", (writtenBytes - earlier.writtenBytes) / eventCount);
+    double stealCores =
+        (stealSeconds - earlier.stealSeconds) * 1e9 / (clockNanos - earlier.clockNanos);
+    report.put("host_steal_cores", Math.round(stealCores * 100) / 100.0);
   }
 
   private static long readWrittenBytes(long processId) throws IOException {

@@ -1,19 +1,20 @@
 package io.ecstream.peer.flink.driver;
 
-import static io.ecstream.peer.flink.common.ModelParameters.FEATURE_COUNT;
-import static io.ecstream.peer.flink.common.ModelParameters.GRADIENT_CLIP;
-import static io.ecstream.peer.flink.common.ModelParameters.LEARNING_RATE;
-import static io.ecstream.peer.flink.common.RecordFormat.ATTRIBUTE_BYTES;
 import static io.ecstream.peer.flink.common.RecordFormat.BATCH_SIZE;
-import static io.ecstream.peer.flink.common.RecordFormat.LABEL_OFFSET;
+import static io.ecstream.peer.flink.common.RecordFormat.FEATURE_COUNT;
 import static io.ecstream.peer.flink.common.RecordFormat.MODEL_VERSION_OFFSET;
 import static io.ecstream.peer.flink.common.RecordFormat.NO_LABEL;
-import static io.ecstream.peer.flink.common.RecordFormat.RESULT_BYTES;
-import static io.ecstream.peer.flink.common.RecordFormat.STREAM_OFFSET;
+import static io.ecstream.peer.flink.common.RecordFormat.getEventIdOffset;
+import static io.ecstream.peer.flink.common.RecordFormat.getLabelOffset;
+import static io.ecstream.peer.flink.common.RecordFormat.getStreamOffset;
+import static io.ecstream.peer.flink.common.RecordFormat.viewValues;
 import static io.ecstream.peer.flink.common.RecordFormat.wrapRecord;
 
-import io.ecstream.peer.flink.common.ModelParameters;
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.OptimizerSettings;
 import java.nio.ByteBuffer;
+import java.nio.DoubleBuffer;
 import java.util.List;
 
 /**
@@ -24,11 +25,11 @@ import java.util.List;
 final class ResultVerifier {
   private static final double RELATIVE_TOLERANCE = 1e-9;
 
-  private final Workload workload;
+  private final OptimizerSettings optimizer;
   private final List<Step> steps;
   private final int partitionCount;
-  private final double[] offsets = ModelParameters.createOffsets();
-  private final double[] scales = ModelParameters.createScales();
+  private final double[] offsets;
+  private final double[] scales;
   private final double[] weights = new double[FEATURE_COUNT];
 
   /** The number of verified micro-batches, by step index and partition. */
@@ -39,8 +40,10 @@ final class ResultVerifier {
   private long checkedCount;
   private long wrongCount;
 
-  ResultVerifier(Workload workload, List<Step> steps, int partitionCount) {
-    this.workload = workload;
+  ResultVerifier(Job job, List<Step> steps, int partitionCount) {
+    optimizer = job.optimizer();
+    offsets = job.features().stream().mapToDouble(Feature::offset).toArray();
+    scales = job.features().stream().mapToDouble(Feature::scale).toArray();
     this.steps = steps;
     this.partitionCount = partitionCount;
     batchCounts = new long[steps.size()][partitionCount];
@@ -48,6 +51,7 @@ final class ResultVerifier {
 
   void verifyBatch(byte[] record) {
     ByteBuffer results = wrapRecord(record);
+    DoubleBuffer probabilities = viewValues(record);
     Step step = steps.get(Step.getStepIndex(results.getLong(0)));
     int partition = (int) (Step.getEventNumber(results.getLong(0)) / BATCH_SIZE % partitionCount);
     long expectedBatchNumber = batchCounts[step.index()][partition]++ * partitionCount + partition;
@@ -59,18 +63,18 @@ final class ResultVerifier {
     int labelCount = 0;
     for (int row = 0; row < BATCH_SIZE; row++) {
       long eventId = step.getFirstEventId(expectedBatchNumber) + row;
-      Workload.Attributes attributes = workload.generateEvent(eventId, step.labelShare(), features);
+      EventPool.Attributes attributes = step.events().readEvent(eventId, features);
       for (int index = 0; index < FEATURE_COUNT; index++) {
-        features[index] = (features[index] - offsets[index]) / scales[index];
+        features[index] =
+            Double.isNaN(features[index]) ? 0 : (features[index] - offsets[index]) / scales[index];
       }
       double probability = computeProbability(features);
-      int offset = row * RESULT_BYTES;
-      double error = Math.abs(results.getDouble(offset + ATTRIBUTE_BYTES) - probability);
+      double error = Math.abs(probabilities.get(row) - probability);
       boolean isCorrect =
           isExpectedVersion
-              && results.getLong(offset) == eventId
-              && results.getInt(offset + STREAM_OFFSET) == attributes.stream()
-              && results.getInt(offset + LABEL_OFFSET) == attributes.label()
+              && results.getLong(getEventIdOffset(row)) == eventId
+              && results.getInt(getStreamOffset(row)) == attributes.stream()
+              && results.getInt(getLabelOffset(row)) == attributes.label()
               && error <= RELATIVE_TOLERANCE * probability;
       checkedCount++;
       wrongCount += isCorrect ? 0 : 1;
@@ -81,8 +85,8 @@ final class ResultVerifier {
         labelCount++;
       }
     }
-    addScaled(weights, -LEARNING_RATE, gradient);
-    intercept -= LEARNING_RATE * residualSum;
+    addScaled(weights, -optimizer.learningRate(), gradient);
+    intercept -= optimizer.learningRate() * residualSum;
     modelVersion += labelCount > 0 ? 1 : 0;
   }
 
@@ -102,11 +106,11 @@ final class ResultVerifier {
     return 1 / (1 + Math.exp(-margin));
   }
 
-  private static double computeClipFactor(double[] features) {
+  private double computeClipFactor(double[] features) {
     double factor = 1;
     for (double feature : features) {
-      if (Math.abs(feature) > GRADIENT_CLIP) {
-        factor = Math.min(factor, GRADIENT_CLIP / Math.abs(feature));
+      if (Math.abs(feature) > optimizer.gradientClip()) {
+        factor = Math.min(factor, optimizer.gradientClip() / Math.abs(feature));
       }
     }
     return factor;

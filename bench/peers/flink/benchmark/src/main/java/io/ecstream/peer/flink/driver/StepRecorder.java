@@ -18,6 +18,8 @@ final class StepRecorder {
   private final AtomicLong sentCount = new AtomicLong();
   private final AtomicLong receivedCount = new AtomicLong();
   private final Histogram latencyMicros = new Histogram(3);
+  private final AtomicLong maxAckLatencyNanos = new AtomicLong();
+  private final AtomicLong maxProducerCpuNanos = new AtomicLong();
   private long lastReceiptNanos;
   private long maxGapNanos;
   private volatile boolean isOverloaded;
@@ -35,6 +37,15 @@ final class StepRecorder {
 
   void recordSentBatch() {
     sentCount.addAndGet(BATCH_SIZE);
+  }
+
+  void recordAcknowledgement(long sendNanos) {
+    maxAckLatencyNanos.accumulateAndGet(System.nanoTime() - startNanos - sendNanos, Math::max);
+  }
+
+  /** Records the CPU time in which one thread generated and compressed its events of the step. */
+  void recordProducerCpuTime(long cpuNanos) {
+    maxProducerCpuNanos.accumulateAndGet(cpuNanos, Math::max);
   }
 
   /** Records a result record; {@code clockNanos} is {@code System.nanoTime()} at its receipt. */
@@ -72,6 +83,9 @@ final class StepRecorder {
 
   synchronized void addFigures(ObjectNode report) {
     report.put("events_per_second", Math.round(receivedCount.get() * 1e9 / lastReceiptNanos));
+    report.put(
+        "max_producer_busy_percent", 100 * maxProducerCpuNanos.get() / step.duration().toNanos());
+    report.put("ack_latency_max_ms", Math.round(maxAckLatencyNanos.get() / 1e6));
     if (isOverloaded || getPendingCount() != 0) {
       report.put("overloaded", isOverloaded).put("missing_count", getPendingCount());
       return;

@@ -26,12 +26,12 @@ final class StepRunner {
   private long sentCount;
   private boolean hasTimedOut;
 
-  StepRunner(Workload workload, FlinkClient flink, ResultReader reader) {
+  StepRunner(FlinkClient flink, ResultReader reader) {
     this.flink = flink;
     this.reader = reader;
     producers =
         IntStream.range(0, Settings.getInt("PARTITION_COUNT"))
-            .mapToObj(partition -> new EventProducer(workload, partition))
+            .mapToObj(EventProducer::new)
             .toList();
   }
 
@@ -39,7 +39,9 @@ final class StepRunner {
   ObjectNode runStep(Step step) throws Exception {
     Polling.waitUntil("a running job and registered TaskManagers", flink::isReady);
     ObjectNode report = JsonNodeFactory.instance.objectNode();
-    report.put("rate", step.eventsPerSecond()).put("label_share", step.labelShare());
+    report
+        .put("offered_events_per_second", step.eventsPerSecond())
+        .put("label_share", step.labelShare());
     long earlierRestoreCount = flink.getCheckpointCount("restored");
     ResourceSample earlierSample = ResourceSample.takeSample();
 

@@ -1,12 +1,12 @@
 package io.ecstream.peer.flink.job;
 
-import static io.ecstream.peer.flink.common.ModelParameters.FEATURE_COUNT;
 import static io.ecstream.peer.flink.common.RecordFormat.BATCH_SIZE;
-import static io.ecstream.peer.flink.common.RecordFormat.getFeaturesIndex;
-import static io.ecstream.peer.flink.common.RecordFormat.wrapRecord;
+import static io.ecstream.peer.flink.common.RecordFormat.FEATURE_COUNT;
+import static io.ecstream.peer.flink.common.RecordFormat.viewValues;
 
-import io.ecstream.peer.flink.common.ModelParameters;
+import io.ecstream.core.model.Feature;
 import java.nio.DoubleBuffer;
+import java.util.List;
 import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.connector.kafka.source.reader.deserializer.KafkaRecordDeserializationSchema;
@@ -17,8 +17,13 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 final class EventDeserializer implements KafkaRecordDeserializationSchema<byte[]> {
   private static final long serialVersionUID = 1;
 
-  private final double[] offsets = ModelParameters.createOffsets();
-  private final double[] scales = ModelParameters.createScales();
+  private final double[] offsets;
+  private final double[] scales;
+
+  EventDeserializer(List<Feature> features) {
+    offsets = features.stream().mapToDouble(Feature::offset).toArray();
+    scales = features.stream().mapToDouble(Feature::scale).toArray();
+  }
 
   @Override
   public void deserialize(ConsumerRecord<byte[], byte[]> record, Collector<byte[]> output) {
@@ -26,15 +31,17 @@ final class EventDeserializer implements KafkaRecordDeserializationSchema<byte[]
     output.collect(record.value());
   }
 
-  void standardizeFeatures(byte[] events) {
-    DoubleBuffer values = wrapRecord(events).asDoubleBuffer();
-    double[] features = new double[FEATURE_COUNT];
-    for (int row = 0; row < BATCH_SIZE; row++) {
-      values.get(getFeaturesIndex(row), features);
-      for (int index = 0; index < FEATURE_COUNT; index++) {
-        features[index] = (features[index] - offsets[index]) / scales[index];
+  private void standardizeFeatures(byte[] events) {
+    DoubleBuffer values = viewValues(events);
+    double[] column = new double[BATCH_SIZE];
+    for (int feature = 0; feature < FEATURE_COUNT; feature++) {
+      values.get(feature * BATCH_SIZE, column);
+      double offset = offsets[feature];
+      double factor = 1 / scales[feature];
+      for (int row = 0; row < BATCH_SIZE; row++) {
+        column[row] = Double.isNaN(column[row]) ? 0 : (column[row] - offset) * factor;
       }
-      values.put(getFeaturesIndex(row), features);
+      values.put(feature * BATCH_SIZE, column);
     }
   }
 

@@ -1,19 +1,18 @@
 package io.ecstream.peer.flink.job;
 
-import static io.ecstream.peer.flink.common.ModelParameters.FEATURE_COUNT;
-import static io.ecstream.peer.flink.common.ModelParameters.GRADIENT_CLIP;
-import static io.ecstream.peer.flink.common.ModelParameters.LEARNING_RATE;
-import static io.ecstream.peer.flink.common.RecordFormat.ATTRIBUTE_BYTES;
 import static io.ecstream.peer.flink.common.RecordFormat.BATCH_SIZE;
-import static io.ecstream.peer.flink.common.RecordFormat.EVENT_BYTES;
-import static io.ecstream.peer.flink.common.RecordFormat.LABEL_OFFSET;
+import static io.ecstream.peer.flink.common.RecordFormat.FEATURE_COUNT;
+import static io.ecstream.peer.flink.common.RecordFormat.MODEL_VERSION_OFFSET;
 import static io.ecstream.peer.flink.common.RecordFormat.NO_LABEL;
 import static io.ecstream.peer.flink.common.RecordFormat.RESULT_RECORD_BYTES;
-import static io.ecstream.peer.flink.common.RecordFormat.getFeaturesIndex;
+import static io.ecstream.peer.flink.common.RecordFormat.getLabelOffset;
+import static io.ecstream.peer.flink.common.RecordFormat.viewValues;
 import static io.ecstream.peer.flink.common.RecordFormat.wrapRecord;
 
+import io.ecstream.core.model.OptimizerSettings;
 import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.state.ListState;
@@ -30,63 +29,75 @@ final class Trainer implements MapFunction<byte[], byte[]>, CheckpointedFunction
   private static final long serialVersionUID = 1;
   private static final int INTERCEPT_INDEX = FEATURE_COUNT;
 
+  private final double learningRate;
+  private final double gradientClip;
   private double[] weights = new double[FEATURE_COUNT + 1];
   private long modelVersion;
   private transient ListState<double[]> weightsState;
   private transient ListState<Long> modelVersionState;
 
+  Trainer(OptimizerSettings optimizer) {
+    learningRate = optimizer.learningRate();
+    gradientClip = optimizer.gradientClip();
+  }
+
   @Override
   public byte[] map(byte[] record) {
-    ByteBuffer events = wrapRecord(record);
-    DoubleBuffer values = events.asDoubleBuffer();
-    ByteBuffer results = wrapRecord(new byte[RESULT_RECORD_BYTES]);
+    ByteBuffer results = wrapRecord(Arrays.copyOf(record, RESULT_RECORD_BYTES));
+    DoubleBuffer values = viewValues(record);
+    double[] probabilities = computeProbabilities(values);
+    viewValues(results.array()).put(probabilities);
+    results.putLong(MODEL_VERSION_OFFSET, modelVersion);
+
     double[] features = new double[FEATURE_COUNT];
     double[] gradient = new double[FEATURE_COUNT + 1];
     boolean hasLabel = false;
     for (int row = 0; row < BATCH_SIZE; row++) {
-      values.get(getFeaturesIndex(row), features);
-      double probability = 1 / (1 + Math.exp(-computeMargin(features)));
-      int label = events.getInt(row * EVENT_BYTES + LABEL_OFFSET);
+      int label = results.getInt(getLabelOffset(row));
       if (label != NO_LABEL) {
         hasLabel = true;
-        addGradient(gradient, features, probability - label);
+        for (int feature = 0; feature < FEATURE_COUNT; feature++) {
+          features[feature] = values.get(feature * BATCH_SIZE + row);
+        }
+        addGradient(gradient, features, probabilities[row] - label);
       }
-      results.put(record, row * EVENT_BYTES, ATTRIBUTE_BYTES).putDouble(probability);
     }
-    results.putLong(modelVersion);
     if (hasLabel) {
       for (int index = 0; index < weights.length; index++) {
-        weights[index] -= LEARNING_RATE * gradient[index];
+        weights[index] -= learningRate * gradient[index];
       }
       modelVersion++;
     }
     return results.array();
   }
 
-  /** Four partial sums hide the latency of floating-point addition. */
-  private double computeMargin(double[] features) {
-    double sum0 = 0;
-    double sum1 = 0;
-    double sum2 = 0;
-    double sum3 = 0;
-    for (int index = 0; index < FEATURE_COUNT; index += 4) {
-      sum0 += weights[index] * features[index];
-      sum1 += weights[index + 1] * features[index + 1];
-      sum2 += weights[index + 2] * features[index + 2];
-      sum3 += weights[index + 3] * features[index + 3];
+  private double[] computeProbabilities(DoubleBuffer values) {
+    double[] margins = new double[BATCH_SIZE];
+    Arrays.fill(margins, weights[INTERCEPT_INDEX]);
+    double[] column = new double[BATCH_SIZE];
+    for (int feature = 0; feature < FEATURE_COUNT; feature++) {
+      values.get(feature * BATCH_SIZE, column);
+      double weight = weights[feature];
+      for (int row = 0; row < BATCH_SIZE; row++) {
+        margins[row] += weight * column[row];
+      }
     }
-    return (sum0 + sum1) + (sum2 + sum3) + weights[INTERCEPT_INDEX];
+    double[] probabilities = new double[BATCH_SIZE];
+    for (int row = 0; row < BATCH_SIZE; row++) {
+      probabilities[row] = 1 / (1 + Math.exp(-margins[row]));
+    }
+    return probabilities;
   }
 
-  private static void addGradient(double[] gradient, double[] features, double residual) {
-    double magnitude = GRADIENT_CLIP;
+  private void addGradient(double[] gradient, double[] features, double residual) {
+    double magnitude = gradientClip;
     for (double feature : features) {
       // A predictable branch is faster than the dependency chain of Math.max.
       if (Math.abs(feature) > magnitude) {
         magnitude = Math.abs(feature);
       }
     }
-    double clippedResidual = residual * (GRADIENT_CLIP / magnitude);
+    double clippedResidual = residual * (gradientClip / magnitude);
     for (int index = 0; index < FEATURE_COUNT; index++) {
       gradient[index] += clippedResidual * features[index];
     }

@@ -1,5 +1,6 @@
 package io.ecstream.peer.flink.job;
 
+import io.ecstream.core.model.Job;
 import io.ecstream.peer.flink.common.KafkaSettings;
 import io.ecstream.peer.flink.common.Settings;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -22,16 +23,16 @@ public final class TrainingJob {
   private TrainingJob() {}
 
   /** Submits the job to the cluster that RUN_DIRECTORY/config.yaml describes; returns its id. */
-  public static String submitJob() throws Exception {
+  public static String submitJob(Job job) throws Exception {
     Configuration configuration =
         GlobalConfiguration.loadConfiguration(Settings.getString("RUN_DIRECTORY"));
     configuration.set(DeploymentOptions.TARGET, "remote");
     StreamExecutionEnvironment environment = new StreamExecutionEnvironment(configuration);
     environment.setParallelism(1);
     environment
-        .fromSource(createSource(), WatermarkStrategy.noWatermarks(), "source")
+        .fromSource(createSource(job), WatermarkStrategy.noWatermarks(), "source")
         .setParallelism(Settings.getInt("SOURCE_PARALLELISM"))
-        .map(new Trainer())
+        .map(new Trainer(job.optimizer()))
         .name(TRAINER_NAME)
         // The sink blocks on the brokers at every checkpoint; rebalance() gives it its own thread.
         .rebalance()
@@ -39,14 +40,14 @@ public final class TrainingJob {
     return environment.executeAsync("online-logistic-regression").getJobID().toHexString();
   }
 
-  private static KafkaSource<byte[]> createSource() {
+  private static KafkaSource<byte[]> createSource(Job job) {
     return KafkaSource.<byte[]>builder()
         .setProperties(KafkaSettings.createConsumerProperties())
         .setProperty("commit.offsets.on.checkpoint", "false")
         .setProperty("register.consumer.metrics", "false")
         .setTopics(KafkaSettings.INPUT_TOPIC)
         .setStartingOffsets(OffsetsInitializer.earliest())
-        .setDeserializer(new EventDeserializer())
+        .setDeserializer(new EventDeserializer(job.features()))
         .build();
   }
 
