@@ -1,11 +1,13 @@
 package io.ecstream.cli;
 
+import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.JobFile;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.examples.Expander;
@@ -40,6 +43,7 @@ class StoredDataCompatibilityTest {
     Path events = directory.resolve("events.csv");
     Path results = directory.resolve("results.csv");
     List<String> expectedLines = Files.readAllLines(directory.resolve("expected-results.csv"));
+    boolean hasJobUpdates = !archive.endsWith("0.2.0.tar.xz");
     try {
       runSuccessfully("cluster", "start", clusterDirectory);
 
@@ -55,6 +59,10 @@ class StoredDataCompatibilityTest {
           .isEqualTo(expectedLines.subList(expectedLines.size() - 300, expectedLines.size()));
       assertThat(runSuccessfully("model", "export", config).output())
           .isEqualTo(Files.readString(directory.resolve("expected-model.json")));
+      if (hasJobUpdates) {
+        assertJobsAndModelHistory(config);
+        assertSubscriptionOptionsAndDeletedProducer(config);
+      }
 
       // The stored producer and its cursor make produce send only the appended row.
       Files.writeString(events, "appended,-1,1,1,2,3\n", StandardOpenOption.APPEND);
@@ -66,12 +74,55 @@ class StoredDataCompatibilityTest {
     }
     Path importPosition = directory.resolve("import-position.json");
     long importBatch = new ObjectMapper().readTree(importPosition.toFile()).get("batch").asLong();
-    runSuccessfully(
-        "replay",
-        "--job=" + directory.resolve("job.yaml"),
-        "--input=" + events,
-        "--results=" + results,
-        "--import=" + importBatch + "=" + directory.resolve("imported.json"));
+    List<String> replayArguments =
+        new ArrayList<>(
+            List.of(
+                "replay",
+                "--job=" + directory.resolve("job.yaml"),
+                "--input=" + events,
+                "--results=" + results,
+                "--import=" + importBatch + "=" + directory.resolve("imported.json")));
+    if (hasJobUpdates) {
+      for (String option : Files.readAllLines(directory.resolve("replay-options.txt"))) {
+        replayArguments.add(option.replace("DIRECTORY", directory.toString()));
+      }
+    }
+    runSuccessfully(replayArguments.toArray());
+  }
+
+  private void assertJobsAndModelHistory(String config) throws IOException {
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      assertThat(runSuccessfully("job", "show", config, "--epoch=" + epoch).output())
+          .endsWith(JobFile.format(JobFile.read(directory.resolve("job-" + epoch + ".yaml"))));
+    }
+    String keptModel = Files.readString(directory.resolve("kept-model.json"));
+    long keptVersion = new ObjectMapper().readTree(keptModel).get("version").asLong();
+    assertThat(
+            runSuccessfully("model", "export", config, "--with-state", "--version=" + keptVersion)
+                .output())
+        .isEqualTo(keptModel);
+  }
+
+  private void assertSubscriptionOptionsAndDeletedProducer(String config) throws IOException {
+    assertThat(
+            runSuccessfully(
+                    "consume",
+                    config,
+                    "--subscription=filtered",
+                    "--served-predictions",
+                    "--until-end")
+                .output())
+        .contains("parcel-")
+        .isEqualTo(Files.readString(directory.resolve("expected-filtered.csv")));
+    assertThat(runForFailure("consume", config, "--subscription=expired", "--until-end"))
+        .contains("lag");
+    assertThat(
+            runForFailure(
+                "produce",
+                config,
+                "--producer-id=deleted",
+                directory.resolve("deleted-events.csv")))
+        .contains("--allow-reuse");
   }
 
   static List<Path> listArchives() throws IOException {
