@@ -14,6 +14,10 @@ from ecstream.errors import ClientError, UnknownOutcomeError
 
 ResponseT = TypeVar("ResponseT", bound=Message)
 
+OLDER_RELEASE_MESSAGE = (
+    "the cluster runs an older release than this client; stop every node, and start them with "
+    "this release"
+)
 RETRY_DELAY_SECONDS = 0.02
 _HEDGE_DELAY_SECONDS = 0.2
 _ATTEMPT_TIMEOUT_SECONDS = 5
@@ -141,6 +145,8 @@ class Nodes:
                     return response_type.FromString(attempt.result())
                 failures[index] = describe_status(attempt)
                 if not self.record_failure(index, attempt):
+                    if failures[index].startswith("UNIMPLEMENTED: Method "):
+                        failures[index] = OLDER_RELEASE_MESSAGE
                     message = f"{self.describe_node(index)} rejected {method}: {failures[index]}"
                     raise RejectionError(message, attempt.code())
                 time.sleep(RETRY_DELAY_SECONDS)

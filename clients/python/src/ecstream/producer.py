@@ -10,7 +10,7 @@ import pandas as pd
 
 from ecstream._bundles import MessageParts
 from ecstream._jobs import JobEpoch, convert_frame, fetch_jobs, list_feature_names
-from ecstream._nodes import Nodes, create_token
+from ecstream._nodes import OLDER_RELEASE_MESSAGE, Nodes, create_token
 from ecstream._produce_session import PendingRequest, ProduceSession
 from ecstream._request_encoder import RequestEncoder
 from ecstream.config import ClientConfig
@@ -133,6 +133,8 @@ class Producer:
             response = self._nodes.call_method(
                 "Ingest/OpenProducer", request, messages.OpenProducerResponse
             )
+            if not response.accepts_packed_events:
+                raise ClientError(OLDER_RELEASE_MESSAGE)
             if response.is_opened:
                 return response
             request.expected_epoch = response.epoch

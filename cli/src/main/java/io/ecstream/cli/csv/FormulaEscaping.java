@@ -1,5 +1,6 @@
 package io.ecstream.cli.csv;
 
+import com.google.common.base.CharMatcher;
 import java.util.regex.Pattern;
 
 /**
@@ -32,6 +33,11 @@ public final class FormulaEscaping {
 
   static String unescapeName(String field) {
     return isFormula(field) && field.charAt(0) == ESCAPE_CHARACTER ? field.substring(1) : field;
+  }
+
+  /** Returns the same text for a name, its escaped form and its unescaped form. */
+  public static String removeEscapeCharacters(String name) {
+    return isFormula(name) ? CharMatcher.is(ESCAPE_CHARACTER).trimLeadingFrom(name) : name;
   }
 
   private static boolean isFormula(String text) {

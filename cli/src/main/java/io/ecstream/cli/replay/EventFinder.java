@@ -1,6 +1,7 @@
 package io.ecstream.cli.replay;
 
 import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.FormulaEscaping;
 import io.ecstream.cli.csv.IdParser;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventView;
@@ -22,7 +23,8 @@ final class EventFinder {
   /** What a result repeats of its event. Events with equal keys are found in input order. */
   record Key(String stream, String eventId, double label) {
     Key {
-      // Release 0.2.0 wrote the id 007 as 7.
+      // Release 0.2.0 wrote stream names without escaping, and the id 007 as 7.
+      stream = FormulaEscaping.removeEscapeCharacters(stream);
       eventId = Objects.toString(IdParser.findIntegerValue(eventId), eventId);
       label += 0.0; // A result prints the label -0 as 0.
     }

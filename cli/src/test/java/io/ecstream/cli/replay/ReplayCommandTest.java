@@ -65,6 +65,22 @@ class ReplayCommandTest {
   }
 
   @Test
+  void acceptsTheUnescapedStreamAndTheIntegerIdThatRelease020Wrote() throws IOException {
+    Path job = Files.writeString(directory.resolve("job.yaml"), JOB);
+    Path input = Files.writeString(directory.resolve("events.csv"), HEADER + "'=x,007,,1\n");
+    Path results =
+        Files.writeString(
+            directory.resolve("results.csv"),
+            "offset,batch,model_version,stream,event_id,label,probability\n0,0,0,'=x,7,,0.0\n");
+
+    assertThat(
+            CommandResult.runSuccessfully(
+                    "replay", "--job", job, "--input", input, "--results", results)
+                .output())
+        .contains("agree");
+  }
+
+  @Test
   void refusesMissingResultsUnlessPartial() throws IOException {
     String prefix = RESULTS.replace("3,3,1,b,2,,0.5\n", "");
 

@@ -71,6 +71,9 @@ public final class AdminClient implements AutoCloseable {
    */
   public Subscription createSubscription(CreateSubscriptionRequest request)
       throws InterruptedException {
+    if (request.hasFilter() || request.getMaxLag() != 0) {
+      requireCurrentRelease();
+    }
     return caller.callMethod(AdminGrpc.getCreateSubscriptionMethod(), request);
   }
 
@@ -185,6 +188,9 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public ExportModelResponse exportModel(ExportModelRequest request) throws InterruptedException {
+    if (!request.equals(ExportModelRequest.getDefaultInstance())) {
+      requireCurrentRelease();
+    }
     return caller.callMethod(AdminGrpc.getExportModelMethod(), request);
   }
 
@@ -198,6 +204,9 @@ public final class AdminClient implements AutoCloseable {
 
   /** Imports a model of any job epoch. This method sets the {@code import_token}. */
   public ImportModelResponse importModel(ImportModelRequest request) throws InterruptedException {
+    if (request.getOptimizerStateCount() > 0 || request.getJobEpoch() != 0) {
+      requireCurrentRelease();
+    }
     return caller.callMethod(
         AdminGrpc.getImportModelMethod(),
         request.toBuilder().setImportToken(UnaryCaller.createToken()).build());
@@ -226,6 +235,11 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     channels.close();
+  }
+
+  /** Calls a method that release 0.2.0 lacks, since its nodes ignore newer fields of a request. */
+  private void requireCurrentRelease() throws InterruptedException {
+    fetchLatestJobFile();
   }
 
   private CompletableFuture<DeleteProducerResponse> startDeletion(

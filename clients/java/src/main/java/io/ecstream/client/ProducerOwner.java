@@ -33,6 +33,9 @@ final class ProducerOwner {
     OpenProducerResponse response;
     do {
       response = caller.callMethod(IngestGrpc.getOpenProducerMethod(), request.build());
+      if (!response.getAcceptsPackedEvents()) {
+        throw new ClientException(UnaryCaller.OLDER_RELEASE_MESSAGE);
+      }
       request.setExpectedEpoch(response.getEpoch());
     } while (!response.getIsOpened());
     return ProduceRequest.newBuilder()

@@ -21,6 +21,9 @@ import java.util.stream.IntStream;
  * repeated on the next one without cancelling the first, so a slow call still completes.
  */
 final class UnaryCaller {
+  static final String OLDER_RELEASE_MESSAGE =
+      "the cluster runs an older release than this client; stop every node, and start them with this release";
+
   private static final long HEDGE_DELAY_MILLIS = 200;
   private static final long RETRY_DELAY_MILLIS = 20;
   private static final long ATTEMPT_TIMEOUT_MILLIS = 5_000;
@@ -134,6 +137,9 @@ final class UnaryCaller {
           failuresByNode.put(nodeIndex, failure);
           nextAttemptMillis = 0;
         } else {
+          if (failure.startsWith("UNIMPLEMENTED: Method ")) {
+            failure = OLDER_RELEASE_MESSAGE;
+          }
           result.completeExceptionally(
               new ClientException(
                   "%s rejected %s: %s"

@@ -156,6 +156,7 @@ public final class ProducerTable {
     ProducerState producer = registry.getProducer(request.getProducerId());
     return new Outcome.Answered(
         OpenProducerResponse.newBuilder()
+            .setAcceptsPackedEvents(true)
             .setIsOpened(producer.getOwnerToken() == request.getOwnerToken())
             .setEpoch(producer.getEpoch())
             .setCommittedSequence(producer.getCommittedSequence())

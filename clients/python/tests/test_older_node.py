@@ -1,0 +1,39 @@
+"""A node of release 0.2.0 ignores the request fields that it does not know."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+
+from ecstream import AdminClient, ClientConfig, ClientError, Producer
+
+KNOWN_METHODS = ("/GetJob", "/OpenProducer", "/CreateSubscription")
+
+
+class OlderNodeHandler:
+    """A grpc.GenericRpcHandler for every method."""
+
+    def service(self, details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler:
+        def answer_request(_request: bytes, context: grpc.ServicerContext) -> bytes:
+            if not details.method.endswith(KNOWN_METHODS):
+                context.abort(grpc.StatusCode.UNIMPLEMENTED, f"Method not found: {details.method}")
+            return b""
+
+        return grpc.unary_unary_rpc_method_handler(answer_request)
+
+
+def test_refuses_each_request_that_the_node_would_misread() -> None:
+    server = grpc.server(ThreadPoolExecutor(2), [OlderNodeHandler()])
+    addresses = [f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"]
+    server.start()
+    try:
+        config = ClientConfig(addresses, addresses)
+        with AdminClient(config) as admin:
+            with pytest.raises(ClientError, match="older release"):
+                admin.create_subscription("filtered", streams="stream")
+            with pytest.raises(ClientError, match="older release"):
+                admin.create_subscription("limited", max_lag=1)
+        with pytest.raises(ClientError, match="older release"):
+            Producer(config, "producer")
+    finally:
+        server.stop(0)
