@@ -13,6 +13,8 @@ final class TextValidator {
   /** The most UTF-8 bytes of an event's stream name and text id together. */
   static final int MAX_TEXT_BYTES = 1024;
 
+  private static final long NON_ASCII_BITS = 0x8080_8080_8080_8080L;
+
   private TextValidator() {}
 
   /** Checks the text of events whose fixed-width columns have consistent lengths. */
@@ -24,6 +26,10 @@ final class TextValidator {
         events, events.getStreamNames(), events.getStreamLengths(), "stream is not valid UTF-8");
     validateEncoding(
         events, events.getTextIds(), events.getTextIdLengths(), "event_id is not valid UTF-8");
+    if (events.getTextIds().isEmpty()
+        && findMaxLength(events.getStreamLengths()) <= MAX_TEXT_BYTES) {
+      return;
+    }
     ByteBuffer streamLengths = Columns.viewColumn(events.getStreamLengths());
     ByteBuffer textIdLengths = Columns.viewColumn(events.getTextIdLengths());
     ByteBuffer eventIds = Columns.viewColumn(events.getEventIds());
@@ -74,6 +80,9 @@ final class TextValidator {
 
   private static void validateEncoding(
       EventColumns events, ByteString text, ByteString lengthColumn, String fault) {
+    if (isAscii(text)) {
+      return;
+    }
     // A value within valid UTF-8 text is itself valid unless one of its ends splits a character.
     boolean isColumnValid = text.isValidUtf8();
     ByteBuffer lengths = Columns.viewColumn(lengthColumn);
@@ -87,6 +96,27 @@ final class TextValidator {
       throwIfFaulty(events, row, isValid ? null : fault);
       start = end;
     }
+  }
+
+  private static int findMaxLength(ByteString lengthColumn) {
+    ByteBuffer lengths = Columns.viewColumn(lengthColumn);
+    int maxLength = 0;
+    for (int offset = 0; offset < lengths.limit(); offset += Character.BYTES) {
+      maxLength = Math.max(maxLength, lengths.getChar(offset));
+    }
+    return maxLength;
+  }
+
+  private static boolean isAscii(ByteString text) {
+    ByteBuffer bytes = Columns.viewColumn(text);
+    long usedBits = 0;
+    while (bytes.remaining() >= Long.BYTES) {
+      usedBits |= bytes.getLong();
+    }
+    while (bytes.hasRemaining()) {
+      usedBits |= bytes.get();
+    }
+    return (usedBits & NON_ASCII_BITS) == 0;
   }
 
   private static boolean isContinuationByte(byte value) {

@@ -15,6 +15,7 @@ import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslProvider;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class ApiServer {
   private static final int MAX_INBOUND_MESSAGE_BYTES = 8 << 20;
   private static final int MAX_CALLS_PER_CONNECTION = 1024;
+  private static final int MIN_READ_BYTES = 2 << 10;
+  private static final int MAX_READ_BYTES = 256 << 10;
 
   /** A dead client is disconnected after twice this time. gRPC allows no shorter interval. */
   private static final int KEEPALIVE_SECONDS = 10;
@@ -49,6 +52,9 @@ final class ApiServer {
             .bossEventLoopGroup(group)
             .workerEventLoopGroup(group)
             .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
+            .withChildOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
             .directExecutor()
             .addStreamTracerFactory(new ApiTrafficMetrics(registry))
             .intercept(new CallLimiter(ApiLimits.BUDGET_BYTES))

@@ -15,8 +15,8 @@ import io.ecstream.server.wire.PackedRows;
 import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The numeric columns of some events, as little-endian float64 values.
@@ -93,10 +93,14 @@ public record Rows(
 
   public Rows selectLabelledRows() {
     DoubleBuffer values = Columns.viewColumn(labels).asDoubleBuffer();
-    int[] rows =
-        IntStream.range(0, features.getRowCount())
-            .filter(row -> !Double.isNaN(values.get(row)))
-            .toArray();
+    int[] indexes = new int[features.getRowCount()];
+    int count = 0;
+    for (int row = 0; row < indexes.length; row++) {
+      if (!Double.isNaN(values.get(row))) {
+        indexes[count++] = row;
+      }
+    }
+    int[] rows = Arrays.copyOf(indexes, count);
     return rows.length == features.getRowCount()
         ? this
         : new Rows(

@@ -77,8 +77,8 @@ public final class Timeouts {
 
   public static final long BATCH_LINGER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1);
 
-  /** Under load, a source starts its records in groups at least this far apart. */
-  public static final long RECORD_GROUP_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+  /** Under load, a source starts its records in groups this far apart, or when 1 MiB waits. */
+  public static final long RECORD_GROUP_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
 
   /** A throttled producer commits one request this often, so that it does not fail over. */
   public static final long THROTTLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);

@@ -20,6 +20,9 @@ final class MicroBatcher {
   /** Keeps the commit, which holds every request's cursor, within the limit of a command. */
   private static final int MAX_RANGE_BYTES = 1 << 20;
 
+  /** A group of this size is released early: it already amortizes its writes. */
+  private static final int FULL_GROUP_BYTES = 1 << 20;
+
   private record SealedBatch(List<PendingRequest> requests, ByteString payload) {}
 
   private final int eventLimit;
@@ -28,6 +31,7 @@ final class MicroBatcher {
   private final List<ByteString> payloads = new ArrayList<>();
   private final List<SealedBatch> sealedBatches = new ArrayList<>();
   private long sealedEventCount;
+  private long sealedBytes;
   private long releaseNanos;
 
   /** Whether the last group had the events of a full micro-batch. */
@@ -64,7 +68,9 @@ final class MicroBatcher {
    * once if nothing else is in flight.
    */
   void poll(long nowNanos, boolean isWriterIdle) {
-    if (isLoaded && nowNanos - releaseNanos < RECORD_GROUP_INTERVAL_NANOS) {
+    if (isLoaded
+        && sealedBytes < FULL_GROUP_BYTES
+        && nowNanos - releaseNanos < RECORD_GROUP_INTERVAL_NANOS) {
       return;
     }
     if (!requests.isEmpty()
@@ -76,13 +82,16 @@ final class MicroBatcher {
       isLoaded = sealedEventCount >= eventLimit;
       releaseNanos = nowNanos;
       sealedEventCount = 0;
+      sealedBytes = 0;
       sealedBatches.forEach(batch -> output.accept(batch.requests(), batch.payload()));
       sealedBatches.clear();
     }
   }
 
   private void sealBatch() {
-    sealedBatches.add(new SealedBatch(List.copyOf(requests), ByteString.copyFrom(payloads)));
+    ByteString payload = ByteString.copyFrom(payloads);
+    sealedBatches.add(new SealedBatch(List.copyOf(requests), payload));
+    sealedBytes += payload.size();
     sealedEventCount += eventCount;
     requests.clear();
     payloads.clear();

@@ -2,6 +2,7 @@ package io.ecstream.server.storage;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.storage.Segment.State;
 import io.ecstream.server.storage.SegmentFormat.Frame;
 import java.io.IOException;
@@ -96,7 +97,12 @@ final class SegmentedLog implements RecordLog {
     Append append = new Append(key, value, completion);
     queuedAppends.add(append);
     queuedBytes += append.getRecordBytes();
-    startWrites();
+    if (queuedBytes >= minConcurrentWriteBytes) {
+      startWrites();
+    } else if (queuedAppends.size() == 1) {
+      // The appends of the current task, and of the queued ones, share the write.
+      environment.execute(this::startWrites);
+    }
   }
 
   @Override

@@ -34,6 +34,14 @@ class MicroBatcherTest {
     assertThat(payloads).containsExactly("abc", "def", "gh");
   }
 
+  @Test
+  void releasesALargeGroupEarly() {
+    addAndPoll("abc", 0);
+    addAndPoll("d".repeat(1 << 20), 1);
+
+    assertThat(payloads.size()).isEqualTo(2);
+  }
+
   /** Adds a request with one event for each character of {@code payload}. */
   private void addAndPoll(String payload, long nowNanos) {
     ProducerRange range = ProducerRange.newBuilder().setEventCount(payload.length()).build();
