@@ -16,6 +16,7 @@ topics are read at unrelated speeds.
 | Stored event | Its JSON, so that fields of later jobs survive | Packed features of the current job |
 | After a kill | Kafka Streams' transactional stores keep the local state | By default it is discarded and a whole window is read from Kafka |
 | Several labels | The first stands, because an update of the model cannot be withdrawn | |
+| Deleted input | The main consumer reports an offset that is out of range, as in the import | Comparing the committed offsets at the start misses a deletion while the join runs. Gaps between offsets are also transaction markers |
 | Class path | Kafka's and RocksDB's jars are in `lib/kafka`, which only `ecstream kafka` loads | |
 
 The alternatives were judged from their semantics and not built.

@@ -1,7 +1,13 @@
 package io.ecstream.kafka;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 
 /** Throws for records that Kafka has removed, or reports them if {@code skipsDeletedRecords}. */
 public final class LossReporter {
@@ -15,7 +21,33 @@ public final class LossReporter {
     this.onSkip = onSkip;
   }
 
-  public void reportDeletion(int partition, long firstOffset, long endOffset) {
+  /**
+   * Reports the loss that {@code failure} shows in {@code partition}, and returns the offset to
+   * continue at.
+   */
+  public OffsetAndMetadata reportMissingOffset(
+      org.apache.kafka.clients.consumer.Consumer<?, ?> consumer,
+      TopicPartition partition,
+      OffsetOutOfRangeException failure) {
+    long offset = Objects.requireNonNull(failure.offsetOutOfRangePartitions().get(partition));
+    if (failure instanceof LogTruncationException truncation) {
+      OffsetAndMetadata divergence = truncation.divergentOffsets().get(partition);
+      if (divergence == null) {
+        throw createTruncationException(partition.partition(), offset);
+      }
+      reportTruncation(partition.partition(), divergence.offset(), offset);
+      return divergence;
+    }
+    long firstOffset =
+        Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    if (offset >= firstOffset) {
+      throw createTruncationException(partition.partition(), offset);
+    }
+    reportDeletion(partition.partition(), offset, firstOffset);
+    return new OffsetAndMetadata(firstOffset);
+  }
+
+  private void reportDeletion(int partition, long firstOffset, long endOffset) {
     reportLoss(
         partition,
         "Kafka deleted offsets %d to %d before they were read"
@@ -31,10 +63,10 @@ public final class LossReporter {
         "without them");
   }
 
-  void reportTruncation(int partition, long divergentOffset, long nextOffset) {
+  private void reportTruncation(int partition, long divergentOffset, long nextOffset) {
     reportLoss(
         partition,
-        "Kafka truncated the log to offset %d, as an unclean leader election does; the former records through offset %d were imported, and any after them are lost"
+        "Kafka truncated the log to offset %d, as an unclean leader election does; the former records through offset %d were read, and any after them are lost"
             .formatted(divergentOffset, nextOffset - 1),
         "with the new records from offset " + divergentOffset);
   }
@@ -52,7 +84,7 @@ public final class LossReporter {
     return new KafkaException(
         describeProblem(
             partition,
-            "Kafka truncated the log below offset %d, which the import had reached; import the topic under a new --producer-id"
+            "Kafka truncated the log below offset %d, which had been reached; read the topic again under a new --producer-id, or for kafka join a new --application-id"
                 .formatted(nextOffset)));
   }
 

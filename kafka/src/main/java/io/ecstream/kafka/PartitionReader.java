@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -154,35 +153,10 @@ final class PartitionReader implements AutoCloseable {
 
   private void handleMissingOffsets(OffsetOutOfRangeException failure) throws InterruptedException {
     topic.describeSameTopic();
-    for (Map.Entry<TopicPartition, Long> missing :
-        failure.offsetOutOfRangePartitions().entrySet()) {
-      TopicPartition partition = missing.getKey();
-      OffsetAndMetadata next =
-          failure instanceof LogTruncationException truncation
-              ? handleTruncation(partition, missing.getValue(), truncation)
-              : handleOffsetOutOfRange(partition, missing.getValue());
+    for (TopicPartition partition : failure.partitions()) {
+      OffsetAndMetadata next = losses.reportMissingOffset(consumer, partition, failure);
       consumer.seek(partition, next);
       queueNextOffset(partition, next);
     }
-  }
-
-  private OffsetAndMetadata handleTruncation(
-      TopicPartition partition, long offset, LogTruncationException truncation) {
-    OffsetAndMetadata divergence = truncation.divergentOffsets().get(partition);
-    if (divergence == null) {
-      throw losses.createTruncationException(partition.partition(), offset);
-    }
-    losses.reportTruncation(partition.partition(), divergence.offset(), offset);
-    return divergence;
-  }
-
-  private OffsetAndMetadata handleOffsetOutOfRange(TopicPartition partition, long offset) {
-    long firstOffset =
-        Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
-    if (offset >= firstOffset) {
-      throw losses.createTruncationException(partition.partition(), offset);
-    }
-    losses.reportDeletion(partition.partition(), offset, firstOffset);
-    return new OffsetAndMetadata(firstOffset);
   }
 }

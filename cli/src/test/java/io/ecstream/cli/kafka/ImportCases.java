@@ -168,12 +168,4 @@ abstract class ImportCases extends KafkaFixture {
             directory.resolve("job.yaml"), JobFile.format(SmallCluster.JOB) + addedLine);
     runSuccessfully("job", "update", cluster.getConfigOption(), file);
   }
-
-  private KafkaProducer<String, String> createTransactionalProducer() {
-    KafkaProducer<String, String> transactional =
-        createProducer(
-            Map.of("bootstrap.servers", broker.address(), "transactional.id", inputTopic));
-    transactional.initTransactions();
-    return transactional;
-  }
 }

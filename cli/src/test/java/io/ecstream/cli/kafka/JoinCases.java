@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 @SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
 abstract class JoinCases extends KafkaFixture {
   private static final int EVENT_COUNT = 20_000;
+  private static final String LOSS_MESSAGE = "topic 'labels', partition 0: Kafka deleted offsets";
 
   @Test
   void trainsOnEachLateLabelOnceAcrossKills() throws Exception {
@@ -66,7 +67,7 @@ abstract class JoinCases extends KafkaFixture {
       }
     }
     sendLabels(0, EVENT_COUNT);
-    try (var _ = JavaProcess.startCommand(log, listJoinArguments("second-state"))) {
+    try (var join = JavaProcess.startCommand(log, listJoinArguments("second-state"))) {
       await()
           .atMost(TIMEOUT)
           .untilAsserted(
@@ -84,6 +85,10 @@ abstract class JoinCases extends KafkaFixture {
                 runSuccessfully(listArguments("import", "labelled", "--until-end"));
                 return cluster.countEvents() >= endOffset;
               });
+      deleteUnreadLabel();
+      await().atMost(TIMEOUT).until(() -> !join.process().isAlive());
+      assertThat(join.process().exitValue()).isOne();
+      assertThat(log).content().contains(LOSS_MESSAGE);
     }
 
     assertThat(
@@ -99,11 +104,19 @@ abstract class JoinCases extends KafkaFixture {
     assertLossesPreventARestart();
   }
 
+  /** The open transaction keeps a running join from reading the record before its deletion. */
+  private void deleteUnreadLabel() throws Exception {
+    try (var transactional = createTransactionalProducer()) {
+      transactional.beginTransaction();
+      transactional.send(new ProducerRecord<>("labels", 0, null, "{}")).get();
+      deleteRecords("labels", 0, -1);
+      transactional.commitTransaction();
+    }
+  }
+
   private void assertLossesPreventARestart() throws Exception {
-    producer.send(new ProducerRecord<>("labels", 0, null, "{}")).get();
-    deleteRecords("labels", 0, -1);
     assertThat(runForFailure(listJoinArguments("second-state")))
-        .contains("topic 'labels', partition 0: Kafka deleted offsets", "--skip-deleted");
+        .contains(LOSS_MESSAGE, "--skip-deleted");
     deleteRecords("ecstream-join-labelled-by-id-repartition", 0, -1);
     await()
         .atMost(TIMEOUT)

@@ -80,6 +80,14 @@ abstract class KafkaFixture {
     return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
   }
 
+  KafkaProducer<String, String> createTransactionalProducer() {
+    KafkaProducer<String, String> transactional =
+        createProducer(
+            Map.of("bootstrap.servers", broker.address(), "transactional.id", inputTopic));
+    transactional.initTransactions();
+    return transactional;
+  }
+
   static void createTopic(String name) throws Exception {
     admin.createTopics(List.of(new NewTopic(name, 3, (short) 1))).all().get();
     // The controller answers before the broker serves the partitions. Reading them waits for that.

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * @param keptShare the share of ids to keep, above 0 and at most 1
  * @param partitionCount of the join's state; fixed for the lifetime of the application id
  * @param skipsInvalidRecords report an invalid record and continue, instead of failing
- * @param skipsDeletedRecords likewise for records that Kafka deleted while no join ran
+ * @param skipsDeletedRecords likewise for records that Kafka deleted before they were read
  */
 public record JoinOptions(
     Topics topics,

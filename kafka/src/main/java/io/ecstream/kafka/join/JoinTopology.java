@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.AutoOffsetReset;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Consumed;
@@ -39,6 +40,7 @@ final class JoinTopology {
     builder.stream(
             List.of(topics.events(), topics.results(), topics.labels()),
             Consumed.with(Serdes.ByteArray(), Serdes.ByteArray())
+                .withOffsetResetPolicy(AutoOffsetReset.earliest()) // JoinClients needs this.
                 .withTimestampExtractor((record, _) -> Math.max(0, record.timestamp())))
         .process(() -> new InputProcessor(decoder, options.skipsInvalidRecords(), onSkip))
         .repartition(

@@ -1,6 +1,7 @@
 package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.LossReporter;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +49,7 @@ public final class LabelJoin {
     try (Admin admin = kafka.createAdmin()) {
       replicaCount =
           KafkaClients.countReplicas(KafkaClients.describeTopic(admin, options.topics().output()));
-      new StartCheck(admin, applicationId, options, listener).checkTopics();
+      new StartCheck(admin, applicationId, options).checkTopics();
     }
     StreamsConfig config = new StreamsConfig(createSettings(replicaCount));
     // By default RocksDB extracts its library to a temporary file, which each kill leaves behind.
@@ -58,7 +59,10 @@ public final class LabelJoin {
     BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     KafkaStreams streams =
         new KafkaStreams(
-            JoinTopology.createTopology(job, options, listener::onSkip, counters), config);
+            JoinTopology.createTopology(job, options, listener::onSkip, counters),
+            config,
+            new JoinClients(
+                topic -> new LossReporter(topic, options.skipsDeletedRecords(), listener::onSkip)));
     streams.setUncaughtExceptionHandler(
         failure -> {
           failures.add(failure);

@@ -1,7 +1,6 @@
 package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.KafkaClients;
-import io.ecstream.kafka.LossReporter;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -12,30 +11,18 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** Detects the situations that Kafka Streams reports obscurely or not at all. */
-record StartCheck(Admin admin, String applicationId, JoinOptions options, JoinListener listener) {
+record StartCheck(Admin admin, String applicationId, JoinOptions options) {
   void checkTopics() throws InterruptedException {
     JoinOptions.Topics topics = options.topics();
     Map<TopicPartition, OffsetAndMetadata> nextOffsets =
         KafkaClients.awaitResult(
             admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata());
     for (String input : List.of(topics.events(), topics.results(), topics.labels())) {
-      checkDeletions(input, nextOffsets);
+      KafkaClients.describeTopic(admin, input); // Fails if the topic does not exist.
     }
     String topic = "%s-%s-repartition".formatted(applicationId, JoinTopology.REPARTITION_NAME);
     if (KafkaClients.awaitResult(admin.listTopics().names()).contains(topic)) {
       checkRepartitionTopic(topic, !nextOffsets.isEmpty());
-    }
-  }
-
-  private void checkDeletions(String topic, Map<TopicPartition, OffsetAndMetadata> nextOffsets)
-      throws InterruptedException {
-    List<Long> firstOffsets = fetchFirstOffsets(topic);
-    LossReporter losses = new LossReporter(topic, options.skipsDeletedRecords(), listener::onSkip);
-    for (int partition = 0; partition < firstOffsets.size(); partition++) {
-      OffsetAndMetadata next = nextOffsets.get(new TopicPartition(topic, partition));
-      if (next != null && next.offset() < firstOffsets.get(partition)) {
-        losses.reportDeletion(partition, next.offset(), firstOffsets.get(partition));
-      }
     }
   }
 

@@ -143,10 +143,10 @@ final class ControllerGroup implements AutoCloseable {
   void commitEntries(int entryCount) {
     for (int index = 0; index < entryCount; index++) {
       Interval retryInterval = Interval.ofMillis(2000);
-      List<String> attempts = new ArrayList<>();
+      int firstEntryNumber = nextEntryNumber;
       waitUntil(
-          "entry-" + nextEntryNumber + " or a retry is committed",
-          () -> tryCommit(attempts, retryInterval));
+          "entry-" + firstEntryNumber + " or a retry is committed",
+          () -> tryCommit(firstEntryNumber, retryInterval));
     }
   }
 
@@ -233,18 +233,17 @@ final class ControllerGroup implements AutoCloseable {
   }
 
   /** Succeeds only with the last of {@code attempts}: no earlier one can be applied after it. */
-  private boolean tryCommit(List<String> attempts, Interval retryInterval) {
+  private boolean tryCommit(int firstEntryNumber, Interval retryInterval) {
     TestController leader = getController(waitForLeader());
     List<String> entries = leader.getEntries();
-    if (!attempts.isEmpty() && entries.contains(attempts.getLast())) {
+    if (nextEntryNumber > firstEntryNumber && entries.contains("entry-" + (nextEntryNumber - 1))) {
       assertThat(entries.subList(0, Math.min(entries.size(), committedEntries.size())))
           .isEqualTo(committedEntries);
       committedEntries = entries;
       return true;
     }
     if (retryInterval.tryRestart(System.nanoTime())) {
-      attempts.add("entry-" + nextEntryNumber++);
-      leader.submitEntry(attempts.getLast());
+      leader.submitEntry("entry-" + nextEntryNumber++);
     }
     return false;
   }
