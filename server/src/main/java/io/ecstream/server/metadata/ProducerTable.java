@@ -129,7 +129,8 @@ public final class ProducerTable {
       return failure.get();
     }
     if (!createsId) {
-      return new Outcome.Answered(OpenProducerResponse.getDefaultInstance());
+      return new Outcome.Answered(
+          OpenProducerResponse.newBuilder().setAcceptsPackedEvents(true).build());
     }
     registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken()));
     return createOpenResponse(request);

@@ -27,7 +27,8 @@ class CursorUpdateTest {
 
   @Test
   void startsNoEpoch() {
-    assertThat(updateCursor(7, 0)).isEqualTo(OpenProducerResponse.getDefaultInstance());
+    assertThat(updateCursor(7, 0))
+        .isEqualTo(OpenProducerResponse.newBuilder().setAcceptsPackedEvents(true).build());
   }
 
   private OpenProducerResponse updateCursor(long ownerToken, long sequence) {
