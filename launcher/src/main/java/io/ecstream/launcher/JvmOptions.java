@@ -28,8 +28,7 @@ final class JvmOptions {
   /** For a host with more processors than cores (journal/throughput.md). */
   private static final List<String> SHARED_CORE_OPTIONS =
       List.of(
-          // Even profiling for the optimizing compiler costs more than it gains.
-          "-XX:TieredStopAtLevel=1",
+
           // Class metadata at a fixed address stays shared. Freeing private copies of it stalls
           // the whole host when many processors exit at once.
           "-XX:ArchiveRelocationMode=0");
@@ -121,8 +120,10 @@ final class JvmOptions {
         // Returns the memory that the compilers have freed, about 10 MB.
         "-XX:TrimNativeHeapInterval=10000",
         "-XX:ReservedCodeCacheSize=48m");
-    options.addAll(
-        isSharingCores(config, node) ? SHARED_CORE_OPTIONS : createProcessorCompilerOptions());
+    options.addAll(createProcessorCompilerOptions());
+    if (isSharingCores(config, node)) {
+      options.addAll(SHARED_CORE_OPTIONS);
+    }
     return options;
   }
 

@@ -85,12 +85,19 @@ final class AttemptSender {
         }
         runBytes += nextBytes;
       }
+      List<BatchTask> run = List.copyOf(tasks.subList(start, end));
+      long payloadBytes =
+          run.stream().mapToLong(task -> task.entry.getRecord().getPayloadBytes()).sum();
       Optional<List<String>> processorIds =
-          pool.selectProcessors(runBytes, tasks.get(start).findAttempt(), nowNanos);
+          pool.selectProcessors(
+              new ProcessorPool.RunLoad(
+                  run.getFirst().entry.getFirstOffset(), payloadBytes, runBytes),
+              run.getFirst().findAttempt(),
+              nowNanos);
       if (processorIds.isEmpty()) {
         break;
       }
-      startAttempt(holderId, processorIds.get(), List.copyOf(tasks.subList(start, end)), nowNanos);
+      startAttempt(holderId, processorIds.get(), run, nowNanos);
       start = end;
     }
     return start;

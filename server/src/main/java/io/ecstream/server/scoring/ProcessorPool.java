@@ -10,19 +10,41 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the processors of each dispatch. Work goes to as few groups as it needs, so that their
- * connections do not fall idle between runs, and that set moves through the fleet
- * (journal/fleet.md). A group rotates its parity. A suspected member is replaced by a processor of
- * another group, so that the code regains its slack.
+ * Chooses the processors of each dispatch. Work goes to as few groups as it needs, counted from a
+ * first group, so that their code stays compiled and their connections busy. Under light load the
+ * first group advances quickly, which exercises every processor; under heavy load it follows the
+ * offset (journal/active-groups.md). A group rotates its parity. A suspected member is replaced by
+ * a processor of another group, so that the code regains its slack.
  */
 final class ProcessorPool {
-  /** 16 MB/s per processor: a small share of a core and of a 1 Gbit/s link. */
-  private static final long NANOS_PER_PIECE_BYTE = 62;
+  /** 16 MB/s of payload per processor: a small share of a 1 Gbit/s link. */
+  private static final long NANOS_PER_PAYLOAD_BYTE = 62;
+
+  /**
+   * 50 MB/s of unpacked rows per processor: about 15% of a core, and 50% before the JIT has run.
+   */
+  private static final long NANOS_PER_UNPACKED_BYTE = 20;
 
   private static final long NANOS_PER_DISPATCH = 2_000_000;
 
+  /**
+   * A group takes runs until this much is charged to it, so that a burst does not wake more groups.
+   */
+  private static final long BURST_NANOS = 40_000_000;
+
   /** Caps a group's estimated busy time, so that it is chosen again soon after an overload. */
   private static final long MAX_BUSY_NANOS = 200_000_000;
+
+  /** A run of this many unpacked bytes means heavy load: about 100,000 events/s of 40 features. */
+  private static final long HEAVY_RUN_BYTES = 256 << 10;
+
+  /**
+   * A group's first heavy load costs about 20 CPU seconds of compilation, as 20 million events do.
+   */
+  static final long EVENTS_PER_ADVANCE = 200_000_000;
+
+  /** The size of a run, and the offset of its first result. */
+  record RunLoad(long firstOffset, long payloadBytes, long unpackedBytes) {}
 
   private static final class Group {
     final List<String> memberIds;
@@ -46,8 +68,8 @@ final class ProcessorPool {
   private final int dataPieceCount;
   private final Interval advanceInterval = Interval.ofMillis(250);
 
-  /** In order of preference. */
   private final List<Group> groups = new ArrayList<>();
+  private long advanceCount;
 
   ProcessorPool(ClusterConfig config, PeerMonitor peers, long nowNanos) {
     this.peers = peers;
@@ -69,10 +91,13 @@ final class ProcessorPool {
    *
    * @param previous the attempt that this dispatch repeats, whose group it avoids
    */
-  Optional<List<String>> selectProcessors(
-      long runBytes, @Nullable Attempt previous, long nowNanos) {
-    if (advanceInterval.tryRestart(nowNanos)) {
-      Collections.rotate(groups, -1);
+  Optional<List<String>> selectProcessors(RunLoad run, @Nullable Attempt previous, long nowNanos) {
+    if (run.unpackedBytes() >= HEAVY_RUN_BYTES) {
+      // Both sinks derive the same value, so a takeover keeps the groups.
+      advanceCount = run.firstOffset() / EVENTS_PER_ADVANCE;
+      advanceInterval.restart(nowNanos);
+    } else if (advanceInterval.tryRestart(nowNanos)) {
+      advanceCount++;
     }
     int groupIndex = selectGroupIndex(previous, nowNanos);
     Group group = groups.get(groupIndex);
@@ -97,7 +122,10 @@ final class ProcessorPool {
     long busyNanos =
         Math.max(0, group.busyEndNanos - nowNanos)
             + NANOS_PER_DISPATCH
-            + NANOS_PER_PIECE_BYTE * runBytes / dataPieceCount;
+            + Math.max(
+                    NANOS_PER_PAYLOAD_BYTE * run.payloadBytes(),
+                    NANOS_PER_UNPACKED_BYTE * run.unpackedBytes())
+                / dataPieceCount;
     group.busyEndNanos = nowNanos + Math.min(MAX_BUSY_NANOS, busyNanos);
     // Suspected members get parity, whose loss costs no gradient and no decoding.
     selected.addAll(suspected.subList(0, groupSize - selected.size()));
@@ -108,7 +136,8 @@ final class ProcessorPool {
   private int selectGroupIndex(@Nullable Attempt previous, long nowNanos) {
     int bestIndex = 0;
     long bestWaitNanos = Long.MAX_VALUE;
-    for (int index = 0; index < groups.size() && bestWaitNanos > 0; index++) {
+    for (int step = 0; step < groups.size() && bestWaitNanos > BURST_NANOS; step++) {
+      int index = Math.floorMod(advanceCount + step, groups.size());
       Group group = groups.get(index);
       long waitNanos = group.busyEndNanos - nowNanos;
       if (waitNanos < bestWaitNanos

@@ -1,0 +1,77 @@
+package io.ecstream.server.scoring;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.Settings;
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.server.runtime.PeerMonitor;
+import io.ecstream.server.runtime.RecordingNetwork;
+import io.ecstream.server.scoring.ProcessorPool.RunLoad;
+import io.ecstream.server.simulation.Scenario;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ProcessorPoolTest {
+  private static final int GROUP_COUNT = 10;
+
+  private final ClusterConfig config =
+      new ClusterConfig(
+          "test",
+          Job.withDefaults(List.of(new Feature("x", 0, 1))),
+          8,
+          2,
+          List.of("default"),
+          Settings.DEFAULTS,
+          null,
+          Scenario.createNodes(2, GROUP_COUNT, 10));
+  private final List<List<String>> groups = List.copyOf(config.getProcessorGroups().values());
+  private final ProcessorPool pool =
+      new ProcessorPool(config, new PeerMonitor(new RecordingNetwork()), 0);
+  private long nowNanos;
+
+  @Test
+  void lightLoadReachesEveryGroup() {
+    assertThat(dispatchRuns(createRun(0, 1), 400, 8)).hasSize(GROUP_COUNT);
+  }
+
+  @Test
+  void heavyLoadStaysOnTheGroupsOfItsOffset() {
+    dispatchRuns(createRun(0, 1), 100, 8);
+
+    assertThat(dispatchRuns(createRun(0, 12_000), 1000, 8)).containsExactly(0, 1);
+    assertThat(dispatchRuns(createRun(19 * ProcessorPool.EVENTS_PER_ADVANCE, 12_000), 1000, 8))
+        .containsExactly(9, 0);
+  }
+
+  @Test
+  void aShortBurstUsesOneGroupAndALongerOneMore() {
+    assertThat(dispatchRuns(createRun(0, 12_000), 4, 0)).containsExactly(0);
+    assertThat(dispatchRuns(createRun(0, 12_000), 8, 0)).containsExactly(1, 2);
+  }
+
+  @Test
+  void rowsThatDoNotPackUseMoreGroups() {
+    assertThat(dispatchRuns(new RunLoad(0, 12_000 * 320, 12_000 * 320), 1000, 8)).hasSize(4);
+  }
+
+  private static RunLoad createRun(long firstOffset, long eventCount) {
+    return new RunLoad(firstOffset, eventCount * 80, eventCount * 320);
+  }
+
+  /** Returns the indexes of the selected groups, in the order of their first use. */
+  private Set<Integer> dispatchRuns(RunLoad run, int runCount, long intervalMillis) {
+    Set<Integer> groupIndexes = new LinkedHashSet<>();
+    for (int index = 0; index < runCount; index++) {
+      nowNanos += MILLISECONDS.toNanos(intervalMillis);
+      List<String> processorIds = pool.selectProcessors(run, null, nowNanos).orElseThrow();
+      groupIndexes.add(Iterables.indexOf(groups, processorIds::containsAll));
+    }
+    return groupIndexes;
+  }
+}
