@@ -214,3 +214,16 @@ def test_a_producer_chooses_the_job_of_its_columns(
         latest.send(frame.iloc[10:].rename(columns=job["columns"]))
 
     assert_delivered_once(subscriber, frame)
+    assert_model_needs_job_epoch(cluster, job_epoch=1)
+
+
+def assert_model_needs_job_epoch(cluster: LocalCluster, job_epoch: int) -> None:
+    with AdminClient(cluster.read_config("admin")) as admin:
+        for other_epoch in (None, job_epoch - 1):
+            with pytest.raises(ClientError, match="job"):
+                admin.export_model(job_epoch=other_epoch)
+        weights = admin.export_model(job_epoch=job_epoch).weights + 1
+        with pytest.raises(ClientError):
+            admin.import_model(weights, 0)
+        admin.import_model(weights, 0, job_epoch=job_epoch)
+        np.testing.assert_array_equal(admin.export_model(job_epoch=job_epoch).weights, weights)

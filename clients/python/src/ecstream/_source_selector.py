@@ -4,7 +4,7 @@ import math
 import random
 
 from ecstream._source_stream import SourceStream
-from ecstream._streaming import SILENCE_TIMEOUT_SECONDS, Clock
+from ecstream._streaming import INACTIVITY_TIMEOUT_SECONDS, Clock
 from ecstream._timeouts import AdaptiveTimeout, LagMeter
 
 _MIN_LAG_TIMEOUT_SECONDS = 0.25
@@ -22,7 +22,7 @@ class SourceSelector:
         # The source that the producer has left most recently is last.
         self._candidates = random.SystemRandom().sample(streams, len(streams))
         self._clock = clock
-        self._silence_timeout = AdaptiveTimeout(SILENCE_TIMEOUT_SECONDS, 2, decay_seconds=5)
+        self._inactivity_timeout = AdaptiveTimeout(INACTIVITY_TIMEOUT_SECONDS, 2, decay_seconds=5)
         self._lag_timeout = AdaptiveTimeout(_MIN_LAG_TIMEOUT_SECONDS, 7, decay_seconds=10)
         self._return_delay = AdaptiveTimeout(_MIN_RETURN_DELAY_SECONDS, 4, decay_seconds=60)
         self._lag_meter = LagMeter()
@@ -55,7 +55,8 @@ class SourceSelector:
             and now - self._slow_since_seconds >= self._get_lag_timeout_seconds()
         )
         has_failed = not (
-            stream.is_response_pending(self._silence_timeout.get_seconds(now)) or stream.is_usable()
+            stream.is_response_pending(self._inactivity_timeout.get_seconds(now))
+            or stream.is_usable()
         )
         if not (is_stalled or is_drain_overdue or has_failed):
             return None
@@ -73,7 +74,7 @@ class SourceSelector:
         now = self._clock.seconds
         stream = self.active_stream
         if stream.is_response_pending(math.inf):
-            self._silence_timeout.record_expiry(now)
+            self._inactivity_timeout.record_expiry(now)
         elif self._slow_since_seconds is not None:
             timeout = self._return_delay if self._is_return_recent() else self._lag_timeout
             timeout.record_expiry(now)

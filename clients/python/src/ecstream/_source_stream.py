@@ -7,7 +7,7 @@ from ecstream._bundles import RequestFactory, bundle_requests, prefetch_messages
 from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status
 from ecstream._streaming import (
     CONNECTION_TIMEOUT_SECONDS,
-    SILENCE_TIMEOUT_SECONDS,
+    INACTIVITY_TIMEOUT_SECONDS,
     Clock,
     ResponseReader,
 )
@@ -33,7 +33,7 @@ class SourceStream:
         return (
             not self.reader.has_ended
             and (self.reader.heartbeat is None or not self._is_alive())
-            and self.reader.get_silence_seconds() < timeout_seconds
+            and self.reader.get_inactivity_seconds() < timeout_seconds
         )
 
     def is_rejected(self) -> bool:
@@ -68,7 +68,7 @@ class SourceStream:
         if self.reader.is_exhausted() and self.reader.get_age_seconds() >= RETRY_DELAY_SECONDS:
             self._last_failure = describe_status(self.reader.call)
             self._nodes.record_failure(self._index, self.reader.call)
-        elif self.reader.get_silence_seconds() >= CONNECTION_TIMEOUT_SECONDS:
+        elif self.reader.get_inactivity_seconds() >= CONNECTION_TIMEOUT_SECONDS:
             self._nodes.replace_connection(self._index)
         else:
             return False
@@ -87,7 +87,7 @@ class SourceStream:
     def _is_alive(self) -> bool:
         return (
             not self.reader.has_ended
-            and self.reader.get_silence_seconds() < SILENCE_TIMEOUT_SECONDS
+            and self.reader.get_inactivity_seconds() < INACTIVITY_TIMEOUT_SECONDS
         )
 
     def _open_call(self) -> None:

@@ -1,4 +1,4 @@
-"""Reading a response stream with a timeout, and detecting its silence."""
+"""Reading a response stream with a timeout, and detecting its inactivity."""
 
 import contextlib
 import queue
@@ -12,8 +12,8 @@ import grpc
 ResponseT = TypeVar("ResponseT")
 
 TICK_SECONDS = 0.01
-SILENCE_TIMEOUT_SECONDS = 0.1
-# After this much silence, a new connection recovers sooner than TCP retransmission.
+INACTIVITY_TIMEOUT_SECONDS = 0.1
+# After this much inactivity, a new connection recovers sooner than TCP retransmission.
 CONNECTION_TIMEOUT_SECONDS = 2.0
 _MAX_TICK_CREDIT_SECONDS = 0.03
 
@@ -22,7 +22,7 @@ class Clock:
     """The time for failure detection.
 
     A tick advances it by a bounded step, so that a pause of this process, or the time between two
-    calls of the client, is not mistaken for the silence of a node.
+    calls of the client, is not mistaken for the inactivity of a node.
     """
 
     def __init__(self) -> None:
@@ -61,7 +61,7 @@ class ResponseReader(Generic[ResponseT]):
     def get_age_seconds(self) -> float:
         return self._clock.seconds - self._opened_seconds
 
-    def get_silence_seconds(self) -> float:
+    def get_inactivity_seconds(self) -> float:
         return self._clock.seconds - self._heard_seconds if self._responses.empty() else 0
 
     def is_exhausted(self) -> bool:

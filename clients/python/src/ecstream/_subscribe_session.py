@@ -5,7 +5,7 @@ import logging
 import grpc
 
 from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status
-from ecstream._streaming import SILENCE_TIMEOUT_SECONDS, Clock, ResponseReader
+from ecstream._streaming import INACTIVITY_TIMEOUT_SECONDS, Clock, ResponseReader
 from ecstream._timeouts import AdaptiveTimeout, LagMeter
 from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
 from ecstream.results import ResultPart, count_results
@@ -13,7 +13,7 @@ from ecstream.v1.ecstream_pb2 import SubscribeRequest, SubscribeResponse
 
 _LOGGER = logging.getLogger("ecstream")
 _MAX_QUEUED_RESPONSES = 64
-_MAX_SILENCE_DOUBLINGS = 3
+_MAX_INACTIVITY_DOUBLINGS = 3
 _MAX_CATCH_UP_TIMEOUTS = 20
 _BACKOFF_RESET_SECONDS = 3
 _MIN_LAG_TIMEOUT_SECONDS = 0.4
@@ -31,7 +31,7 @@ class SubscribeSession:
         self._clock = Clock()
         self._index = 0
         self._rejection_count = 0
-        self._silence_doubling_count = 0
+        self._inactivity_doubling_count = 0
         self._lag_timeout = AdaptiveTimeout(_MIN_LAG_TIMEOUT_SECONDS, 3, decay_seconds=10)
         self._lag_meter = LagMeter()
         self._end_offset = 0
@@ -106,20 +106,20 @@ class SubscribeSession:
     def _check_call(self, is_unhealthy: bool) -> None:
         age_seconds = self._reader.get_age_seconds()
         if age_seconds >= _BACKOFF_RESET_SECONDS:
-            self._silence_doubling_count = 0
-        silence_timeout_seconds = SILENCE_TIMEOUT_SECONDS * 2**self._silence_doubling_count
+            self._inactivity_doubling_count = 0
+        inactivity_timeout_seconds = INACTIVITY_TIMEOUT_SECONDS * 2**self._inactivity_doubling_count
         if self._reader.is_exhausted():
             if age_seconds >= RETRY_DELAY_SECONDS:
                 self._handle_end(self._reader.call)
-        elif self._reader.get_silence_seconds() >= silence_timeout_seconds:
-            # A large response on a slow link looks like silence, so repeated timeouts get longer.
-            self._silence_doubling_count = min(
-                _MAX_SILENCE_DOUBLINGS, self._silence_doubling_count + 1
+        elif self._reader.get_inactivity_seconds() >= inactivity_timeout_seconds:
+            # A large response on a slow link also exceeds the timeout, so repeated ones get longer.
+            self._inactivity_doubling_count = min(
+                _MAX_INACTIVITY_DOUBLINGS, self._inactivity_doubling_count + 1
             )
-            if self.is_receiving or self._silence_doubling_count == _MAX_SILENCE_DOUBLINGS:
+            if self.is_receiving or self._inactivity_doubling_count == _MAX_INACTIVITY_DOUBLINGS:
                 self._nodes.replace_connection(self._index)
             self._switch_sink("no heartbeat")
-        elif is_unhealthy and age_seconds >= SILENCE_TIMEOUT_SECONDS:
+        elif is_unhealthy and age_seconds >= INACTIVITY_TIMEOUT_SECONDS:
             self._switch_sink("reports that it cannot make progress")
 
     def _handle_end(self, call: grpc.Call) -> None:

@@ -157,21 +157,36 @@ class AdminClient:
                 "deleted; stop its producer, describe it again and repeat the deletion"
             )
 
-    def export_model(self) -> Model:
-        """Returns the model after everything that was committed before the call."""
+    def export_model(self, *, job_epoch: int | None = None) -> Model:
+        """Returns the model after everything that was committed before the call.
+
+        Raises:
+            ClientError: the model's job is not that of `job_epoch`, or for None, does not have the
+                first job's features and scaling.
+        """
+        request = messages.ExportModelRequest(includes_job=job_epoch is not None)
         response = self._nodes.call_method(
-            "Admin/ExportModel", messages.ExportModelRequest(), messages.ExportModelResponse
+            "Admin/ExportModel", request, messages.ExportModelResponse
         )
+        if job_epoch not in (None, response.job_epoch):
+            raise ClientError(
+                f"the model has job epoch {response.job_epoch}, expected {job_epoch}; read its "
+                "features with `ecstream job show`, and pass its job_epoch"
+            )
         coefficients = response.coefficients
         return Model(np.array(coefficients.weights), coefficients.intercept, response.model_version)
 
-    def import_model(self, weights: ArrayLike, intercept: float) -> int:
-        """Replaces the model, resets the optimizer, and returns the first offset that it scores."""
+    def import_model(self, weights: ArrayLike, intercept: float, *, job_epoch: int = 0) -> int:
+        """Replaces the model, resets the optimizer, and returns the first offset that it scores.
+
+        The job of `job_epoch` must have the features and the scaling of the current job.
+        """
         request = messages.ImportModelRequest(
             coefficients=messages.Coefficients(
                 weights=convert_to_float64(weights).ravel().tolist(), intercept=intercept
             ),
             import_token=create_token(),
+            job_epoch=job_epoch,
         )
         return self._nodes.call_method(
             "Admin/ImportModel", request, messages.ImportModelResponse

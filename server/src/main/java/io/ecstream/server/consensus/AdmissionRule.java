@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdmissionRule {
   /** How long a controller may be silent before the witnesses stand in for it. */
-  static final long SILENCE_TIMEOUT_NANOS = 500_000_000;
+  static final long INACTIVITY_TIMEOUT_NANOS = 500_000_000;
 
   private record Report(StatusQuery reply, long receivedNanos) {
     LogPosition getPosition() {
@@ -72,7 +72,7 @@ final class AdmissionRule {
     }
     // Within the timeout, a controller that has not noticed the loss of its quorum can still
     // announce.
-    if (report.getIsComplete() && nowNanos - startNanos > SILENCE_TIMEOUT_NANOS) {
+    if (report.getIsComplete() && nowNanos - startNanos > INACTIVITY_TIMEOUT_NANOS) {
       missingWitnessIds.remove(witnessId);
     }
   }
@@ -80,7 +80,7 @@ final class AdmissionRule {
   /** Returns whether running witnesses have had time to report entries that two disks have lost. */
   boolean isQueryAllowed(long nowNanos) {
     return connectedWitnessIds.containsAll(backupIds.keySet())
-        || nowNanos - startNanos > SILENCE_TIMEOUT_NANOS;
+        || nowNanos - startNanos > INACTIVITY_TIMEOUT_NANOS;
   }
 
   /** Returns a request that summarizes the witnesses' reports so far. */
@@ -93,7 +93,9 @@ final class AdmissionRule {
   /** Records the reply of any controller, this one included, and evaluates the rule. */
   void recordReply(String controllerId, StatusQuery reply, long nowNanos) {
     reports.put(controllerId, new Report(reply, nowNanos));
-    reports.values().removeIf(report -> nowNanos - report.receivedNanos() > SILENCE_TIMEOUT_NANOS);
+    reports
+        .values()
+        .removeIf(report -> nowNanos - report.receivedNanos() > INACTIVITY_TIMEOUT_NANOS);
     Report best = Collections.max(reports.values(), Comparator.comparing(Report::getPosition));
     boolean hasAllControllers = reports.size() == controllerIds.size();
     // Every floor stays valid, so keep the lowest: the only log at a higher one may be gone.

@@ -25,10 +25,10 @@ public final class PeerMonitor {
   public static final NodeMessage PING =
       NodeMessage.newBuilder().setPing(Ping.getDefaultInstance()).build();
 
-  private record Silence(long startNanos, Interval pingInterval, Interval urgentPingInterval) {}
+  private record Inactivity(long startNanos, Interval pingInterval, Interval urgentPingInterval) {}
 
   private final Network network;
-  private final Map<String, Silence> silences = new LinkedHashMap<>();
+  private final Map<String, Inactivity> inactivities = new LinkedHashMap<>();
   private final Map<String, Long> penaltyEndNanos = new HashMap<>();
   private final Interval scanInterval = Interval.ofNanos(PEER_SCAN_INTERVAL_NANOS);
   private final RunningClock clock = new RunningClock();
@@ -40,10 +40,10 @@ public final class PeerMonitor {
 
   /** Records that a request to {@code peerId} is outstanding. */
   public void expectReply(String peerId, long nowNanos) {
-    if (!silences.containsKey(peerId)) {
-      silences.put(
+    if (!inactivities.containsKey(peerId)) {
+      inactivities.put(
           peerId,
-          new Silence(
+          new Inactivity(
               clock.getRunningNanos(nowNanos),
               Interval.ofNanos(PING_INTERVAL_NANOS),
               Interval.ofNanos(URGENT_PING_INTERVAL_NANOS)));
@@ -52,7 +52,7 @@ public final class PeerMonitor {
 
   /** Records any message from {@code peerId}. */
   public void recordMessage(String peerId) {
-    silences.remove(peerId);
+    inactivities.remove(peerId);
   }
 
   /** Makes {@code peerId} unavailable until {@code endNanos}, even if it answers pings. */
@@ -62,10 +62,10 @@ public final class PeerMonitor {
 
   /** Returns whether the peer is connected, answers and is not penalized. */
   public boolean isAvailable(String peerId, long nowNanos) {
-    Silence silence = silences.get(peerId);
+    Inactivity inactivity = inactivities.get(peerId);
     Long penaltyEnd = penaltyEndNanos.get(peerId);
-    return (silence == null
-            || clock.getRunningNanos(nowNanos) - silence.startNanos() < REPLY_TIMEOUT_NANOS)
+    return (inactivity == null
+            || clock.getRunningNanos(nowNanos) - inactivity.startNanos() < REPLY_TIMEOUT_NANOS)
         && (penaltyEnd == null || nowNanos - penaltyEnd >= 0)
         && isConnected(peerId);
   }
@@ -84,10 +84,11 @@ public final class PeerMonitor {
     if (!scanInterval.tryRestart(nowNanos)) {
       return;
     }
-    silences.forEach(
-        (peerId, silence) -> {
-          Interval interval = isPingUrgent ? silence.urgentPingInterval() : silence.pingInterval();
-          if (runningNanos - silence.startNanos() >= FIRST_PING_DELAY_NANOS
+    inactivities.forEach(
+        (peerId, inactivity) -> {
+          Interval interval =
+              isPingUrgent ? inactivity.urgentPingInterval() : inactivity.pingInterval();
+          if (runningNanos - inactivity.startNanos() >= FIRST_PING_DELAY_NANOS
               && interval.tryRestart(nowNanos)) {
             network.send(peerId, PING);
           }

@@ -11,7 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class AdmissionRuleTest {
-  private static final long LATER_NANOS = AdmissionRule.SILENCE_TIMEOUT_NANOS + 1;
+  private static final long LATER_NANOS = AdmissionRule.INACTIVITY_TIMEOUT_NANOS + 1;
   private static final RaftStatus EMPTY = RaftStatus.getDefaultInstance();
 
   private final AdmissionRule rule =

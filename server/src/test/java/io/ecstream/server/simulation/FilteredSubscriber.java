@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FilteredSubscriber {
   private static final long TICK_NANOS = 20_000_000;
-  private static final long SILENCE_TIMEOUT_NANOS = 100_000_000;
+  private static final long INACTIVITY_TIMEOUT_NANOS = 100_000_000;
 
   private record Row(
       long offset,
@@ -107,7 +107,8 @@ final class FilteredSubscriber {
       isReading = !isReading;
       call.setClientReading(isReading);
     }
-    if (isReading && cluster.scheduler.getNowNanos() - lastHealthyNanos > SILENCE_TIMEOUT_NANOS) {
+    if (isReading
+        && cluster.scheduler.getNowNanos() - lastHealthyNanos > INACTIVITY_TIMEOUT_NANOS) {
       switchSink();
     }
     if (isReading && durableOffset > committedOffset) {

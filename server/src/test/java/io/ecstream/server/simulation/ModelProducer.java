@@ -21,7 +21,7 @@ final class ModelProducer {
   private static final int WINDOW_REQUEST_COUNT = 16;
   private static final long TICK_NANOS = 5_000_000;
 
-  private static final long SILENCE_TIMEOUT_NANOS = 100_000_000;
+  private static final long INACTIVITY_TIMEOUT_NANOS = 100_000_000;
   private static final long RESPONSE_TIMEOUT_NANOS = 400_000_000;
 
   /** Learns what a producer experiences, to check the promises about time. */
@@ -111,7 +111,7 @@ final class ModelProducer {
     ClientCall<OpenProducerResponse> call =
         new ClientCall<>(cluster, source, this::handleOpenResponse, status -> {});
     call.sendToServer(SourceRole.class, role -> role.openProducer(request, call));
-    cluster.scheduler.schedule(SILENCE_TIMEOUT_NANOS, this::openProducer);
+    cluster.scheduler.schedule(INACTIVITY_TIMEOUT_NANOS, this::openProducer);
   }
 
   private void handleOpenResponse(OpenProducerResponse response) {
@@ -230,7 +230,7 @@ final class ModelProducer {
         lastAnswerNanos = nowNanos;
       }
       return isUnhealthy
-          || nowNanos - lastMessageNanos > SILENCE_TIMEOUT_NANOS
+          || nowNanos - lastMessageNanos > INACTIVITY_TIMEOUT_NANOS
           || nowNanos - lastAnswerNanos > RESPONSE_TIMEOUT_NANOS;
     }
 

@@ -15,7 +15,7 @@ import io.grpc.Status;
 /** The reader of one subscription. It checks every result, including those that it reads again. */
 final class ModelSubscriber {
   private static final long TICK_NANOS = 20_000_000;
-  private static final long SILENCE_TIMEOUT_NANOS = 100_000_000;
+  private static final long INACTIVITY_TIMEOUT_NANOS = 100_000_000;
   private static final long UNKNOWN_OFFSET = -1;
 
   private final SimulatedCluster cluster;
@@ -65,7 +65,7 @@ final class ModelSubscriber {
   private void runTick() {
     if (isReading) {
       if (isUnhealthy
-          || cluster.scheduler.getNowNanos() - lastMessageNanos > SILENCE_TIMEOUT_NANOS) {
+          || cluster.scheduler.getNowNanos() - lastMessageNanos > INACTIVITY_TIMEOUT_NANOS) {
         switchSink();
       }
       durableOffset = Math.max(durableOffset, nextOffset);
