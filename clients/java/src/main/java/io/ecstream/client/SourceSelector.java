@@ -17,6 +17,10 @@ import java.util.function.Predicate;
 final class SourceSelector {
   private static final long MIN_LAG_TIMEOUT_MILLIS = 250;
   private static final long MIN_RETURN_DELAY_MILLIS = 3_000;
+
+  /** Exceeds a TCP retransmission timeout and a round-trip probe of BBR, 200 ms each. */
+  private static final long EARLY_RETURN_DELAY_MILLIS = 500;
+
   private static final long NOT_SLOW = -1;
 
   private final SourceStream preferredStream;
@@ -34,6 +38,7 @@ final class SourceSelector {
   private long slowSinceMillis = NOT_SLOW;
   private long returnedMillis = -MIN_RETURN_DELAY_MILLIS;
   private long leftPreferredMillis;
+  private boolean returnsEarly;
 
   SourceSelector(List<SourceStream> streams, int preferredIndex) {
     preferredStream = streams.get(preferredIndex);
@@ -71,7 +76,7 @@ final class SourceSelector {
         !activeStream.isUsable()
             && !activeStream.isResponsePending(silenceTimeout.getTimeout(nowMillis));
     if (!isStalled && !isDrainOverdue && !hasFailed) {
-      return Optional.empty();
+      return activeStream.isDelayed() ? findAlternative(SourceStream::isUsable) : Optional.empty();
     }
     boolean acceptsUnhealthy = isStalled && !activeStream.isResponsive();
     return findAlternative(SourceStream::isUsable)
@@ -84,7 +89,7 @@ final class SourceSelector {
   Optional<SourceStream> findMoveTarget(long nowMillis) {
     if (!activeStream.equals(preferredStream)
         && Math.min(preferredStream.getUsableMillis(), nowMillis - leftPreferredMillis)
-            >= returnDelay.getTimeout(nowMillis)) {
+            >= (returnsEarly ? EARLY_RETURN_DELAY_MILLIS : returnDelay.getTimeout(nowMillis))) {
       return Optional.of(preferredStream);
     }
     return isSlow() ? findAlternative(SourceStream::isUsable) : Optional.empty();
@@ -102,6 +107,7 @@ final class SourceSelector {
     }
     if (activeStream.equals(preferredStream)) {
       leftPreferredMillis = nowMillis;
+      returnsEarly = activeStream.isDelayed() && !isReturnRecent(nowMillis);
     }
     candidates.remove(activeStream);
     candidates.add(activeStream);

@@ -23,6 +23,7 @@ final class SourceStream {
   private final NodeChannels channels;
   private final int nodeIndex;
   private final Listener listener;
+  private final TransitDelayDetector delayDetector = new TransitDelayDetector();
   private @Nullable ClientCall<ProduceRequest, ProduceResponse> call;
   private boolean hasResponded;
   private boolean isHealthy;
@@ -60,6 +61,11 @@ final class SourceStream {
     return hasResponded && getSilenceMillis() < NodeChannels.SILENCE_TIMEOUT_MILLIS;
   }
 
+  /** Returns whether the requests of the open call are overdue at the source. */
+  boolean isDelayed() {
+    return isOpen() && delayDetector.isDelayed();
+  }
+
   boolean isOpen() {
     return call != null;
   }
@@ -74,13 +80,17 @@ final class SourceStream {
   }
 
   String describeProblem() {
-    String problem =
-        !hasResponded
-            ? failure
-            : !isResponsive()
-                ? "no heartbeat"
-                : !isHealthy ? "reports that it cannot commit" : "no commit";
-    return channels.describeNode(nodeIndex) + ": " + problem;
+    return channels.describeNode(nodeIndex) + ": " + findProblem();
+  }
+
+  private String findProblem() {
+    if (!isResponsive()) {
+      return hasResponded ? "no heartbeat" : failure;
+    }
+    if (!isHealthy) {
+      return "reports that it cannot commit";
+    }
+    return isDelayed() ? "requests are delayed in transit" : "no commit";
   }
 
   boolean isWritable() {
@@ -89,6 +99,7 @@ final class SourceStream {
 
   void sendRequest(ProduceRequest request) {
     Objects.requireNonNull(call).sendMessage(request);
+    delayDetector.recordSentRequests(1 + request.getBundledRequestsCount());
   }
 
   /** Ends the call without notifying the listener, and drops its unsent requests. */
@@ -127,6 +138,7 @@ final class SourceStream {
             IngestGrpc.getProduceMethod(),
             CallOptions.DEFAULT.withOnReadyThreshold(MAX_BUFFERED_BYTES));
     call = newCall;
+    delayDetector.startCall();
     lastActivityMillis = channels.getClockMillis();
     newCall.start(new CallListener(newCall), new Metadata());
     newCall.request(Integer.MAX_VALUE);
@@ -140,6 +152,10 @@ final class SourceStream {
     lastActivityMillis = channels.getClockMillis();
     if (response.getStatus() == ProduceResponse.Status.STATUS_HEARTBEAT) {
       isHealthy = response.getIsHealthy();
+      if (response.hasReceivedRequestCount()) {
+        delayDetector.recordHeartbeat(
+            response.getReceivedRequestCount(), channels.getClockMillis());
+      }
       listener.onStateChanged();
     } else {
       listener.onResponse(this, response);

@@ -14,6 +14,7 @@ public final class ProduceCall {
   /** The first refused request that has not been sent again. */
   private @Nullable ProducerRange refusedRange;
 
+  private long receivedCount;
   private int unansweredCount;
   private boolean isInputFinished;
 
@@ -36,6 +37,7 @@ public final class ProduceCall {
    * it as a gap, so it is not worth storing.
    */
   boolean beginRequest(ProducerRange range, ProducerTable producers) {
+    receivedCount++;
     unansweredCount++;
     if (refusedRange != null
         && (!isAfterRefusal(range)
@@ -64,7 +66,7 @@ public final class ProduceCall {
 
   void sendHeartbeat(ProduceResponse heartbeat) {
     if (responses.isReady()) {
-      responses.send(heartbeat);
+      responses.send(heartbeat.toBuilder().setReceivedRequestCount(receivedCount).build());
     }
   }
 
