@@ -101,6 +101,11 @@ public final class Timeouts {
   public static final long MIN_COPY_LOSS_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
 
   public static final long MAX_COPY_LOSS_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
+
+  /** A copy is repeated once another that was sent this much later is confirmed. */
+  public static final long MIN_COPY_REORDER_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
+
+  public static final long OVERTAKEN_TARGET_BACKOFF_NANOS = MILLISECONDS.toNanos(200);
   public static final long COPY_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
   public static final long COPY_TARGET_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
 

@@ -1,6 +1,7 @@
 package io.ecstream.server.source;
 
 import static io.ecstream.server.runtime.Timeouts.COPY_TARGET_BACKOFF_NANOS;
+import static io.ecstream.server.runtime.Timeouts.OVERTAKEN_TARGET_BACKOFF_NANOS;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyTargets {
   private static final long SINK_BIAS_BYTES = 8 << 20;
+  private static final long OVERTAKEN_BIAS_BYTES = SINK_BIAS_BYTES / 2;
 
   /** About 40 MB/s. Below that, copies stay on the sources, so a sink may fail along with one. */
   private static final long SHARING_BIAS_BYTES = 256 << 10;
@@ -26,6 +28,7 @@ final class CopyTargets {
   static final class Target {
     final String nodeId;
     private long biasBytes;
+    private long backoffEndNanos;
     long unconfirmedBytes;
     long lastSyncNanos;
 
@@ -36,10 +39,18 @@ final class CopyTargets {
       this.nodeId = nodeId;
 
       lastSyncNanos = nowNanos;
+      backoffEndNanos = nowNanos;
     }
 
-    private long getCost(long localUnsyncedBytes) {
-      return unconfirmedBytes + (biasBytes == 0 ? 0 : biasBytes + localUnsyncedBytes);
+    /** The overtaken copies no longer count as unconfirmed, but still occupy the link. */
+    void recordOvertaking(long nowNanos) {
+      backoffEndNanos = nowNanos + OVERTAKEN_TARGET_BACKOFF_NANOS;
+    }
+
+    private long getCost(long localUnsyncedBytes, long nowNanos) {
+      return unconfirmedBytes
+          + (biasBytes == 0 ? 0 : biasBytes + localUnsyncedBytes)
+          + (nowNanos - backoffEndNanos < 0 ? OVERTAKEN_BIAS_BYTES : 0);
     }
   }
 
@@ -73,7 +84,9 @@ final class CopyTargets {
   @Nullable Target findAvailableTarget(long nowNanos) {
     Target best = null;
     for (Target target : targets) {
-      if ((best == null || target.getCost(localUnsyncedBytes) < best.getCost(localUnsyncedBytes))
+      if ((best == null
+              || target.getCost(localUnsyncedBytes, nowNanos)
+                  < best.getCost(localUnsyncedBytes, nowNanos))
           && peers.isAvailable(target.nodeId, nowNanos)) {
         best = target;
       }

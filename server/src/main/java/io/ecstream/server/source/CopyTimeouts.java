@@ -3,6 +3,7 @@ package io.ecstream.server.source;
 import static io.ecstream.server.runtime.Timeouts.MAX_COPY_LOSS_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MAX_COPY_TARGET_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_COPY_LOSS_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.MIN_COPY_REORDER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_COPY_TARGET_TIMEOUT_NANOS;
 
 /**
@@ -32,6 +33,11 @@ final class CopyTimeouts {
             MIN_COPY_TARGET_TIMEOUT_NANOS,
             MAX_COPY_TARGET_TIMEOUT_NANOS)
         : getLossTimeoutNanos();
+  }
+
+  /** Returns how much later than a copy a confirmed one must have been sent to overtake it. */
+  long getReorderTimeoutNanos() {
+    return Math.max(MIN_COPY_REORDER_TIMEOUT_NANOS, latencyNanos);
   }
 
   /** Returns the timeout for a target that confirms other records. */

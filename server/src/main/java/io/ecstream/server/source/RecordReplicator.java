@@ -31,6 +31,9 @@ final class RecordReplicator {
   private static final double MAX_HEDGE_BUDGET = 256;
   private static final double HEDGE_BUDGET_PER_RECORD = 0.1;
 
+  /** The part of the budget that overtaken copies leave for the copies of a failed target. */
+  private static final double RESERVED_HEDGE_BUDGET = MAX_HEDGE_BUDGET / 2;
+
   private static final class PendingRecord {
     final StoreRecord record;
     final long startNanos;
@@ -41,6 +44,7 @@ final class RecordReplicator {
     boolean isSendRefused;
     int sendCount;
     long sendIndex;
+    long sendNanos;
     long waitStartNanos;
     @Nullable String remoteHolderId;
 
@@ -73,6 +77,11 @@ final class RecordReplicator {
   private long nextIndex;
   private long nextSendIndex;
   private long lastFinishNanos;
+
+  /** Of all confirmed copies, the target and the send time of the one that was sent last. */
+  private @Nullable Target leadingTarget;
+
+  private long leadingSendNanos;
 
   RecordReplicator(Environment environment, ClusterConfig config, NodeServices services) {
     this.environment = environment;
@@ -131,6 +140,10 @@ final class RecordReplicator {
       if (pending.target != null && isLatestTarget && pending.sendCount == 1) {
         pending.target.confirmedSendIndex =
             Math.max(pending.target.confirmedSendIndex, pending.sendIndex);
+        if (leadingTarget == null || pending.sendNanos - leadingSendNanos > 0) {
+          leadingTarget = pending.target;
+          leadingSendNanos = pending.sendNanos;
+        }
       }
       pending.remoteHolderId = senderId;
       pending.assignTarget(null);
@@ -194,11 +207,22 @@ final class RecordReplicator {
   }
 
   /**
-   * Sends the record again if the send was refused or timed out. A target that confirms other
-   * records gets the longer timeout, because a duplicate would add to its load.
+   * Sends the record again if the send was overtaken, was refused or timed out. A target that
+   * confirms other records gets the longer timeout, because a duplicate would add to its load.
    */
   private void hedgeCopy(PendingRecord pending, long nowNanos) {
     if (pending.remoteHolderId != null) {
+      return;
+    }
+    if (leadingTarget != null
+        && pending.sendCount == 1
+        && leadingSendNanos - pending.sendNanos >= timeouts.getReorderTimeoutNanos()
+        && hedgeBudget > RESERVED_HEDGE_BUDGET
+        && tryChargeHedge(pending)) {
+      if (pending.target != null && pending.target != leadingTarget) {
+        pending.target.recordOvertaking(nowNanos);
+      }
+      sendCopy(pending, leadingTarget, nowNanos);
       return;
     }
     Target target = pending.target;
@@ -243,9 +267,13 @@ final class RecordReplicator {
   }
 
   private void sendCopy(PendingRecord pending, long nowNanos) {
-    Target target = targets.selectTarget(pending.target, nowNanos);
+    sendCopy(pending, targets.selectTarget(pending.target, nowNanos), nowNanos);
+  }
+
+  private void sendCopy(PendingRecord pending, Target target, long nowNanos) {
     pending.assignTarget(target);
     pending.sendIndex = nextSendIndex++;
+    pending.sendNanos = nowNanos;
     pending.waitStartNanos = nowNanos;
     pending.isSendRefused =
         !environment
