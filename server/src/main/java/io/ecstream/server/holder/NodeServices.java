@@ -9,6 +9,7 @@ import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.training.HandoffTrainer;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.RelayHeartbeat;
 import java.util.Optional;
 
 /**
@@ -74,6 +75,7 @@ public final class NodeServices {
       case FETCH_RECORD -> holder.handleFetchRecord(senderId, message.getFetchRecord().getId());
       case DISPATCH -> holder.handleDispatch(senderId, message.getDispatch());
       case HANDOFF -> trainer.handleHandoff(message.getHandoff());
+      case RELAY_HEARTBEAT -> relayHeartbeat(message.getRelayHeartbeat());
       case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
       default -> {}
     }
@@ -91,6 +93,14 @@ public final class NodeServices {
     holder.poll(nowNanos);
     peers.poll(nowNanos);
     storage.poll();
+  }
+
+  private void relayHeartbeat(RelayHeartbeat relay) {
+    environment
+        .getNetwork()
+        .send(
+            relay.getSinkId(),
+            NodeMessage.newBuilder().setDriverHeartbeat(relay.getHeartbeat()).build());
   }
 
   private Optional<String> findPreferredHolder(long batch) {

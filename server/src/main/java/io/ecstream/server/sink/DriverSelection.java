@@ -162,10 +162,10 @@ final class DriverSelection {
   private boolean hasPeerTimedOut(long nowNanos) {
     long timeoutNanos = MIN_HEARTBEAT_TIMEOUT_NANOS;
     if (peer.getState() == STATE_DRIVING) {
-      timeoutNanos =
-          status.isPeerConnected()
-              ? heartbeatTimeout.getTimeout(nowNanos)
-              : DISCONNECTED_DRIVER_TIMEOUT_NANOS;
+      timeoutNanos = heartbeatTimeout.getTimeout(nowNanos);
+      if (!status.isPeerConnected()) {
+        timeoutNanos -= MIN_HEARTBEAT_TIMEOUT_NANOS - DISCONNECTED_DRIVER_TIMEOUT_NANOS;
+      }
     }
     return nowNanos - peerDrivingNanos > timeoutNanos
         && nowNanos - overtakenNanos > PROGRESS_TIMEOUT_NANOS;

@@ -5,6 +5,7 @@ import static io.ecstream.server.runtime.Timeouts.SINK_STALL_TIMEOUT_NANOS;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.results.ResultChecksums;
@@ -37,7 +38,7 @@ final class ScoringDriver {
   private final JobCatalog jobs;
   private final ResultStore store;
   private final String peerId;
-  private final List<String> sourceIds;
+  private final HeartbeatChannel heartbeats;
   private final DriverSelection selection;
   private final RunningClock clock = new RunningClock();
   private @Nullable ScoringPipeline pipeline;
@@ -53,17 +54,21 @@ final class ScoringDriver {
   ScoringDriver(
       Environment environment,
       ClusterConfig config,
-      PeerMonitor peers,
-      JobCatalog jobs,
+      NodeServices services,
       ResultStore store,
       String peerId) {
     this.environment = environment;
     this.config = config;
-    this.peers = peers;
-    this.jobs = jobs;
+    peers = services.getPeers();
+    jobs = services.getReplica().getJobs();
     this.store = store;
     this.peerId = peerId;
-    sourceIds = config.getNodeIds(NodeRole.SOURCE);
+    heartbeats =
+        new HeartbeatChannel(
+            environment.getNetwork(),
+            peerId,
+            config.getNodeIds(NodeRole.SOURCE),
+            services.getReplica()::getIncarnation);
     selection =
         new DriverSelection(
             config.getNodeIds(NodeRole.SINK).getFirst().equals(environment.getNodeId()));
@@ -119,7 +124,9 @@ final class ScoringDriver {
   }
 
   void handleHeartbeat(DriverHeartbeat heartbeat, long nowNanos) {
-    selection.handleHeartbeat(heartbeat, clock.getRunningNanos(nowNanos));
+    if (heartbeats.acceptHeartbeat(heartbeat)) {
+      selection.handleHeartbeat(heartbeat, clock.getRunningNanos(nowNanos));
+    }
   }
 
   void poll(BatchOrder order, long nowNanos) {
@@ -144,14 +151,7 @@ final class ScoringDriver {
           .ifPresent(shipment -> emitResults(shipment, nowNanos));
     }
     if (heartbeatInterval.tryRestart(nowNanos)) {
-      NodeMessage heartbeat =
-          NodeMessage.newBuilder()
-              .setDriverHeartbeat(selection.createHeartbeat(runningNanos))
-              .build();
-      environment.getNetwork().send(peerId, heartbeat);
-      if (pipeline != null) {
-        sourceIds.forEach(sourceId -> environment.getNetwork().send(sourceId, heartbeat));
-      }
+      heartbeats.sendHeartbeat(selection.createHeartbeat(runningNanos));
     }
   }
 

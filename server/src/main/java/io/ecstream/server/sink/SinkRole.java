@@ -57,7 +57,7 @@ public final class SinkRole implements Role {
     resultServer =
         new ResultServer(
             environment, services.getReplica(), store, peerId, config.getNodeIds(NodeRole.SOURCE));
-    driver = new ScoringDriver(environment, config, services.getPeers(), jobs, store, peerId);
+    driver = new ScoringDriver(environment, config, services, store, peerId);
     reporter = new CheckpointReporter(environment.getNodeId(), services.getReplica());
     requests = new SinkRequests(services.getReplica(), resultServer);
     historyRequests = new HistoryRequests(services.getReplica());

@@ -12,6 +12,7 @@ import java.util.function.BiPredicate;
  */
 final class Bottleneck {
   private static final int PACKET_BYTES = 500;
+  private static final Connection SHARED_CONNECTION = new Connection("", "", true);
 
   /** Sources and sinks have separate connections for bulk messages. */
   record Connection(String senderId, String receiverId, boolean isBulk) {}
@@ -28,6 +29,7 @@ final class Bottleneck {
   private final BiPredicate<String, String> route;
   private final long bytesPerSecond;
   private final long maxQueuedBytes;
+  private final boolean hasSharedQueue;
   private final LinkedHashMap<Connection, SendQueue> queues = new LinkedHashMap<>();
 
   /**
@@ -35,16 +37,19 @@ final class Bottleneck {
    *
    * @param route accepts the senders and receivers whose traffic passes it
    * @param maxQueuedBytes a connection refuses messages while it has queued this many bytes
+   * @param hasSharedQueue whether all connections wait in one queue, as in a router or a tunnel
    */
   Bottleneck(
       Scheduler scheduler,
       BiPredicate<String, String> route,
       long bytesPerSecond,
-      long maxQueuedBytes) {
+      long maxQueuedBytes,
+      boolean hasSharedQueue) {
     this.scheduler = scheduler;
     this.route = route;
     this.bytesPerSecond = bytesPerSecond;
     this.maxQueuedBytes = maxQueuedBytes;
+    this.hasSharedQueue = hasSharedQueue;
   }
 
   boolean carriesConnection(Connection connection) {
@@ -55,7 +60,9 @@ final class Bottleneck {
   /** Runs {@code delivery} once {@code byteCount} bytes have passed; false if the queue is full. */
   boolean offerMessage(Connection connection, int byteCount, Runnable delivery) {
     boolean wasIdle = queues.isEmpty();
-    SendQueue queue = queues.computeIfAbsent(connection, _ -> new SendQueue());
+    SendQueue queue =
+        queues.computeIfAbsent(
+            hasSharedQueue ? SHARED_CONNECTION : connection, _ -> new SendQueue());
     if (queue.offeredBytes - queue.sentBytes >= maxQueuedBytes) {
       return false;
     }

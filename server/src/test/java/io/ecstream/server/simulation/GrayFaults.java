@@ -10,10 +10,23 @@ record GrayFaults(SimulatedCluster cluster) {
 
   /** Limits the total traffic between the senders and receivers that {@code route} accepts. */
   Fault limitLink(BiPredicate<String, String> route, long bytesPerSecond) {
+    return addBottleneck(route, bytesPerSecond, false);
+  }
+
+  /**
+   * Like {@link #limitLink}, but small messages wait behind the large ones of other connections.
+   */
+  Fault limitLinkWithSharedQueue(BiPredicate<String, String> route, long bytesPerSecond) {
+    return addBottleneck(route, bytesPerSecond, true);
+  }
+
+  private Fault addBottleneck(
+      BiPredicate<String, String> route, long bytesPerSecond, boolean hasSharedQueue) {
     return new Fault(
         "limit a link to " + bytesPerSecond + " bytes/s",
         cluster.network.addBottleneck(
-            new Bottleneck(cluster.scheduler, route, bytesPerSecond, MAX_QUEUED_BYTES)));
+            new Bottleneck(
+                cluster.scheduler, route, bytesPerSecond, MAX_QUEUED_BYTES, hasSharedQueue)));
   }
 
   Fault delayDisk(SimulatedNode node, Duration delay) {

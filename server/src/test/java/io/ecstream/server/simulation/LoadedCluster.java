@@ -33,7 +33,7 @@ final class LoadedCluster {
   final SimulatedCluster cluster;
   final GrayFaults faults;
   private final List<ModelProducer> producers = new ArrayList<>();
-  private final ModelSubscriber subscriber;
+  final ModelSubscriber subscriber;
   private final TimingChecker timing;
   private final Queue<Commit> pendingCommits = new ArrayDeque<>();
 
