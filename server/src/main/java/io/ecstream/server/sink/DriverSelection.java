@@ -18,10 +18,10 @@ import io.ecstream.server.wire.DriverHeartbeat.State;
  * drivers at once only waste work and there is no election. Does no I/O.
  *
  * <ul>
- *   <li>Standby to driving: the peer hands over; or its heartbeats as the driver are absent or
- *       late, and no checkpoint has overtaken this sink; or neither sink has progressed for {@link
- *       Timeouts#PROGRESS_TIMEOUT_NANOS}, and the peer is idle or does not receive this sink's
- *       heartbeats.
+ *   <li>Standby to driving: the peer hands over; or its heartbeats as the driver are absent or show
+ *       no new commits, and no checkpoint has overtaken this sink; or neither sink has progressed
+ *       for {@link Timeouts#PROGRESS_TIMEOUT_NANOS}, and the peer is idle or does not receive this
+ *       sink's heartbeats.
  *   <li>Driving to handing over: see {@link HandoverPolicy}.
  *   <li>Driving to standby: the peer drives and is ahead, or level and first.
  *   <li>Handing over to standby: the peer drives, or {@link Timeouts#PROGRESS_TIMEOUT_NANOS} has
@@ -50,6 +50,7 @@ final class DriverSelection {
   private DriverHeartbeat peer = DriverHeartbeat.getDefaultInstance();
   private long stateStartNanos;
   private long peerHeartbeatNanos;
+  private long peerCommitNanos = -MAX_HEARTBEAT_AGE_NANOS;
   private long peerDrivingNanos;
   private long progressNanos;
   private long overtakenNanos = -PROGRESS_TIMEOUT_NANOS;
@@ -99,6 +100,9 @@ final class DriverSelection {
 
   void handleHeartbeat(DriverHeartbeat heartbeat, long nowNanos) {
     boolean hasAdvanced = heartbeat.getNextBatch() > peer.getNextBatch();
+    if (heartbeat.getCommittedEndBatch() > peer.getCommittedEndBatch()) {
+      peerCommitNanos = nowNanos;
+    }
     peer = heartbeat;
     peerHeartbeatNanos = nowNanos;
     if (heartbeat.getState() != STATE_DRIVING || !isPeerCurrent(nowNanos)) {
@@ -143,7 +147,11 @@ final class DriverSelection {
       progressNanos = nowNanos;
     }
     status = newStatus;
-    commits.recordCommits(status.checkpointBatch(), status.committedEndBatch(), nowNanos);
+    // The peer's commits count too, so that a driver whose metadata is late measures its true lag.
+    commits.recordCommits(
+        status.checkpointBatch(),
+        Math.max(status.committedEndBatch(), peer.getCommittedEndBatch()),
+        nowNanos);
     if (state == STATE_STANDBY) {
       boolean isHandover = isPeerHandingOver() && isPeerCurrent(nowNanos);
       if (isHandover || hasPeerTimedOut(nowNanos) || isPeerUnableToHandOver(nowNanos)) {
@@ -180,9 +188,14 @@ final class DriverSelection {
     return nowNanos - progressNanos > PROGRESS_TIMEOUT_NANOS;
   }
 
+  /**
+   * Returns whether heartbeats arrive and show that the peer follows the commits. Behind a
+   * saturated link they do so with a delay, which a second driver would increase.
+   */
   private boolean isPeerCurrent(long nowNanos) {
+    long delayNanos = commits.getAgeNanos(peer.getCommittedEndBatch(), nowNanos);
     return nowNanos - peerHeartbeatNanos < MAX_HEARTBEAT_AGE_NANOS
-        && commits.getAgeNanos(peer.getCommittedEndBatch(), nowNanos) < MAX_HEARTBEAT_AGE_NANOS;
+        && Math.min(delayNanos, nowNanos - peerCommitNanos) < MAX_HEARTBEAT_AGE_NANOS;
   }
 
   private void enterState(State newState, long nowNanos) {

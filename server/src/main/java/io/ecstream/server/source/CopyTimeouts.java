@@ -36,8 +36,10 @@ final class CopyTimeouts {
   }
 
   /** Returns how much later than a copy a confirmed one must have been sent to overtake it. */
-  long getReorderTimeoutNanos() {
-    return Math.max(MIN_COPY_REORDER_TIMEOUT_NANOS, latencyNanos);
+  long getReorderTimeoutNanos(int sendCount) {
+    return sendCount < MAX_FAST_SEND_COUNT
+        ? Math.max(MIN_COPY_REORDER_TIMEOUT_NANOS, latencyNanos)
+        : getLossTimeoutNanos();
   }
 
   /** Returns the timeout for a target that confirms other records. */

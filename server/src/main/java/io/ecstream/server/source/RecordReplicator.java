@@ -215,8 +215,8 @@ final class RecordReplicator {
       return;
     }
     if (leadingTarget != null
-        && pending.sendCount == 1
-        && leadingSendNanos - pending.sendNanos >= timeouts.getReorderTimeoutNanos()
+        && leadingSendNanos - pending.sendNanos
+            >= timeouts.getReorderTimeoutNanos(pending.sendCount)
         && hedgeBudget > RESERVED_HEDGE_BUDGET
         && tryChargeHedge(pending)) {
       if (pending.target != null && pending.target != leadingTarget) {

@@ -33,7 +33,7 @@ final class LoadedCluster {
   final SimulatedCluster cluster;
   final GrayFaults faults;
   private final List<ModelProducer> producers = new ArrayList<>();
-  final ModelSubscriber subscriber;
+  private final ModelSubscriber subscriber;
   private final TimingChecker timing;
   private final Queue<Commit> pendingCommits = new ArrayDeque<>();
 

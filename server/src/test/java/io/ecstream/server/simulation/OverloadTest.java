@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timeouts must not feed an overload. The load is about 14,000 events/s. */
@@ -68,6 +69,26 @@ final class OverloadTest {
 
     assertThat(figures.finalLagMillis()).as("%s", figures).isBetween(500L, 2500L);
     assertThat(figures.resultCount()).as("%s", figures).isGreaterThan(50_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"%s, sink.*, 50000", "%s, .*, 800000", ".*, %s, 1200000"})
+  void oneSinkDrivesWhileHeartbeatsQueueBehindOtherTraffic(
+      String senderPattern, String receiverPattern, long bytesPerSecond) {
+    LoadedCluster run = new LoadedCluster(1);
+    for (String sinkId : run.cluster.config.getNodeIds(NodeRole.SINK)) {
+      var _ =
+          run.faults.limitLinkWithSharedQueue(
+              (senderId, receiverId) ->
+                  senderId.matches(senderPattern.replace("%s", sinkId))
+                      && receiverId.matches(receiverPattern.replace("%s", sinkId)),
+              bytesPerSecond);
+    }
+
+    Figures figures = run.measureInterval(FAULT_DURATION);
+
+    assertThat(figures.twoDriverMillis()).as("%s", figures).isLessThan(100);
+    assertThat(figures.maxGapMillis()).as("%s", figures).isLessThan(1_000);
   }
 
   @ParameterizedTest

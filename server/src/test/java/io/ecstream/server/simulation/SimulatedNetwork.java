@@ -56,6 +56,9 @@ public final class SimulatedNetwork {
   /** The next send of each of these kinds fails. */
   private final List<NodeMessage.KindCase> refusedKinds = new ArrayList<>();
 
+  /** The next message of each of these kinds is lost. */
+  private final List<NodeMessage.KindCase> lostKinds = new ArrayList<>();
+
   private final List<Bottleneck> bottlenecks = new ArrayList<>();
   private Conditions conditions = Conditions.HEALTHY;
 
@@ -116,6 +119,10 @@ public final class SimulatedNetwork {
     refusedKinds.add(kind);
   }
 
+  void loseNextMessage(NodeMessage.KindCase kind) {
+    lostKinds.add(kind);
+  }
+
   /** Limits how fast each node sends the messages of one kind. */
   void limitBandwidth(NodeMessage.KindCase kind, long bytesPerSecond) {
     bytesPerSecondByKind.put(kind, bytesPerSecond);
@@ -158,7 +165,9 @@ public final class SimulatedNetwork {
 
   /** A delayed message may reach a later process of the receiver than the one it was sent to. */
   private void transmitMessage(String senderId, String receiverId, NodeMessage message) {
-    if (!isReachable(senderId, receiverId) || drawLoss()) {
+    if (!isReachable(senderId, receiverId)
+        || lostKinds.remove(message.getKindCase())
+        || drawLoss()) {
       return;
     }
     scheduler.schedule(

@@ -22,6 +22,7 @@ class DriverSelectionTest {
   private static final class Sink {
     final DriverSelection selection;
     long nextBatch;
+    long unappliedBatchCount;
     boolean canScore = true;
     boolean canSend = true;
     boolean hasCapacity = true;
@@ -123,6 +124,18 @@ class DriverSelectionTest {
   }
 
   @Test
+  void driverWhoseMetadataFallsBehindHandsOverWithoutTwoDrivers() {
+    runFor(
+        SECOND_NANOS,
+        () -> {
+          first.unappliedBatchCount += endBatch % 2;
+          assertThat(listDrivers()).hasSizeLessThan(2);
+        });
+
+    assertThat(listDrivers()).containsExactly(second);
+  }
+
+  @Test
   void driverDoesNotHandOverToAFullPeer() {
     first.canScore = false;
     second.hasCapacity = false;
@@ -158,13 +171,13 @@ class DriverSelectionTest {
 
   private void pollSink(Sink sink, Sink peer) {
     if (sink.selection.isDriving() && sink.canScore) {
-      sink.nextBatch = endBatch;
+      sink.nextBatch = endBatch - sink.unappliedBatchCount;
     }
     sink.selection.poll(
         new DriverSelection.Status(
             sink.nextBatch,
             checkpointBatch,
-            endBatch,
+            endBatch - sink.unappliedBatchCount,
             sink.hasCapacity,
             peer.canSend || !closesConnection),
         nowNanos);
