@@ -2,6 +2,9 @@ package io.ecstream.server.source;
 
 import static io.ecstream.server.runtime.Timeouts.MAX_SCORING_LAG_NANOS;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+
 /**
  * The limit on the unscored events while scoring progresses, but lags by more than {@code
  * MAX_SCORING_LAG_NANOS}. Accepting more would take cores, disks and links from scoring
@@ -20,11 +23,15 @@ final class OverloadLimit {
   /** Exceeds the lag at which the limit applies, so that a lasting overload never suspends it. */
   private static final double TARGET_LAG_NANOS = 1.25 * MAX_SCORING_LAG_NANOS;
 
+  private record Commit(long endOffset, long timeNanos) {}
+
+  private final Queue<Commit> recentCommits = new ArrayDeque<>();
   private double eventLimit;
   private boolean isActive;
-  private long timedOffset;
-  private long timingStartNanos;
-  private long previousLagNanos;
+  private long endOffset;
+
+  /** The end of the events that were committed over {@code MAX_SCORING_LAG_NANOS} ago. */
+  private long overdueOffset;
 
   /**
    * The state of scoring at one poll.
@@ -42,10 +49,13 @@ final class OverloadLimit {
       long stallNanos) {}
 
   void poll(Progress progress, long nowNanos) {
-    if (progress.scoredOffset() >= timedOffset) {
-      previousLagNanos = timedOffset == 0 ? 0 : nowNanos - timingStartNanos;
-      timedOffset = progress.endOffset();
-      timingStartNanos = nowNanos;
+    if (progress.endOffset() > endOffset) {
+      endOffset = progress.endOffset();
+      recentCommits.add(new Commit(endOffset, nowNanos));
+    }
+    while (!recentCommits.isEmpty()
+        && nowNanos - recentCommits.element().timeNanos() > MAX_SCORING_LAG_NANOS) {
+      overdueOffset = recentCommits.remove().endOffset();
     }
     eventLimit =
         Math.max(
@@ -54,8 +64,7 @@ final class OverloadLimit {
                 ? eventLimit - DECREASE_PER_SCORED_EVENT * (double) progress.scoredCount()
                 : INITIAL_LIMIT_FACTOR * progress.unscoredCount());
     isActive =
-        Math.max(previousLagNanos, nowNanos - timingStartNanos) > MAX_SCORING_LAG_NANOS
-            && progress.stallNanos() < MAX_SCORING_LAG_NANOS;
+        progress.scoredOffset() < overdueOffset && progress.stallNanos() < MAX_SCORING_LAG_NANOS;
   }
 
   boolean isReached(double unscoredCount) {
