@@ -12,11 +12,13 @@ import java.util.Arrays;
  * otherwise in binary. The bytes depend only on the column. Not thread-safe.
  */
 final class FloatColumnEncoder {
-  /** Adding this rounds a value below 2^51 to an integer. */
+  /** Adding this rounds a value below 2^51 to an integer in the sum's low bits. */
   private static final double SHIFTER = 0x1.8p52;
 
-  /** A decimal integer has 52 bits, including its sign. */
-  private static final int UNUSED_INTEGER_BITS = 12;
+  private static final long SHIFTER_BITS = Double.doubleToRawLongBits(SHIFTER);
+
+  /** The product of this and an integer of 2^51 or more is infinite. */
+  private static final double OVERFLOW_FACTOR = 0x1p973;
 
   private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
 
@@ -39,13 +41,17 @@ final class FloatColumnEncoder {
       ThreadLocal.withInitial(() -> new FloatColumnEncoder(0));
 
   private final long[] integers;
-  private final double[] decodedValues;
+  private final double[] shiftedValues;
+  private final double[] errors;
+  private final double[] zeros;
   private final int[] inexactRows;
   private final ValueTable table;
 
   private FloatColumnEncoder(int maxRowCount) {
     integers = new long[maxRowCount];
-    decodedValues = new double[maxRowCount];
+    shiftedValues = new double[maxRowCount];
+    errors = new double[maxRowCount];
+    zeros = new double[maxRowCount];
     inexactRows = new int[maxRowCount];
     table = new ValueTable(maxRowCount);
   }
@@ -110,8 +116,8 @@ final class FloatColumnEncoder {
     int startRow = 0;
     while (startRow < rowCount) {
       int endRow = startRow == 0 ? Math.min(rowCount, PROBE_ROW_COUNT) : rowCount;
-      convertDecimals(values, startRow, endRow, getPowerOfTen(digitCount), integers, decodedValues);
-      int inexactCount = findInexactRows(values, startRow, endRow);
+      convertDecimals(values, startRow, endRow, getPowerOfTen(digitCount), shiftedValues, errors);
+      int inexactCount = findInexactRows(startRow, endRow);
       for (int index = 0; index < inexactCount; index++) {
         int row = inexactRows[index];
         if (!Double.isNaN(values[row]) && table.getSize() >= row / ROWS_PER_RARE_ENTRY) {
@@ -127,45 +133,47 @@ final class FloatColumnEncoder {
       }
       startRow = endRow;
     }
+    for (int row = 0; row < rowCount; row++) {
+      integers[row] = Double.doubleToRawLongBits(shiftedValues[row]);
+    }
     boolean hasIntegers = table.maskRows(integers, rowCount);
     IntegerRange range = IntegerRange.measureValues(integers, rowCount, -1);
     writeIntegers(
         digitCount,
         rowCount,
-        0,
+        -SHIFTER_BITS,
         range.min(),
         hasIntegers ? range.max() - range.min() + 1 : 0,
         writer);
     return true;
   }
 
-  /** Has no branch, so that the JIT vectorizes it. */
+  /** Has no branch and no cast, so that the JIT vectorizes it without AVX-512. */
   private static void convertDecimals(
       double[] values,
       int startRow,
       int endRow,
       double power,
-      long[] integers,
-      double[] decodedValues) {
+      double[] shiftedValues,
+      double[] errors) {
     for (int row = startRow; row < endRow; row++) {
-      long integer = roundToInteger(values[row] * power);
-      integers[row] = integer;
-      decodedValues[row] = (double) integer / power;
+      double value = values[row];
+      shiftedValues[row] = value * power + SHIFTER;
+      errors[row] = computeError(value, power);
     }
   }
 
   /**
    * Fills {@link #inexactRows} with the rows that decode to other bits, and returns their count.
    */
-  private int findInexactRows(double[] values, int startRow, int endRow) {
-    int firstIndex = Arrays.mismatch(values, startRow, endRow, decodedValues, startRow, endRow);
+  private int findInexactRows(int startRow, int endRow) {
+    int firstIndex = Arrays.mismatch(errors, startRow, endRow, zeros, startRow, endRow);
     int count = 0;
     // Without a branch, because the rows with missing values are unpredictable.
     for (int row = firstIndex < 0 ? endRow : startRow + firstIndex; row < endRow; row++) {
-      long difference =
-          Double.doubleToRawLongBits(values[row]) ^ Double.doubleToRawLongBits(decodedValues[row]);
+      long bits = Double.doubleToRawLongBits(errors[row]);
       inexactRows[count] = row;
-      count += (int) ((difference | -difference) >>> 63);
+      count += (int) ((bits | -bits) >>> 63);
     }
     return count;
   }
@@ -208,7 +216,7 @@ final class FloatColumnEncoder {
     long base = integerCount == 0 ? 0 : min - table.getSize();
     writer.writeByte(transform);
     table.writeTable(writer, integers, base);
-    writer.writeSignedVarint(base + offset);
+    writer.writeSignedVarint(integerCount == 0 ? 0 : base + offset);
     writer.writeCodes(integers, rowCount, base, 0, integerCount + table.getSize() - 1);
   }
 
@@ -227,12 +235,15 @@ final class FloatColumnEncoder {
   }
 
   private static boolean isDecimal(double value, double power) {
-    double decoded = (double) roundToInteger(value * power) / power;
-    return Double.doubleToRawLongBits(decoded) == Double.doubleToRawLongBits(value);
+    return Double.doubleToRawLongBits(computeError(value, power)) == 0;
   }
 
-  /** Returns the nearest integer if it is in range, and otherwise some integer that is. */
-  private static long roundToInteger(double value) {
-    return (long) ((value + SHIFTER) - SHIFTER) << UNUSED_INTEGER_BITS >> UNUSED_INTEGER_BITS;
+  /**
+   * Returns +0.0 only if {@code value} has the bits of an integer below 2^51, divided by {@code
+   * power}.
+   */
+  private static double computeError(double value, double power) {
+    double integer = (value * power + SHIFTER) - SHIFTER;
+    return value - integer * OVERFLOW_FACTOR * (1 / OVERFLOW_FACTOR) / power;
   }
 }

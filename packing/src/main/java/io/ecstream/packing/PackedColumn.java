@@ -64,7 +64,13 @@ final class PackedColumn {
   private static void convertDecimals(
       long[] codes, int count, long base, double power, double[] values) {
     for (int row = 0; row < count; row++) {
-      values[row] = (double) (base + codes[row]) / power;
+      values[row] = (double) (base + codes[row]);
+    }
+    // A separate loop, because only AVX-512 can vectorize the conversion.
+    if (power != 1) {
+      for (int row = 0; row < count; row++) {
+        values[row] /= power;
+      }
     }
   }
 

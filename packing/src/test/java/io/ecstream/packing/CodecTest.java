@@ -115,6 +115,36 @@ class CodecTest {
   }
 
   @Test
+  void returnsEachBoundaryValueAtEachRowOfADecimalColumn() {
+    for (double magnitude :
+        new double[] {
+          0,
+          Double.MIN_VALUE,
+          0x1p51 - 1,
+          0x1p51,
+          0x1p52,
+          0x1p63,
+          Double.MAX_VALUE,
+          Double.POSITIVE_INFINITY,
+          Double.NaN
+        }) {
+      for (int row = 0; row < 40; row++) {
+        ByteBuffer rows = ByteBuffer.allocate(40 * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        rows.putDouble(row * Double.BYTES, row % 2 == 0 ? magnitude : -magnitude);
+        ByteBuffer packed = FloatMatrixCodec.packMatrix(rows, 40, 1);
+        // The reader uses this array in place, with up to 9 other bytes on both sides.
+        ByteBuffer embedded =
+            ByteBuffer.allocate(packed.remaining() + 2 * (row % 10))
+                .slice(row % 10, packed.remaining())
+                .put(packed)
+                .flip();
+
+        assertThat(FloatMatrixCodec.unpackMatrix(embedded, 40, 1)).isEqualTo(rows);
+      }
+    }
+  }
+
+  @Test
   void returnsIntegersOfEveryWidth() {
     for (int width = 1; width <= Long.SIZE; width++) {
       long base = random.nextLong();

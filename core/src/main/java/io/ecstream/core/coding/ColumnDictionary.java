@@ -1,51 +1,34 @@
 package io.ecstream.core.coding;
 
 import io.ecstream.core.numeric.Kernels;
-import java.util.Arrays;
 
 /** Finds the distinct values of a column that has only a few, such as a flag. Not thread-safe. */
 final class ColumnDictionary {
-  /** Each entry has one byte of an indicator. */
-  static final int MAX_SIZE = Long.BYTES;
-
-  /** Each entry takes a pass over the rows, so prefixes of these lengths are tried first. */
-  private static final int[] PREFIX_LENGTHS = {16, 96};
+  static final int MAX_SIZE = 8;
 
   private static final Kernels KERNELS = Kernels.getPreferred();
 
   final double[] entries = new double[MAX_SIZE];
 
   /**
-   * Sets each row's indicator to 1 in the byte of its entry, so that one combination of indicators
-   * sums the coefficients of every entry at once. No value is NaN. Overwrites the padding of both
-   * arrays.
+   * Sets {@link #entries} to the distinct ones of the first {@code count} finite {@code values}.
    *
-   * @return the number of {@link #entries}, or 0 if there are more than {@link #MAX_SIZE}
+   * @return their number, or 0 if there are more than {@link #MAX_SIZE}
    */
-  int encodeIndicators(double[] values, int count, long[] indicators) {
-    int length = Kernels.alignLength(count);
-    Arrays.fill(values, count, length, values[0]);
-    for (int prefixLength : PREFIX_LENGTHS) {
-      if (prefixLength < length && findEntries(values, prefixLength, indicators) == 0) {
-        return 0;
-      }
-    }
-    return findEntries(values, length, indicators);
-  }
-
-  private int findEntries(double[] values, int length, long[] indicators) {
-    Arrays.fill(indicators, 0, length, 0);
+  int findEntries(double[] values, int count) {
     int size = 0;
-    int markedCount = 0;
-    for (int row = 0; markedCount < length; row++) {
-      if (indicators[row] == 0) {
-        if (size == MAX_SIZE) {
+    for (int start = 0; start < count; start += Long.SIZE) {
+      int rowCount = Math.min(Long.SIZE, count - start);
+      long unmatchedRows = -1L >>> (Long.SIZE - rowCount);
+      for (int entry = 0; unmatchedRows != 0; entry++) {
+        if (entry == MAX_SIZE) {
           return 0;
         }
-        markedCount +=
-            KERNELS.markEqualValues(
-                values, values[row], 1L << (size * Byte.SIZE), indicators, length);
-        entries[size++] = values[row];
+        if (entry == size) {
+          entries[size++] = values[start + Long.numberOfTrailingZeros(unmatchedRows)];
+        }
+        unmatchedRows &=
+            ~KERNELS.matchValue(values, entries[entry], start, Kernels.alignLength(rowCount));
       }
     }
     return size;

@@ -22,7 +22,7 @@ record ColumnGrid(int topExponent) {
 
   private static final int EXPONENT_BIAS = Double.MAX_EXPONENT;
   private static final int[] ZERO_OFFSET = {0};
-  private static final long[] UNIT_FACTOR = {1};
+  private static final double[] UNIT_FACTOR = {1};
 
   /** Returns the grid that holds the most of the finite {@code values}. */
   static ColumnGrid selectGrid(double[] values, int count) {
@@ -74,12 +74,14 @@ record ColumnGrid(int topExponent) {
     combineLimbs(values, ZERO_OFFSET, UNIT_FACTOR, count, highs, lows);
   }
 
-  /**
-   * Sets each of {@code count} sums i to the sum of {@code factors[j]} times that limb of {@code
-   * values[offsets[j] + i]}.
-   */
+  /** Computes the limbs of {@code count} sums i of {@code factors[j] * values[offsets[j] + i]}. */
   void combineLimbs(
-      double[] values, int[] offsets, long[] factors, int count, long[] highSums, long[] lowSums) {
+      double[] values,
+      int[] offsets,
+      double[] factors,
+      int count,
+      long[] highSums,
+      long[] lowSums) {
     double highShifter = Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(getHighExponent());
     double lowShifter = Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(getLowExponent());
     Kernels.getPreferred()

@@ -15,10 +15,10 @@ import java.util.List;
 final class ParityEncoder {
   private final ErasureCode code;
   private final PackedWriter[] writers;
-  private final long[][] coefficients;
+  private final double[][] coefficients;
 
   /** Like {@link #coefficients}, but 0 for a data piece without a row in the last stripe. */
-  private final long[][] lastStripeCoefficients;
+  private final double[][] lastStripeCoefficients;
 
   private final int[] lastStripeRows;
   private final ColumnDictionary dictionary = new ColumnDictionary();
@@ -27,7 +27,6 @@ final class ParityEncoder {
   private int stripeCount;
   private int lastStripe;
   private double[] values = {};
-  private long[] indicators = {};
 
   private long[] highSums = {};
   private long[] lowSums = {};
@@ -37,25 +36,25 @@ final class ParityEncoder {
 
     writers = new PackedWriter[code.getParityPieceCount()];
     Arrays.setAll(writers, _ -> new PackedWriter(0));
-    coefficients = new long[writers.length][];
+    coefficients = new double[writers.length][];
     Arrays.setAll(coefficients, parity -> ParityMatrix.copyRow(parity, code.getDataPieceCount()));
-    lastStripeCoefficients = new long[writers.length][code.getDataPieceCount()];
+    lastStripeCoefficients = new double[writers.length][code.getDataPieceCount()];
     lastStripeRows = new int[code.getDataPieceCount()];
   }
 
   List<ByteBuffer> encodePieces(ColumnReader columns) {
     resetScratch(columns.getRowCount());
-    Arrays.fill(indicators, 0, rowCount, 1);
+    // Also clears the padding, which the last stripe multiplies by 0.
+    Arrays.fill(values, 0);
     for (int parity = 0; parity < writers.length; parity++) {
       writers[parity].clearBytes();
       writers[parity].writeVarint(stripeCount);
-      combineRows(parity, indicators, highSums);
-      writers[parity].writeBlock(highSums, stripeCount);
+      writeCoefficientSums(parity, 0);
     }
     for (int column = 0; column < columns.getColumnCount(); column++) {
       columns.readColumn(values);
       ColumnGrid grid = writeGrid(column);
-      int entryCount = dictionary.encodeIndicators(values, rowCount, indicators);
+      int entryCount = dictionary.findEntries(values, rowCount);
       if (entryCount > 0 && entryCount < stripeCount) {
         writeDictionaryColumn(grid, entryCount);
       } else {
@@ -79,7 +78,6 @@ final class ParityEncoder {
     }
     if (values.length < rowCount + ColumnReader.PADDING) {
       values = new double[rowCount + ColumnReader.PADDING];
-      indicators = new long[values.length];
 
       highSums = new long[stripeCount + ColumnReader.PADDING];
       lowSums = new long[stripeCount + ColumnReader.PADDING];
@@ -131,14 +129,13 @@ final class ParityEncoder {
       grid.combineLimbs(values, firstRows, coefficients[parity], lastStripe, highSums, lowSums);
       highSums[lastStripe] = lastHighSum;
       lowSums[lastStripe] = lastLowSum;
-      DigitPlanes.propagateCarries(highSums, lowSums, stripeCount, ColumnGrid.LIMB_BITS);
+
       writers[parity].writeByte(0);
       DigitPlanes.writePlane(highSums, stripeCount, writers[parity]);
       DigitPlanes.writePlane(lowSums, stripeCount, writers[parity]);
     }
   }
 
-  /** Expects the rows' indicators in {@link #indicators}. */
   private void writeDictionaryColumn(ColumnGrid grid, int entryCount) {
     for (int parity = 0; parity < writers.length; parity++) {
       PackedWriter writer = writers[parity];
@@ -146,25 +143,21 @@ final class ParityEncoder {
       grid.splitValues(dictionary.entries, entryCount, highSums, lowSums);
       DigitPlanes.writePlane(highSums, entryCount, writer);
       DigitPlanes.writePlane(lowSums, entryCount, writer);
-      combineRows(parity, indicators, highSums);
       for (int entry = 0; entry < entryCount - 1; entry++) {
-        for (int stripe = 0; stripe < stripeCount; stripe++) {
-          lowSums[stripe] = (byte) highSums[stripe];
-          highSums[stripe] = (highSums[stripe] - lowSums[stripe]) >> Byte.SIZE;
-        }
-        writer.writeBlock(lowSums, stripeCount);
+        writeCoefficientSums(parity, dictionary.entries[entry]);
       }
     }
   }
 
-  /** Sets each stripe's sum to the parity's combination of the {@code integers} of its rows. */
-  private void combineRows(int parity, long[] integers, long[] sums) {
+  /** Writes each stripe's sum of the coefficients of its rows that have {@code value}. */
+  private void writeCoefficientSums(int parity, double value) {
     Kernels kernels = Kernels.getPreferred();
-    kernels.combineIntegers(
-        integers, lastStripeRows, lastStripeCoefficients[parity], sums, Kernels.ALIGNMENT);
-    long lastSum = sums[0];
-    kernels.combineIntegers(
-        integers, firstRows, coefficients[parity], sums, Kernels.alignLength(lastStripe));
-    sums[lastStripe] = lastSum;
+    kernels.sumMatchingFactors(
+        values, value, lastStripeRows, lastStripeCoefficients[parity], lowSums, Kernels.ALIGNMENT);
+    long lastSum = lowSums[0];
+    kernels.sumMatchingFactors(
+        values, value, firstRows, coefficients[parity], lowSums, Kernels.alignLength(lastStripe));
+    lowSums[lastStripe] = lastSum;
+    writers[parity].writeBlock(lowSums, stripeCount);
   }
 }

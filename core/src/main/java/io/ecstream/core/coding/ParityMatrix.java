@@ -18,8 +18,8 @@ final class ParityMatrix {
 
   private ParityMatrix() {}
 
-  static long[] copyRow(int parityIndex, int dataPieceCount) {
-    return Arrays.stream(COEFFICIENTS[parityIndex], 0, dataPieceCount).asLongStream().toArray();
+  static double[] copyRow(int parityIndex, int dataPieceCount) {
+    return Arrays.stream(COEFFICIENTS[parityIndex], 0, dataPieceCount).asDoubleStream().toArray();
   }
 
   static int getCoefficient(int parityIndex, int dataIndex) {

@@ -41,27 +41,31 @@ public interface Kernels {
   /** Returns the smallest magnitude other than 0 and NaN, or infinity if there is none. */
   double findMinMagnitude(double[] values, int length);
 
-  /**
-   * Sets {@code marks[i]} to {@code mark} where {@code values[i] == value}; returns their count.
-   */
-  int markEqualValues(double[] values, double value, long mark, long[] marks, int length);
+  /** Returns a mask of up to 64 bits, in which bit i means {@code values[start + i] == value}. */
+  long matchValue(double[] values, double value, int start, int length);
 
   /**
-   * Like {@link #combineIntegers}, for each of the two limbs of the values: a value rounded to ulps
-   * of {@code highShifter}, and the remainder rounded to ulps of {@code lowShifter}.
+   * Computes each sum i of {@code factors[j] * values[offsets[j] + i]} exactly: its nearest
+   * multiple of ulp({@code highShifter}), and the remainder in ulps of {@code lowShifter}. That ulp
+   * is 2^45 times smaller, and each value is a multiple of it and below 2^90 of them. The factors
+   * are integers whose magnitudes add up to less than 2^7.
    */
   void combineLimbs(
       double[] values,
       int[] offsets,
-      long[] factors,
+      double[] factors,
       double highShifter,
       double lowShifter,
       long[] highSums,
       long[] lowSums,
       int length);
 
-  /** Sets each {@code sums[i]} to the sum of {@code factors[j] * integers[offsets[j] + i]}. */
-  void combineIntegers(long[] integers, int[] offsets, long[] factors, long[] sums, int length);
+  /**
+   * Sets each {@code sums[i]} to the sum of the integers {@code factors[j]} for which {@code
+   * values[offsets[j] + i] == value}.
+   */
+  void sumMatchingFactors(
+      double[] values, double value, int[] offsets, double[] factors, long[] sums, int length);
 
   /**
    * Splits each row's dot product into an exact multiple of ulp({@code shifter}) and a remainder,

@@ -49,52 +49,48 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
-  public int markEqualValues(double[] values, double value, long mark, long[] marks, int length) {
-    int count = 0;
+  public long matchValue(double[] values, double value, int start, int length) {
+    long mask = 0;
     for (int index = 0; index < length; index++) {
-      boolean isEqual = values[index] == value;
-      marks[index] = isEqual ? mark : marks[index];
-      count += isEqual ? 1 : 0;
+      mask |= (values[start + index] == value ? 1L : 0L) << index;
     }
-    return count;
+    return mask;
   }
 
   @Override
   public void combineLimbs(
       double[] values,
       int[] offsets,
-      long[] factors,
+      double[] factors,
       double highShifter,
       double lowShifter,
       long[] highSums,
       long[] lowSums,
       int length) {
-    long highShifterBits = Double.doubleToRawLongBits(highShifter);
-    long lowShifterBits = Double.doubleToRawLongBits(lowShifter);
     for (int index = 0; index < length; index++) {
-      long highSum = 0;
-      long lowSum = 0;
+      double highSum = 0;
+      double lowSum = 0;
       for (int term = 0; term < factors.length; term++) {
         double value = values[offsets[term] + index];
-        double high = value + highShifter;
-        double low = (value - (high - highShifter)) + lowShifter;
-        highSum += factors[term] * (Double.doubleToRawLongBits(high) - highShifterBits);
-        lowSum += factors[term] * (Double.doubleToRawLongBits(low) - lowShifterBits);
+        double high = (value + highShifter) - highShifter;
+        highSum += high * factors[term];
+        lowSum += (value - high) * factors[term];
       }
-      highSums[index] = highSum;
-      lowSums[index] = lowSum;
+      double carry = (lowSum + highShifter) - highShifter;
+      highSums[index] = (long) ((highSum + carry) / Math.ulp(highShifter));
+      lowSums[index] = (long) ((lowSum - carry) / Math.ulp(lowShifter));
     }
   }
 
   @Override
-  public void combineIntegers(
-      long[] integers, int[] offsets, long[] factors, long[] sums, int length) {
+  public void sumMatchingFactors(
+      double[] values, double value, int[] offsets, double[] factors, long[] sums, int length) {
     for (int index = 0; index < length; index++) {
-      long sum = 0;
+      double sum = 0;
       for (int term = 0; term < factors.length; term++) {
-        sum += factors[term] * integers[offsets[term] + index];
+        sum += values[offsets[term] + index] == value ? factors[term] : 0;
       }
-      sums[index] = sum;
+      sums[index] = (long) sum;
     }
   }
 

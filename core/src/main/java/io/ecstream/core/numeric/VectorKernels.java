@@ -13,7 +13,6 @@ import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -73,55 +72,62 @@ final class VectorKernels implements Kernels {
   }
 
   @Override
-  public int markEqualValues(double[] values, double value, long mark, long[] marks, int length) {
-    int count = 0;
+  public long matchValue(double[] values, double value, int start, int length) {
+    long mask = 0;
     for (int index = 0; index < length; index += LANE_COUNT) {
-      VectorMask<Long> isEqual =
-          DoubleVector.fromArray(DOUBLES, values, index).eq(value).cast(LONGS);
-      LongVector.fromArray(LONGS, marks, index).blend(mark, isEqual).intoArray(marks, index);
-      count += isEqual.trueCount();
+      mask |= DoubleVector.fromArray(DOUBLES, values, start + index).eq(value).toLong() << index;
     }
-    return count;
+    return mask;
   }
 
+  /** Multiplies float64 values, because AVX2 has no multiplication of longs. */
   @Override
   public void combineLimbs(
       double[] values,
       int[] offsets,
-      long[] factors,
+      double[] factors,
       double highShifter,
       double lowShifter,
       long[] highSums,
       long[] lowSums,
       int length) {
-    long highShifterBits = Double.doubleToRawLongBits(highShifter);
-    long lowShifterBits = Double.doubleToRawLongBits(lowShifter);
+    double evenShifter = 2 * highShifter;
+    long highBias =
+        2 * Double.doubleToRawLongBits(evenShifter) + Double.doubleToRawLongBits(highShifter);
+    long lowBias = Double.doubleToRawLongBits(lowShifter);
     for (int index = 0; index < length; index += LANE_COUNT) {
-      LongVector highSum = LongVector.zero(LONGS);
-      LongVector lowSum = LongVector.zero(LONGS);
+      DoubleVector highSum = DoubleVector.zero(DOUBLES);
+      DoubleVector lowSum = DoubleVector.zero(DOUBLES);
       for (int term = 0; term < factors.length; term++) {
+        DoubleVector factor = DoubleVector.broadcast(DOUBLES, factors[term]);
         DoubleVector value = DoubleVector.fromArray(DOUBLES, values, offsets[term] + index);
-        DoubleVector high = value.add(highShifter);
-        DoubleVector low = value.sub(high.sub(highShifter)).add(lowShifter);
-        highSum = highSum.add(high.reinterpretAsLongs().sub(highShifterBits).mul(factors[term]));
-        lowSum = lowSum.add(low.reinterpretAsLongs().sub(lowShifterBits).mul(factors[term]));
+        DoubleVector high = value.add(highShifter).sub(highShifter);
+        highSum = high.fma(factor, highSum);
+        lowSum = value.sub(high).fma(factor, lowSum);
       }
-      highSum.intoArray(highSums, index);
-      lowSum.intoArray(lowSums, index);
+      DoubleVector carry = lowSum.add(highShifter).sub(highShifter);
+      highSum = highSum.add(carry);
+      // The high sum can be twice as large as highShifter allows, so its even part is read apart.
+      DoubleVector even = highSum.add(evenShifter);
+      DoubleVector odd = highSum.sub(even.sub(evenShifter)).add(highShifter);
+      LongVector evenBits = even.reinterpretAsLongs();
+      evenBits.add(evenBits).add(odd.reinterpretAsLongs()).sub(highBias).intoArray(highSums, index);
+      lowSum.sub(carry).add(lowShifter).reinterpretAsLongs().sub(lowBias).intoArray(lowSums, index);
     }
   }
 
   @Override
-  public void combineIntegers(
-      long[] integers, int[] offsets, long[] factors, long[] sums, int length) {
+  public void sumMatchingFactors(
+      double[] values, double value, int[] offsets, double[] factors, long[] sums, int length) {
     for (int index = 0; index < length; index += LANE_COUNT) {
-      LongVector sum = LongVector.zero(LONGS);
+      DoubleVector sum = DoubleVector.broadcast(DOUBLES, INTEGER_SHIFTER);
       for (int term = 0; term < factors.length; term++) {
-        sum =
-            sum.add(
-                LongVector.fromArray(LONGS, integers, offsets[term] + index).mul(factors[term]));
+        DoubleVector row = DoubleVector.fromArray(DOUBLES, values, offsets[term] + index);
+        sum = sum.add(DoubleVector.zero(DOUBLES).blend(factors[term], row.eq(value)));
       }
-      sum.intoArray(sums, index);
+      sum.reinterpretAsLongs()
+          .sub(Double.doubleToRawLongBits(INTEGER_SHIFTER))
+          .intoArray(sums, index);
     }
   }
 

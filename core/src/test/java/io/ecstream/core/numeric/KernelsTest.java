@@ -66,6 +66,33 @@ class KernelsTest {
   }
 
   @Test
+  void combinesLimbsExactlyUpToTheLargestSum() {
+    SplittableRandom random = new SplittableRandom(1);
+    double[] values = new double[1000 + Kernels.ALIGNMENT];
+    Arrays.setAll(values, _ -> Math.rint(Math.scalb(random.nextDouble(-1, 1), random.nextInt(91))));
+    Arrays.fill(values, 0, 2, Math.nextDown(0x1p90));
+    Arrays.fill(values, 2, 4, -Math.nextDown(0x1p90));
+    for (Kernels kernels : List.of(SCALAR, VECTOR)) {
+      long[] highs = new long[1000];
+      long[] lows = new long[1000];
+      kernels.combineLimbs(
+          values, new int[] {0, 1}, new double[] {100, 27}, 0x1.8p97, 0x1.8p52, highs, lows, 1000);
+      for (int index = 0; index < highs.length; index++) {
+        BigDecimal expected =
+            new BigDecimal(values[index])
+                .multiply(BigDecimal.valueOf(100))
+                .add(new BigDecimal(values[index + 1]).multiply(BigDecimal.valueOf(27)));
+        assertThat(
+                BigDecimal.valueOf(highs[index])
+                    .multiply(BigDecimal.valueOf(1L << 45))
+                    .add(BigDecimal.valueOf(lows[index])))
+            .isEqualByComparingTo(expected);
+        assertThat(lows[index]).isBetween(-1L << 44, 1L << 44);
+      }
+    }
+  }
+
+  @Test
   void sigmoidIsWithinFourUlps() {
     SplittableRandom random = new SplittableRandom(1);
     double[] margins = new double[8000];
@@ -95,24 +122,14 @@ class KernelsTest {
     values[1] = Double.NaN;
     kernels.standardizeColumn(values, 0.1, -3, LENGTH);
     assertThat(values).startsWith((rows[0] - 0.1) / -3, 0);
-    long[] highs = new long[LENGTH];
-    long[] lows = new long[LENGTH];
+    values[STRIDE + 1] = -0.0;
     long[] sums = new long[ROW_LENGTH];
-    kernels.combineLimbs(
-        values,
-        new int[] {0, 5},
-        new long[] {4, -1},
-        0x1.8p10,
-        0x1.8p-35,
-        highs,
-        lows,
-        LENGTH - Kernels.ALIGNMENT);
-    kernels.combineIntegers(highs, new int[] {0, STRIDE}, new long[] {2, -3}, sums, ROW_LENGTH);
-    values[9] = -0.0;
-    int zeroCount = kernels.markEqualValues(values, 0, 7, lows, LENGTH);
-    assertThat(zeroCount).isEqualTo(Arrays.stream(values).filter(value -> value == 0).count());
-    assertThat(lows[9]).isEqualTo(7);
-    return new Object[] {values, highs, lows, sums};
+    kernels.sumMatchingFactors(
+        values, 0, new int[] {0, STRIDE}, new double[] {2, -3}, sums, ROW_LENGTH);
+    assertThat(sums[1]).isEqualTo(-1);
+    long zeroMask = kernels.matchValue(values, 0, 1, Long.SIZE);
+    assertThat(zeroMask & (zeroMask >>> STRIDE) & 1).isOne();
+    return new Object[] {values, sums, zeroMask};
   }
 
   private static void assertSameBits(Function<Kernels, Object> operation) {
