@@ -118,7 +118,8 @@ public final class OverloadRun {
       previousCount = resultCount.get();
     }
     checkerThread.close();
-    long missingCount = sumSenders(sender -> sender.producer.getNextSequence()) - resultCount.get();
+    long missingCount =
+        sumSenders(sender -> sender.producer.getCommittedSequence()) - resultCount.get();
     System.out.printf(
         "%d checked, %d wrong, %d missing %s%n",
         checker.getCheckedCount(),
