@@ -26,7 +26,10 @@ final class ProducerShares {
   /** A producer without a commit for this long needs no protection from a flood. */
   private static final long IDLE_TIMEOUT_NANOS = 5_000_000_000L;
 
-  private static final int MIN_FLOOD_RATIO = 4;
+  /** The ratios of two peak rates above which a flood starts, and below which it ends. */
+  private static final int FLOOD_START_RATIO = 4;
+
+  private static final int FLOOD_END_RATIO = 2;
 
   /** An idle producer with a smaller fraction of the backlog is forgotten. */
   private static final double MIN_TRACKED_FRACTION = 1e-3;
@@ -37,7 +40,7 @@ final class ProducerShares {
     QUIET,
     BUSY,
 
-    /** Not quiet, and with over {@link #MIN_FLOOD_RATIO} times the peak rate of another. */
+    /** Not quiet, and with several times the peak rate of another. */
     FLOODING
   }
 
@@ -48,6 +51,7 @@ final class ProducerShares {
     long releasedEventCount;
     long uncommittedBytes;
     long lastCommitNanos;
+    boolean isFlooding;
   }
 
   private final Map<String, Share> sharesByProducer = new LinkedHashMap<>();
@@ -118,9 +122,10 @@ final class ProducerShares {
     if (eventCount < recentCounts.getAverage() / 2) {
       return RateClass.QUIET;
     }
-    return Math.max(eventCount, share.peakEventCount) > MIN_FLOOD_RATIO * minPeakEventCount
-        ? RateClass.FLOODING
-        : RateClass.BUSY;
+    share.isFlooding =
+        Math.max(eventCount, share.peakEventCount)
+            > (share.isFlooding ? FLOOD_END_RATIO : FLOOD_START_RATIO) * minPeakEventCount;
+    return share.isFlooding ? RateClass.FLOODING : RateClass.BUSY;
   }
 
   /** The backlog holds the events from {@code startOffset} to {@code endOffset}. */

@@ -25,6 +25,18 @@ class ProducerSharesTest {
   }
 
   @Test
+  void floodEndsAtALowerRatioThanItStarts() {
+    commitEvents(2000, Map.of("flood", 100, "quiet", 10));
+    assertThat(shares.classifyRate("flood")).isEqualTo(RateClass.FLOODING);
+
+    commitEvents(2000, Map.of("flood", 100, "quiet", 40));
+    assertThat(shares.classifyRate("flood")).isEqualTo(RateClass.FLOODING);
+
+    commitEvents(2000, Map.of("flood", 100, "quiet", 60));
+    assertThat(shares.classifyRate("flood")).isEqualTo(RateClass.BUSY);
+  }
+
+  @Test
   void failoverOfOneProducerDoesNotMakeAnEqualOneFlooding() {
     commitEvents(2000, Map.of("first", 100, "second", 100));
 
