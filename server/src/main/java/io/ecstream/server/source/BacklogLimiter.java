@@ -12,6 +12,7 @@ import java.util.Optional;
 record BacklogLimiter(
     ProducerShares shares, long maxBacklogBytes, long maxUncommittedBytes, int sourceCount) {
   private static final int RESERVE_DIVISOR = 4;
+  private static final int QUIET_RESERVE_DIVISOR = 8;
 
   /**
    * Returns the reason to refuse a request that would add {@code requestBytes}, if any.
@@ -33,7 +34,12 @@ record BacklogLimiter(
           "the backlog of %d bytes is near backlog.max_bytes (%d); subscribers must consume results first"
               .formatted(backlogBytes, maxBacklogBytes));
     }
-    if (exceedsBound(uncommittedBytes, requestBytes, ownUncommittedBytes, maxUncommittedBytes)) {
+    // A busy producer that has just moved to this source occupies nothing here.
+    long reservedBytes =
+        shares.classifyRate(producerId) == ProducerShares.RateClass.QUIET
+            ? ownUncommittedBytes
+            : Math.max(ownUncommittedBytes, maxUncommittedBytes / QUIET_RESERVE_DIVISOR);
+    if (exceedsBound(uncommittedBytes, requestBytes, reservedBytes, maxUncommittedBytes)) {
       return Optional.of(
           "the source is overloaded: " + uncommittedBytes + " bytes await their commit");
     }

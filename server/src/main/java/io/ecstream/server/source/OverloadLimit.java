@@ -20,8 +20,11 @@ final class OverloadLimit {
   /** Producers get the remainder of the scoring rate while the limit falls. */
   private static final double DECREASE_PER_SCORED_EVENT = 1.0 / 8;
 
-  /** Exceeds the lag at which the limit applies, so that a lasting overload never suspends it. */
+  /** The lag under a lasting overload. */
   private static final double TARGET_LAG_NANOS = 1.25 * MAX_SCORING_LAG_NANOS;
+
+  /** Ends the limit. It is far below the target, since all waiting requests then pass at once. */
+  private static final double END_LAG_NANOS = 0.25 * MAX_SCORING_LAG_NANOS;
 
   private record Commit(long endOffset, long timeNanos) {}
 
@@ -63,8 +66,12 @@ final class OverloadLimit {
             isActive
                 ? eventLimit - DECREASE_PER_SCORED_EVENT * (double) progress.scoredCount()
                 : INITIAL_LIMIT_FACTOR * progress.unscoredCount());
+    boolean exceedsEndLag =
+        (double) (endOffset - progress.scoredOffset())
+            > progress.scoredEventsPerNano() * END_LAG_NANOS;
     isActive =
-        progress.scoredOffset() < overdueOffset && progress.stallNanos() < MAX_SCORING_LAG_NANOS;
+        (progress.scoredOffset() < overdueOffset || (isActive && exceedsEndLag))
+            && progress.stallNanos() < MAX_SCORING_LAG_NANOS;
   }
 
   boolean isReached(double unscoredCount) {

@@ -3,7 +3,9 @@ package io.ecstream.server.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.server.wire.ProducerRange;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each event has one byte, so offsets and bytes are the same. */
@@ -57,6 +59,30 @@ class BacklogLimiterTest {
 
     assertThat(findRefusalReason("flood", 10_000))
         .hasValueSatisfying(reason -> assertThat(reason).contains("overloaded"));
+    assertThat(findRefusalReason("quiet", 10_000)).isEmpty();
+  }
+
+  @Test
+  void reservesUncommittedBytesWhenManyBusyProducersMoveToThisSource() {
+    List<ProducerRange> ranges =
+        IntStream.range(0, 50)
+            .mapToObj(
+                index ->
+                    ProducerRange.newBuilder()
+                        .setProducerId("busy-" + index)
+                        .setEventCount(500)
+                        .build())
+            .toList();
+    ranges.forEach(range -> shares.recordCommit(range, 0));
+    shares.poll(0, 0, 0);
+    ProduceCall call = new ProduceCall(new FloodThrottleTest.DiscardingStream());
+
+    for (ProducerRange range : ranges) {
+      while (findRefusalReason(range.getProducerId(), 1000).isEmpty()) {
+        shares.addRequest(new PendingRequest(call, range, 1000, 0));
+      }
+    }
+
     assertThat(findRefusalReason("quiet", 10_000)).isEmpty();
   }
 

@@ -36,6 +36,16 @@ class FloodWindowTest {
     assertThat((endOffset - scoredOffset) / CAPACITY_PER_MILLI).isBetween(1000L, 1500L);
   }
 
+  @Test
+  void keepsItsLimitWhenTheLagFallsBrieflyUnderOverload() {
+    runLoad(60_000, 2 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+    runLoad(1000, CAPACITY_PER_MILLI, CAPACITY_PER_MILLI * 3 / 2);
+
+    runLoad(3000, 10 * CAPACITY_PER_MILLI, CAPACITY_PER_MILLI * 3 / 2);
+
+    assertThat((endOffset - scoredOffset) / (CAPACITY_PER_MILLI * 3 / 2)).isBetween(1000L, 1500L);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {200, 900, 1500, 60_000})
   void acceptsANormalLoadDuringAndAfterAPauseOfScoring(int pauseMillis) {
