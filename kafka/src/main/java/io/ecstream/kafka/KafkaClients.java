@@ -36,7 +36,7 @@ public final class KafkaClients {
   /** Kafka's default of both transaction.timeout.ms and max.block.ms. */
   private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
 
-  private static final int FETCH_BYTES = 8 << 20;
+  private static final int FETCH_BYTES = 2 << 20;
 
   /** Lets the kernel size a socket's buffer, which Kafka otherwise fixes at 64 or 128 KiB. */
   private static final int AUTOMATIC_SOCKET_BUFFER = -1;

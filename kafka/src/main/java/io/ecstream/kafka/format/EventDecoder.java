@@ -1,5 +1,12 @@
 package io.ecstream.kafka.format;
 
+import static io.ecstream.kafka.format.EventFields.EVENT_ID;
+import static io.ecstream.kafka.format.EventFields.FIRST_FEATURE;
+import static io.ecstream.kafka.format.EventFields.LABEL;
+import static io.ecstream.kafka.format.EventFields.SAMPLE_WEIGHT;
+import static io.ecstream.kafka.format.EventFields.SERVED_PREDICTION;
+import static io.ecstream.kafka.format.EventFields.STREAM;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
@@ -10,28 +17,24 @@ import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a Kafka record to a valid event; docs/kafka.md has the format. Thread-safe. */
 public final class EventDecoder {
-  // The indexes of the fields. The features follow, and then the earlier label fields.
-  private static final int STREAM = 0;
-  private static final int EVENT_ID = 1;
-  private static final int LABEL = 2;
-  private static final int SAMPLE_WEIGHT = 3;
-  private static final int SERVED_PREDICTION = 4;
-  private static final int FIRST_FEATURE = 5;
 
   private final EventValidator validator;
   private final boolean allowsAbsentFeatures;
   private final List<String> fieldNames;
+  private final Map<String, Integer> fieldIndexes = new HashMap<>();
   private final int featureEndIndex;
 
   // A decoder is used for as long as its command runs.
   @SuppressWarnings("ThreadLocalUsage")
-  private final ThreadLocal<FieldMatcher> matchers;
+  private final ThreadLocal<FlatObjectScanner> scanners;
 
   public EventDecoder(JobDescription job, EventFormat format) {
     this.validator = new EventValidator(job);
@@ -54,52 +57,64 @@ public final class EventDecoder {
             .toList();
     // A feature replaces an earlier field of its name, since a job of 0.2.0 can have the feature
     // served_prediction.
-    this.matchers = ThreadLocal.withInitial(() -> new FieldMatcher(fieldNames));
+    for (int index = 0; index < fieldNames.size(); index++) {
+      fieldIndexes.put(fieldNames.get(index).intern(), index);
+    }
+    this.scanners =
+        ThreadLocal.withInitial(() -> new FlatObjectScanner(fieldIndexes, fieldNames.size()));
   }
 
   /** Throws {@link InvalidEventException}, whose reason names the field. */
   public Event decodeEvent(byte @Nullable [] key, byte @Nullable [] value) {
-    Event event = JsonFields.parseObject(value, parser -> parseEvent(parser, key));
+    EventFields fields = value == null ? null : scanners.get().scanObject(value);
+    Event event =
+        createEvent(
+            fields != null ? fields : JsonFields.parseObject(value, this::parseFields), key);
     event.validateValues(validator);
     return event;
   }
 
-  private Event parseEvent(JsonParser parser, byte @Nullable [] key) throws IOException {
-    String stream = null;
-    String textId = null;
-    long eventId = 0;
-    double[] numbers = new double[fieldNames.size()];
-    Arrays.fill(numbers, Double.NaN);
-    BitSet presentFields = new BitSet(fieldNames.size());
-    FieldMatcher matcher = matchers.get();
-    int index = FieldMatcher.NO_FIELD;
-    while ((index = matcher.readField(parser, index)) != FieldMatcher.NO_FIELD) {
-      if (presentFields.get(index)) {
-        throw new InvalidEventException("field '%s' occurs twice".formatted(fieldNames.get(index)));
+  EventFields parseFields(JsonParser parser) throws IOException {
+    EventFields fields = new EventFields(fieldNames.size());
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      JsonToken token = parser.nextToken();
+      Integer index = fieldIndexes.get(name);
+      if (index == null) {
+        parser.skipChildren();
+        continue;
       }
-      presentFields.set(index);
+      if (fields.presentFields.get(index)) {
+        throw new InvalidEventException("field '%s' occurs twice".formatted(name));
+      }
+      fields.presentFields.set(index);
       if (index > EVENT_ID) {
-        numbers[index] = JsonFields.parseNumber(parser);
+        fields.numbers[index] = JsonFields.parseNumber(parser);
       } else if (index == STREAM) {
-        stream = JsonFields.parseText(parser);
-      } else if (parser.hasToken(JsonToken.VALUE_STRING)) {
-        textId = parser.getText();
+        fields.stream = JsonFields.parseText(parser);
+      } else if (token == JsonToken.VALUE_STRING) {
+        fields.textId = parser.getText();
       } else {
-        eventId = JsonFields.parseIntegerId(parser);
+        fields.eventId = JsonFields.parseIntegerId(parser);
       }
     }
     JsonFields.requireEnd(parser);
+    return fields;
+  }
+
+  private Event createEvent(EventFields fields, byte @Nullable [] key) {
+    BitSet presentFields = fields.presentFields;
+    double[] numbers = fields.numbers;
     if (presentFields.length() > featureEndIndex && !presentFields.get(LABEL)) {
       numbers[LABEL] = numbers[presentFields.length() - 1];
     }
     checkRequiredFields(presentFields, !Double.isNaN(numbers[LABEL]));
     return new Event(
-        stream != null ? stream : decodeKey(key),
-        eventId,
+        fields.stream != null ? fields.stream : decodeKey(key),
+        fields.eventId,
         numbers[LABEL],
         Double.isNaN(numbers[SAMPLE_WEIGHT]) ? 1 : numbers[SAMPLE_WEIGHT],
         Arrays.copyOfRange(numbers, FIRST_FEATURE, featureEndIndex),
-        textId,
+        fields.textId,
         numbers[SERVED_PREDICTION]);
   }
 
