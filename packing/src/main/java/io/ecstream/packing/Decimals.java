@@ -27,7 +27,8 @@ public final class Decimals {
       return quotient;
     }
     // Both terms of the remainder are exact.
-    double remainder = Math.fma(-quotient, power, rounded) + (double) (significand - (long) rounded);
+    double remainder =
+        Math.fma(-quotient, power, rounded) + (double) (significand - (long) rounded);
     double correction = remainder / power;
     double value = quotient + correction * (1 - ERROR_BOUND);
     return value == quotient + correction * (1 + ERROR_BOUND) ? value : Double.NaN;

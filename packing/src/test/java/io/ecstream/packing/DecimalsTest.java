@@ -18,7 +18,9 @@ class DecimalsTest {
       double lower = Math.scalb(1 + random.nextDouble(), random.nextInt(50));
       BigDecimal midpoint = new BigDecimal(lower).add(new BigDecimal(Math.ulp(lower) / 2));
       BigDecimal decimal = midpoint.round(new MathContext(random.nextInt(16, 20)));
-      double value = Decimals.convertDecimal(decimal.unscaledValue().longValue(), decimal.precision(), decimal.scale());
+      double value =
+          Decimals.convertDecimal(
+              decimal.unscaledValue().longValue(), decimal.precision(), decimal.scale());
       if (!Double.isNaN(value)) {
         assertThat(value).isEqualTo(Double.parseDouble(decimal.toString()));
         convertedCount++;

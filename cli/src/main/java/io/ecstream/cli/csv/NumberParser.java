@@ -1,7 +1,7 @@
 package io.ecstream.cli.csv;
 
-import io.ecstream.packing.Decimals;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import io.ecstream.packing.Decimals;
 import java.util.Collections;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -35,28 +35,38 @@ record NumberParser(@Nullable DecimalMark mark, boolean allowsGroupedIntegers) {
       return Double.NaN;
     }
     double value = parsePlainDecimal(text, start, start + length);
-return Double.isNaN(value) ? parseOtherForm(text, start, length) : value;
-}
+    return Double.isNaN(value) ? parseOtherForm(text, start, length) : value;
+  }
 
-/** Returns NaN unless the range has only digits, an optional minus and the file's mark. */
-private double parsePlainDecimal(char[] text, int start, int end) {
-boolean isNegative = text[start] == '-';
-int firstIndex = isNegative ? start + 1 : start;
-int markIndex = -1;
-long significand = 0;
-for (int index = firstIndex; index < end; index++) {
-  char character = text[index];
-  if (character >= '0' && character <= '9') { significand = 10 * significand + (character - '0'); }
-  else if (markIndex < 0 && mark != null && character == mark.symbol) { markIndex = index; }
-  else { return Double.NaN; }
-}
-if (firstIndex == end || markIndex == firstIndex || markIndex == end - 1) { return Double.NaN; }
-double magnitude = Decimals.convertDecimal(significand, end - firstIndex - (markIndex < 0 ? 0 : 1), markIndex < 0 ? 0 : end - markIndex - 1);
-return isNegative ? -magnitude : magnitude;
-}
+  /** Returns NaN unless the range has only digits, an optional minus and the file's mark. */
+  private double parsePlainDecimal(char[] text, int start, int end) {
+    boolean isNegative = text[start] == '-';
+    int firstIndex = isNegative ? start + 1 : start;
+    int markIndex = -1;
+    long significand = 0;
+    for (int index = firstIndex; index < end; index++) {
+      char character = text[index];
+      if (character >= '0' && character <= '9') {
+        significand = 10 * significand + (character - '0');
+      } else if (markIndex < 0 && mark != null && character == mark.symbol) {
+        markIndex = index;
+      } else {
+        return Double.NaN;
+      }
+    }
+    if (firstIndex == end || markIndex == firstIndex || markIndex == end - 1) {
+      return Double.NaN;
+    }
+    double magnitude =
+        Decimals.convertDecimal(
+            significand,
+            end - firstIndex - (markIndex < 0 ? 0 : 1),
+            markIndex < 0 ? 0 : end - markIndex - 1);
+    return isNegative ? -magnitude : magnitude;
+  }
 
-private double parseOtherForm(char[] text, int start, int length) throws InvalidNumberException {
-// The test of the last character excludes Java's suffixes, as in "3d".
+  private double parseOtherForm(char[] text, int start, int length) throws InvalidNumberException {
+    // The test of the last character excludes Java's suffixes, as in "3d".
     char last = text[start + length - 1];
     if (last >= '0' && last <= '9' && text[start] <= '9') {
       try {

@@ -21,6 +21,7 @@ import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ReadAheadInputStream;
 import org.jspecify.annotations.Nullable;
 import org.tukaani.xz.XZInputStream;
 
@@ -38,6 +39,7 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
   private static final String MALFORMED_INPUT_MARKER = "\udfff";
 
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final int READ_AHEAD_BYTES = 1 << 20;
   private static final int SIGNATURE_BYTES = 6;
   private static final String PARQUET_SIGNATURE = "PAR1\u0015";
   private static final String XLS_SIGNATURE = "\u00d0\u00cf\u0011\u00e0";
@@ -46,13 +48,18 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
     boolean isStandardInput = CsvInput.isStandardInput(file);
     String name = isStandardInput ? "standard input" : file.toString();
     InputStream bytes = isStandardInput ? System.in : new FileInputStream(file.toFile());
+    boolean isRegularFile = !isStandardInput && Files.isRegularFile(file);
+    RegularFile regularFile =
+        isRegularFile ? new RegularFile(file, ((FileInputStream) bytes).getChannel()) : null;
+    if (isRegularFile) {
+      bytes =
+          ReadAheadInputStream.builder()
+              .setInputStream(bytes)
+              .setBufferSize(READ_AHEAD_BYTES)
+              .get();
+    }
     try {
-      return new TextInput(
-          name,
-          decodeBytes(decompressBytes(name, bytes), encoding),
-          !isStandardInput && Files.isRegularFile(file)
-              ? new RegularFile(file, ((FileInputStream) bytes).getChannel())
-              : null);
+      return new TextInput(name, decodeBytes(decompressBytes(name, bytes), encoding), regularFile);
     } catch (IOException e) {
       bytes.close();
       throw new IOException("%s is truncated or damaged (%s)".formatted(name, e), e);

@@ -47,7 +47,7 @@ final class FlatObjectScanner {
         prefix = readPrefix(cursor, value, start, valueIndex);
       }
       cursor.skipWhitespace();
-if (prefix == null || !readValue(cursor, value, prefix.fieldIndex(), fields)) {
+      if (prefix == null || !readValue(cursor, value, prefix.fieldIndex(), fields)) {
         return null;
       }
     }

@@ -1,16 +1,14 @@
 package io.ecstream.kafka.format;
 
-import io.ecstream.packing.Decimals;
-import com.fasterxml.jackson.core.io.NumberInput;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.NumberInput;
+import io.ecstream.packing.Decimals;
 import java.util.Arrays;
-import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads tokens of JSON text in place. After a failed read, {@code offset} is unspecified. */
 final class JsonCursor {
-  
 
   /** Within Jackson's limits for numbers and names. */
   private static final int MAX_TOKEN_BYTES = 1000;
@@ -82,12 +80,16 @@ final class JsonCursor {
         || offset - start > MAX_TOKEN_BYTES) {
       return Double.NaN;
     }
-    double magnitude = hasExponent ? Double.NaN : Decimals.convertDecimal(significand, integerDigitCount + fractionDigitCount, fractionDigitCount);
-if (Double.isNaN(magnitude)) {
-return NumberInput.parseDouble(new String(text, start, offset - start, UTF_8), true);
-}
-// Jackson reads the integer -0 as 0.
-return isNegative && (hasFraction || magnitude != 0) ? -magnitude : magnitude;
+    double magnitude =
+        hasExponent
+            ? Double.NaN
+            : Decimals.convertDecimal(
+                significand, integerDigitCount + fractionDigitCount, fractionDigitCount);
+    if (Double.isNaN(magnitude)) {
+      return NumberInput.parseDouble(new String(text, start, offset - start, UTF_8), true);
+    }
+    // Jackson reads the integer -0 as 0.
+    return isNegative && (hasFraction || magnitude != 0) ? -magnitude : magnitude;
   }
 
   /** Returns the next byte as an unsigned value, or -1 at the end. */
@@ -98,12 +100,14 @@ return isNegative && (hasFraction || magnitude != 0) ? -magnitude : magnitude;
   /** Appends digits to {@code significand}, and returns their count. */
   private int readDigits() {
     int start = offset;
-int end = start;
-long digits = significand;
-for (; end < text.length && text[end] >= '0' && text[end] <= '9'; end++) { digits = 10 * digits + (text[end] - '0'); }
-significand = digits;
-offset = end;
-return end - start;
+    int end = start;
+    long digits = significand;
+    for (; end < text.length && text[end] >= '0' && text[end] <= '9'; end++) {
+      digits = 10 * digits + (text[end] - '0');
+    }
+    significand = digits;
+    offset = end;
+    return end - start;
   }
 
   void skipWhitespace() {
