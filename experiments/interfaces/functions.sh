@@ -57,6 +57,11 @@ start_cluster() {
     --processors 20 &>"$work_directory/cluster.log" || cat "$work_directory/cluster.log"
 }
 
+# Prints the rate of every 2 s in the log $1, in thousands.
+list_rates() {
+  sed -nE 's/.*\(([0-9,]+),[0-9]{3}\/s\)$/\1/p' "$1" | tr -d , | xargs
+}
+
 # Arguments: title, event count, then those of ecstream. Prints the rate of every 2 s in thousands,
 # the wall time with the JVM's start, and the CPU time.
 time_command() {
@@ -95,9 +100,14 @@ measure_consume() {
   rm "$work_directory/results.csv"
 }
 
-# Needs a cluster without results.
 measure_python() {
   install_python_client
   PYTHONPATH=$checkout/target/python "$python" clients/python/examples/measure_throughput.py \
     "$work_directory/cluster/cluster.yaml" $((event_counts[gaussian] / 2)) "$1" | xargs
+}
+
+# Times one of Kafka's own consumers and producers, without the start of their JVM.
+measure_plain() {
+  run_load consume "$1" $((event_counts[$1] / 4))
+  run_load results output $((event_counts[freight] / 2))
 }

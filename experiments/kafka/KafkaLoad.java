@@ -69,7 +69,7 @@ final class KafkaLoad {
   }
 
   private static void produceEvents(String topic, int count, SyntheticData data, int labelPercent) {
-    var job = SyntheticData.FREIGHT.createJob(FEATURE_COUNT);
+    var job = data.createJob(FEATURE_COUNT);
     var rows = data.createRows(job, 1, ROW_COUNT);
     var view = new EventView(rows);
     var features = Columns.viewColumn(rows.getFeatures());

@@ -1,4 +1,4 @@
-# The steps of measure.sh. The caller sets work_directory and runs in the repository's root.
+# Kafka steps of the measurements. The caller sets work_directory and runs in the repository's root.
 source bin/find-java.sh
 select_java_home javac
 port=${BROKER_PORT:-9792}
@@ -34,30 +34,6 @@ END
     &>"$work_directory/broker.log"
   "${java[@]}" kafka.Kafka "$work_directory/broker.properties" &>>"$work_directory/broker.log" &
   broker_pid=$!
-}
-
-# Prints the rate of every 2 s in the log $1, in thousands.
-list_rates() {
-  sed -nE 's/.*\(([0-9,]+),[0-9]{3}\/s\)$/\1/p' "$1" | tr -d , | xargs
-}
-
-# Arguments: title, then those of 'ecstream kafka'.
-time_connector() {
-  local log=$work_directory/connector.log
-  { time $ecstream kafka "${@:2}" "$config" --bootstrap-server "$BROKER"; } &>"$log"
-  echo "$1: $(list_rates "$log") $(tail -1 "$log")"
-}
-
-# Arguments: title, topic, options.
-time_import() {
-  time_connector "$1" import --topic "$2" --producer-id "import-$RANDOM$RANDOM" --until-end "${@:3}"
-}
-
-# Arguments: title, topic, result count, options.
-time_export() {
-  local subscription=export-$RANDOM$RANDOM
-  $ecstream subscription create "$config" "$subscription" &>/dev/null
-  time_connector "$1" export --topic "$2" --subscription "$subscription" --count "$3" "${@:4}"
 }
 
 # Arguments: title, the counters at which to stop the join, its application id, options.

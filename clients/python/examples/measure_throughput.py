@@ -12,7 +12,9 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from ecstream import ClientConfig, Events, Producer, Subscriber
+from ecstream import AdminClient, ClientConfig, Events, Producer, Subscriber
+
+NAME = "throughput"
 
 
 @contextmanager
@@ -44,7 +46,7 @@ def generate_features(data: str, event_count: int, feature_count: int) -> NDArra
 
 
 def measure_throughput(config: ClientConfig, event_count: int, data: str) -> None:
-    with Producer(config, "throughput") as producer, Subscriber(config) as subscriber:
+    with Producer(config, NAME) as producer, Subscriber(config, NAME) as subscriber:
         generator = np.random.default_rng()
         features = generate_features(data, event_count, len(producer.feature_names))
         streams = [f"stream-{index}" for index in generator.zipf(1.2, event_count) % 10_000]
@@ -71,6 +73,10 @@ if __name__ == "__main__":
     parser.add_argument("event_count", nargs="?", type=int, default=2_000_000)
     parser.add_argument("data", nargs="?", choices=["freight", "gaussian"], default="freight")
     arguments = parser.parse_args()
-    measure_throughput(
-        ClientConfig.read_file(arguments.cluster_yaml), arguments.event_count, arguments.data
-    )
+    client_config = ClientConfig.read_file(arguments.cluster_yaml)
+    with AdminClient(client_config) as admin:
+        admin.create_subscription(NAME, start_at_end=True)
+        try:
+            measure_throughput(client_config, arguments.event_count, arguments.data)
+        finally:
+            admin.delete_subscription(NAME)
