@@ -16,6 +16,9 @@ final class FloodWindow {
   private static final double RATE_TIME_CONSTANT_NANOS = 200e6;
   private static final int MIN_BATCH_COUNT = 4;
 
+  /** A probe or a short stall lowers the scoring rate, but not what the cluster can score. */
+  private static final double PEAK_TIME_CONSTANT_NANOS = 2e9;
+
   /** The one request that is being timed. Its results end at or before {@code endOffset}. */
   private record Sample(PendingRequest request, long releaseNanos, OptionalLong endOffset) {}
 
@@ -24,13 +27,13 @@ final class FloodWindow {
   private final LatencyTarget target;
   private final OverloadLimit overloadLimit = new OverloadLimit();
   private double scoredEventsPerNano;
+  private double peakEventsPerNano;
   private double localEventsPerNano;
   private long scoredOffset;
   private long localUncommittedCount;
   private long localAnsweredCount;
   private long lastPollNanos;
   private long lastProgressNanos;
-  private boolean isProbingFlood;
   private @Nullable Sample sample;
 
   FloodWindow(int batchEventLimit, int sourceCount, long nowNanos) {
@@ -65,16 +68,17 @@ final class FloodWindow {
     // The first offset after a start covers the cluster's whole history.
     long scoredCount = scoredOffset == 0 ? 0 : newScoredOffset - scoredOffset;
     scoredOffset = newScoredOffset;
-    // A probe of a flood lowers the rates, but not what the cluster can score.
-    isProbingFlood &= target.isProbing();
-    if (!isProbingFlood) {
-      double decayFactor =
-          StrictMath.exp((double) (lastPollNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
-      scoredEventsPerNano =
-          scoredEventsPerNano * decayFactor + (double) scoredCount / RATE_TIME_CONSTANT_NANOS;
-      localEventsPerNano =
-          localEventsPerNano * decayFactor + (double) localAnsweredCount / RATE_TIME_CONSTANT_NANOS;
-    }
+    double decayFactor =
+        StrictMath.exp((double) (lastPollNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
+    scoredEventsPerNano =
+        scoredEventsPerNano * decayFactor + (double) scoredCount / RATE_TIME_CONSTANT_NANOS;
+    localEventsPerNano =
+        localEventsPerNano * decayFactor + (double) localAnsweredCount / RATE_TIME_CONSTANT_NANOS;
+    peakEventsPerNano =
+        Math.max(
+            scoredEventsPerNano,
+            peakEventsPerNano
+                * StrictMath.exp((double) (lastPollNanos - nowNanos) / PEAK_TIME_CONSTANT_NANOS));
     localAnsweredCount = 0;
     lastPollNanos = nowNanos;
     if (scoredCount > 0 || scoredOffset == endOffset) {
@@ -97,14 +101,13 @@ final class FloodWindow {
 
   /** Returns whether a producer of {@code rateClass} may send another request. */
   boolean hasCapacity(RateClass rateClass, long endOffset, long nowNanos) {
-    isProbingFlood |= rateClass == RateClass.FLOODING && target.isProbing();
     double unscoredCount = estimateUnscoredCount(endOffset);
     return unscoredCount < minEventCount
         || switch (rateClass) {
           case QUIET -> true;
           case BUSY -> !overloadLimit.isReached(unscoredCount);
           case FLOODING ->
-              unscoredCount < scoredEventsPerNano * (double) target.getTargetNanos()
+              unscoredCount < peakEventsPerNano * (double) target.getTargetNanos()
                   || nowNanos - lastProgressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
         };
   }

@@ -11,7 +11,7 @@ import java.util.LongSummaryStatistics;
  * that the other sources fill, and each would raise the target of the others.
  */
 final class LatencyTarget {
-  static final long MIN_TARGET_NANOS = 70_000_000;
+  static final long MIN_TARGET_NANOS = 60_000_000;
   static final long PERIOD_NANOS = 3_000_000_000L;
   private static final long MAX_TARGET_NANOS = 1_000_000_000;
   private static final int PROBE_DIVISOR = 8;
@@ -44,10 +44,6 @@ final class LatencyTarget {
     if (releaseNanos - periodStartNanos > computeFullTargetNanos()) {
       isProbing = false;
     }
-  }
-
-  boolean isProbing() {
-    return isProbing;
   }
 
   long getTargetNanos() {

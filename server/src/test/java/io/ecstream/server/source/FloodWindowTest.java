@@ -27,6 +27,16 @@ class FloodWindowTest {
     assertThat(window.hasCapacity(FLOODING, endOffset, SCORING_OUTAGE_TIMEOUT_NANOS + 1)).isTrue();
   }
 
+  @Test
+  void floodKeepsMostOfItsWindowAfterAShortStall() {
+    runLoad(2000, CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+
+    runLoad(300, 0, 0);
+
+    assertThat(window.hasCapacity(FLOODING, endOffset + 45 * CAPACITY_PER_MILLI, nowNanos))
+        .isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 4, 10})
   void keepsAboutOneSecondOfEventsUnscoredUnderOverload(int loadFactor) {

@@ -17,10 +17,10 @@ class LatencyTargetTest {
       target.recordResults(startNanos, startNanos + SLOW_LATENCY_NANOS);
 
       target.recordDriverClock(PERIOD_NANOS - 1, PERIOD_NANOS - 1);
-      assertThat(target.isProbing()).isFalse();
+      assertThat(target.getTargetNanos()).isEqualTo(2 * SLOW_LATENCY_NANOS);
 
       target.recordDriverClock(PERIOD_NANOS, PERIOD_NANOS);
-      assertThat(target.isProbing()).isTrue();
+      assertThat(target.getTargetNanos()).isLessThan(SLOW_LATENCY_NANOS);
     }
   }
 
