@@ -232,7 +232,7 @@ final class ControllerGroup implements AutoCloseable {
     stopAll();
   }
 
-  /** Succeeds only with the last of {@code attempts}: no earlier one can be applied after it. */
+  /** Succeeds only with the last attempt: no earlier one can be applied after it. */
   private boolean tryCommit(int firstEntryNumber, Interval retryInterval) {
     TestController leader = getController(waitForLeader());
     List<String> entries = leader.getEntries();

@@ -1,0 +1,29 @@
+# Concurrent tests with small heaps
+
+## Problem
+
+`.ci/run` took 19.5 minutes on 32 cores, because test classes and the Python checks ran one after
+another. Each test cluster touched the default heaps, up to 13.5 GiB, and `NodeMainTest` let one node
+expand its heap to a fifth of the machine's memory.
+
+## Decisions
+
+The alternatives were rejected by reasoning; none was built.
+
+| Topic | Chosen | Rejected |
+| --- | --- | --- |
+| Concurrency | One test JVM per 8 cores. The Python checks run beside them, on a build made beforehand | Threads in one JVM: the command tests replace `System.out`. Maven's `-T`: `cli` depends on `server`, and they take most of the time |
+| Ports | A test JVM reserves a TCP port by binding the UDP port of the same number | Ranges derived from the pid, as before: with 30 ranges, two of four JVMs share one in 19% of the runs |
+| Heaps | 384 MiB per source or sink and 128 MiB per controller. The Python tests keep the defaults | The smallest default heaps, 4.5 GiB per cluster, leave too little of 8 GiB for Kafka and the test JVM |
+
+## Figures
+
+On 2 cores, the peak proportional set size of Maven, the test JVM and all their processes, sampled every
+3 s, was 4.9 GiB in `ChaosCommandTest`, 4.8 in `ResizeTest`, 4.5 in `KafkaCommandTest`, 4.0 in
+`DashboardTest` and 1.2 in `SimulationTest`.
+
+## Failures
+
+Stress found no race. The tests of the client, the transport and consensus passed 279 runs of a class on
+2 busy cores, 110 of them with the JVM paused for up to 0.7 s about once a second. The races that were
+fixed were found by reading, apart from the one in [monitoring.md](monitoring.md).
