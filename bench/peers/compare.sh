@@ -8,7 +8,8 @@ cd "$(dirname "$0")"
 data=freight
 label_share=0.02
 duration_seconds=8
-peer_rates=1500000,2000000,2500000,3000000,3500000
+peer_rates=1500000,2000000,2500000,3000000
+peer_burst_rates=3000000,3500000
 ecstream_rates=1500000,3000000,4500000,6000000
 processor_count=400
 while (($# > 0)); do
@@ -19,11 +20,13 @@ while (($# > 0)); do
     --label-share=?*) label_share=$value ;;
     --duration=?*) duration_seconds=$value ;;
     --peer-rates=?*) peer_rates=$value ;;
+    --peer-burst-rates=?*) peer_burst_rates=$value ;;
     --ecstream-rates=?*) ecstream_rates=$value ;;
     --processors=?*) processor_count=$value ;;
     *)
       echo "usage: compare.sh [--data freight|gaussian] [--compression none|lz4|snappy|zstd]" \
-        "[--label-share F] [--duration S] [--peer-rates N,...] [--ecstream-rates N,...] [--processors N]" >&2
+        "[--label-share F] [--duration S] [--peer-rates N,...] [--peer-burst-rates N,...]" \
+        "[--ecstream-rates N,...] [--processors N]" >&2
       exit 2
       ;;
   esac
@@ -42,8 +45,15 @@ print_figures() {
       + " steal=\(.host_steal_cores | format_number)"'
 }
 
-DATA=$data SYNC_EVENTS=1 MEASURE_SECONDS=$duration_seconds WARM_UP_RATE=${peer_rates%%,*} \
-  STEPS=${peer_rates//,/:$label_share,}:$label_share flink/run.sh | print_figures kafka+flink
+# Arguments: the name of the system, its rates, and the duration of each in seconds.
+run_peer() {
+  DATA=$data SYNC_EVENTS=1 MEASURE_SECONDS=$3 WARM_UP_RATE=${peer_rates%%,*} \
+    STEPS=${2//,/:$label_share,}:$label_share flink/run.sh | print_figures "$1"
+}
+
+run_peer kafka+flink "$peer_rates" "$duration_seconds"
+# The peer's best case: a run so short that Kafka neither rolls nor deletes a segment.
+SEGMENT_MIB=1024 RETENTION_MIB=30000 run_peer kafka+flink-burst "$peer_burst_rates" 3
 
 ecstream=../../bin/ecstream
 directory=$(mktemp -d "${DATA_ROOT:-${TMPDIR:-/tmp}}/ecstream-compare.XXXXXX")
