@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProcessorRole implements Role {
   /** The bound on the pieces and versions that wait. */
-  public static final int MAX_WAITING_BYTES = 12 << 20;
+  public static final int MAX_WAITING_BYTES = 24 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 

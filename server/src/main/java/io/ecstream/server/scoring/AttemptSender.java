@@ -28,9 +28,12 @@ final class AttemptSender {
   private static final int MAX_RUN_BYTES_PER_PROCESSOR = 700 << 10;
 
   /** Parity of rows that span every exponent has 1.5 times their bytes, which a processor holds. */
-  private static final int MAX_RUN_BYTES = 5600 << 10;
+  private static final int MAX_RUN_BYTES = 11_200 << 10;
 
   private static final int MAX_RUN_BATCHES = 32;
+
+  /** The window of this many groups holds enough runs of twice the size to keep each stage busy. */
+  private static final int LONG_RUN_GROUP_COUNT = 8;
 
   private final Network network;
   private final PeerMonitor peers;
@@ -70,15 +73,17 @@ final class AttemptSender {
    * @return how many were dispatched before too few processors were available
    */
   int dispatchTasks(List<BatchTask> tasks, long nowNanos) {
+    int sizeFactor = pool.getGroupCount() >= LONG_RUN_GROUP_COUNT ? 2 : 1;
+    int maxRunBytes =
+        Math.min(MAX_RUN_BYTES, sizeFactor * MAX_RUN_BYTES_PER_PROCESSOR * dataPieceCount);
     int start = 0;
     while (start < tasks.size()) {
       String holderId = selectHolder(tasks.get(start), nowNanos);
       long runBytes = tasks.get(start).memoryBytes;
       int end = start + 1;
-      for (; end < Math.min(tasks.size(), start + MAX_RUN_BATCHES); end++) {
+      for (; end < Math.min(tasks.size(), start + sizeFactor * MAX_RUN_BATCHES); end++) {
         long nextBytes = tasks.get(end).memoryBytes;
-        if (runBytes + nextBytes
-                > Math.min(MAX_RUN_BYTES, MAX_RUN_BYTES_PER_PROCESSOR * dataPieceCount)
+        if (runBytes + nextBytes > maxRunBytes
             || tasks.get(end).entry.getJobEpoch() != tasks.get(start).entry.getJobEpoch()
             || !selectHolder(tasks.get(end), nowNanos).equals(holderId)) {
           break;
