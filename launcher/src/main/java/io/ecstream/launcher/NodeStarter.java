@@ -1,11 +1,13 @@
 package io.ecstream.launcher;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.launcher.process.ExclusiveFileLock;
 import io.ecstream.launcher.process.IdleThreads;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,9 @@ final class NodeStarter {
 
   /** Beside nodes that may be under load, one JVM starts at a time per this many cores. */
   private static final int CORES_PER_RESTART = 8;
+
+  /** Above this share of busy cores, only one JVM starts at a time beside nodes under load. */
+  private static final double MAX_CPU_LOAD = 0.6;
 
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -60,14 +65,21 @@ final class NodeStarter {
       }
     }
 
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    int concurrency = mayBeUnderLoad ? Math.max(1, coreCount / CORES_PER_RESTART) : coreCount;
     for (int index = 0; index < processors.size(); index++) {
-      waitForStartingCount(concurrency - 1);
+      waitForStartingCount(computeConcurrency(mayBeUnderLoad) - 1);
       startingNodes.add(startIfStopped(processors.get(index)));
       reportProgress("starting processor " + (index + 1) + " of " + processors.size());
     }
     waitForStartingCount(0);
+  }
+
+  private static int computeConcurrency(boolean mayBeUnderLoad) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    if (!mayBeUnderLoad) {
+      return coreCount;
+    }
+    double cpuLoad = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+    return cpuLoad > MAX_CPU_LOAD ? 1 : Math.max(1, coreCount / CORES_PER_RESTART);
   }
 
   private void reportProgress(String line) {
