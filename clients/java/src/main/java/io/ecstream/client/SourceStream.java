@@ -173,10 +173,9 @@ final class SourceStream {
 
     @Override
     public void onMessage(ProduceResponse response) {
-      for (int index = -1;
-          index < response.getBundledResponsesCount() && call == ownCall;
-          index++) {
-        handleResponse(index < 0 ? response : response.getBundledResponses(index));
+      if (call == ownCall) {
+        handleResponse(response);
+        response.getBundledResponsesList().forEach(this::onMessage);
       }
     }
 

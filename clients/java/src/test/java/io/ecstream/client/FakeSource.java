@@ -9,6 +9,7 @@ import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.grpc.BindableService;
 import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -32,6 +33,10 @@ final class FakeSource extends FakeNode {
   /** Each call handles one request per heartbeat. */
   volatile boolean isSlow;
 
+  /** Responses are withheld until this many further ones are bundled with the first. */
+  volatile int bundledResponseCount;
+
+  private final List<ProduceResponse> withheldResponses = new ArrayList<>();
   private final FakeOrder order;
 
   FakeSource(FakeOrder order) {
@@ -59,7 +64,18 @@ final class FakeSource extends FakeNode {
                 .setMessage("backlog is full")
                 .build();
     if (!isResponseLost) {
-      sendResponse(responses, response);
+      bundleResponse(responses, response);
+    }
+  }
+
+  private synchronized void bundleResponse(
+      StreamObserver<ProduceResponse> responses, ProduceResponse response) {
+    withheldResponses.add(response);
+    if (withheldResponses.size() > bundledResponseCount) {
+      ProduceResponse bundle =
+          withheldResponses.remove(0).toBuilder().addAllBundledResponses(withheldResponses).build();
+      withheldResponses.clear();
+      sendResponse(responses, bundle);
     }
   }
 

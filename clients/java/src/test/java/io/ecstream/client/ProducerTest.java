@@ -58,6 +58,14 @@ class ProducerTest {
   }
 
   @Test
+  void readsEveryResponseOfABundle() throws Exception {
+    second.close();
+    first.bundledResponseCount = 2;
+
+    assertThat(producer.send(createEvents(0, 30)).get()).isEqualTo(30);
+  }
+
+  @Test
   void sendsAPartialBatchWithoutAFlush() throws Exception {
     CompletableFuture<Long> bulk = producer.send(createEvents(0, 5));
 
