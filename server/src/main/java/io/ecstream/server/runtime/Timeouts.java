@@ -145,7 +145,7 @@ public final class Timeouts {
   /** Without progress of either sink, until a standby may drive. */
   public static final long PROGRESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
-  /** Without a delivered result, until the driver hands over, whatever its tenure. */
+  /** Without a delivered result, until the driver hands over, even during its backoff. */
   public static final long DELIVERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
 
   public static final long MAX_DRIVER_LAG_NANOS = MILLISECONDS.toNanos(200);

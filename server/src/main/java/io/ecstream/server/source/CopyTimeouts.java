@@ -26,7 +26,7 @@ final class CopyTimeouts {
   }
 
   /** Returns the timeout for a target that confirms nothing, after {@code sendCount} sends. */
-  long getSilenceTimeoutNanos(int sendCount) {
+  long getInactivityTimeoutNanos(int sendCount) {
     return sendCount < MAX_FAST_SEND_COUNT
         ? Math.clamp(
             LATENCY_MULTIPLE * latencyNanos,

@@ -230,7 +230,7 @@ final class RecordReplicator {
       long waitNanos = pending.isSyncedLocally ? nowNanos - pending.waitStartNanos : 0;
       if (pending.isSendRefused
           || Math.min(waitNanos, nowNanos - target.lastSyncNanos)
-              >= timeouts.getSilenceTimeoutNanos(pending.sendCount)) {
+              >= timeouts.getInactivityTimeoutNanos(pending.sendCount)) {
         targets.penalizeTarget(target.nodeId, nowNanos);
       } else if (waitNanos < timeouts.getLossTimeoutNanos()
           || !isCopyLost(pending, target, nowNanos)) {

@@ -11,7 +11,7 @@ class CopyTimeoutsTest {
 
     timeouts.recordLatency(60_000_000_000L);
 
-    assertThat(timeouts.getSilenceTimeoutNanos(1) + timeouts.getSilenceTimeoutNanos(2))
+    assertThat(timeouts.getInactivityTimeoutNanos(1) + timeouts.getInactivityTimeoutNanos(2))
         .isLessThanOrEqualTo(500_000_000);
   }
 }

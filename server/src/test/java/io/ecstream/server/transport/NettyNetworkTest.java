@@ -114,7 +114,7 @@ class NettyNetworkTest {
                     tlsDirectory, sourceNode, createNode("controller-0", proxy.getAddress())),
                 "source-0")) {
       source.waitForConnection("controller-0");
-      proxy.silenceConnections();
+      proxy.blackholeConnections();
       source.waitForErrors(1);
       waitUntil(
           "a message passes again",

@@ -13,7 +13,7 @@ final class PartitionProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final HostPort target;
-  private volatile int silencedSocketCount;
+  private volatile int blackholedSocketCount;
 
   PartitionProxy(String targetAddress) throws IOException {
     target = HostPort.parse(targetAddress);
@@ -25,8 +25,8 @@ final class PartitionProxy implements AutoCloseable {
   }
 
   /** Existing connections forward nothing from now on; new ones work. */
-  void silenceConnections() {
-    silencedSocketCount = sockets.size();
+  void blackholeConnections() {
+    blackholedSocketCount = sockets.size();
   }
 
   private void acceptConnections() {
@@ -49,7 +49,7 @@ final class PartitionProxy implements AutoCloseable {
     try {
       int byteCount;
       while ((byteCount = input.getInputStream().read(buffer)) > 0
-          && socketIndex >= silencedSocketCount) {
+          && socketIndex >= blackholedSocketCount) {
         output.getOutputStream().write(buffer, 0, byteCount);
       }
     } catch (IOException closed) {
