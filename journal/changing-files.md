@@ -33,7 +33,8 @@ editors and spreadsheets save, and that 0.2.0 accepted.
 Now the line is sent if a pipe has ended, or if the file has been unchanged for 2 s and /proc shows no
 descriptor open for writing, which covers the slow writer. What remains is a copy that was cut, or a
 writer that died, within the last value. The cursor's hash then makes the next run on the complete file
-fail and name that event, so nothing is duplicated.
+fail and name that event, so nothing is duplicated. No rule can close this gap: a file cut from `715.5` to `7` has
+the same bytes as a complete file that ends in `7`.
 
 ## Output
 
