@@ -60,10 +60,12 @@ final class HandoverPolicy {
       return false;
     }
     long undeliveredBatch = findUndeliveredBatch(status, peer);
+    periodBatchCount = Math.max(0, undeliveredBatch - periodStartBatch);
+    // One slow period may be a stall of a link, which ends sooner than a handover would help.
     boolean isLagGrowing =
         commits.getAgeNanos(undeliveredBatch, nowNanos)
-            > Math.max(MAX_DRIVER_LAG_NANOS, periodStartLagNanos);
-    periodBatchCount = Math.max(0, undeliveredBatch - periodStartBatch);
+                > Math.max(MAX_DRIVER_LAG_NANOS, periodStartLagNanos)
+            && (periodBatchCount == 0 || periodStartLagNanos > MAX_DRIVER_LAG_NANOS);
     deliveryNanos = periodBatchCount > 0 ? nowNanos : deliveryNanos;
     startPeriod(undeliveredBatch, nowNanos);
     if (isLagGrowing
