@@ -34,6 +34,7 @@ final class SubscribeSession {
   private final SubscribeRequest.Builder request;
   private final CompletableFuture<Long> firstOffset = new CompletableFuture<>();
   private final SinkLagDetector lagDetector = new SinkLagDetector();
+  private final ResultDelayDetector delayDetector = new ResultDelayDetector();
   private @Nullable ClientCall<SubscribeRequest, SubscribeResponse> call;
   private int nodeIndex;
   private boolean isAwaitingResponse;
@@ -152,6 +153,7 @@ final class SubscribeSession {
         channels.createCall(nodeIndex, ResultsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
     call = newCall;
     lagDetector.restartMeasurement();
+    delayDetector.restartMeasurement();
     openedMillis = channels.getClockMillis();
     newCall.start(new CallListener(newCall), new Metadata());
     newCall.sendMessage(request.build());
@@ -183,19 +185,19 @@ final class SubscribeSession {
     requestResponse();
   }
 
-  /**
-   * Leaves a sink that delivers more slowly than events commit, unless the application is the
-   * cause.
-   */
+  /** Leaves a sink whose results are late, unless the application is the cause. */
   private void checkLag(SubscribeResponse response) {
     long nowMillis = channels.getClockMillis();
     if (queue.isFull() || isStopped) {
       lagDetector.restartMeasurement();
+      delayDetector.restartMeasurement();
     } else if (lagDetector.recordResponse(
             request.getFirstOffset(), response.getEndOffset(), nowMillis)
         && hasAlternative()) {
 
       switchSink("results lag behind the commits");
+    } else if (delayDetector.recordResponse(response, nowMillis) && hasAlternative()) {
+      switchSink("results are suddenly delayed");
     }
   }
 

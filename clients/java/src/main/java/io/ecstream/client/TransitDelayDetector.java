@@ -6,17 +6,16 @@ package io.ecstream.client;
  * failover helps at once (journal/link-stalls.md). Does no I/O.
  */
 final class TransitDelayDetector {
-  /** Between one and two heartbeat intervals. */
-  private static final long MIN_DELAY_TIMEOUT_MILLIS = 30;
 
-  private static final int MEAN_DELAY_MULTIPLE = 3;
-  private static final double MEAN_DELAY_GAIN = 1.0 / 32;
-  private static final double INITIAL_MEAN_DELAY_MILLIS = 50;
+  private static final double MEAN_GAIN = 1.0 / 32;
+  private static final double RECENT_GAIN = 0.5;
 
   private final LagMeter lagMeter = new LagMeter();
-  private double meanDelayMillis = INITIAL_MEAN_DELAY_MILLIS;
+  private final DelayThreshold threshold = new DelayThreshold();
   private long sentCount;
   private long receivedCount;
+  private double meanCountPerHeartbeat;
+  private double recentCountPerHeartbeat;
   private boolean isDelayed;
 
   boolean isDelayed() {
@@ -37,14 +36,13 @@ final class TransitDelayDetector {
   /** Records a heartbeat that reports {@code newReceivedCount} requests of the current call. */
   void recordHeartbeat(long newReceivedCount, long nowMillis) {
     boolean isIdle = receivedCount == sentCount;
+    double addedCount = (double) (newReceivedCount - receivedCount);
     receivedCount = newReceivedCount;
-    double delayMillis = (double) lagMeter.measureLagMillis(receivedCount, sentCount, nowMillis);
-    isDelayed = delayMillis >= MIN_DELAY_TIMEOUT_MILLIS + MEAN_DELAY_MULTIPLE * meanDelayMillis;
-    if (isDelayed) {
-      // Multiplies the next timeout, so that a saturated link causes only a few failovers.
-      meanDelayMillis = delayMillis;
-    } else if (!isIdle) {
-      meanDelayMillis += MEAN_DELAY_GAIN * (delayMillis - meanDelayMillis);
-    }
+    meanCountPerHeartbeat += MEAN_GAIN * (addedCount - meanCountPerHeartbeat);
+    recentCountPerHeartbeat += RECENT_GAIN * (addedCount - recentCountPerHeartbeat);
+    // A link that keeps over half its rate is only busy, and resending would add to the load.
+    boolean hasRateDropped = 2 * recentCountPerHeartbeat <= meanCountPerHeartbeat;
+    long delayMillis = lagMeter.measureLagMillis(receivedCount, sentCount, nowMillis);
+    isDelayed = !isIdle && threshold.recordDelay(delayMillis, hasRateDropped);
   }
 }

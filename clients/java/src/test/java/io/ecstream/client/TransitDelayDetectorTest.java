@@ -35,6 +35,14 @@ class TransitDelayDetectorTest {
   }
 
   @Test
+  void acceptsTheDelayOfABurstOnALinkThatKeepsItsRate() {
+    assertThat(countDetections(5_000, 5)).isZero();
+    detector.recordSentRequests(100);
+    sentCount += 100;
+    assertThat(countDetections(1_000, 105)).isZero();
+  }
+
+  @Test
   void idleTimeDoesNotShortenTheTimeout() {
     for (; nowMillis < 10_000; nowMillis += HEARTBEAT_INTERVAL_MILLIS) {
       detector.recordHeartbeat(0, nowMillis);

@@ -13,6 +13,7 @@ import io.ecstream.server.runtime.ResponseStream;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Sends each subscriber without a filter the results at its offset, as fast as it reads them. */
 final class SubscriberFeeds {
@@ -83,7 +84,8 @@ final class SubscriberFeeds {
     while (!feed.isReading && feed.stream.isReady() && store.containsOffset(feed.nextOffset)) {
       feed.isReading = true;
       feed.heartbeatInterval.restart(nowNanos);
-      store.readResults(feed.nextOffset, Long.MAX_VALUE, batches -> sendBatches(feed, batches));
+      store.readResults(
+          feed.nextOffset, Long.MAX_VALUE, batches -> sendBatches(feed, batches, nowNanos));
     }
   }
 
@@ -92,7 +94,7 @@ final class SubscriberFeeds {
         || !batch.getPackedEvents().getTextIds().isEmpty();
   }
 
-  private static void sendBatches(Feed feed, List<ResultBatch> batches) {
+  private static void sendBatches(Feed feed, List<ResultBatch> batches, long nowNanos) {
     feed.isReading = false;
     if (batches.isEmpty()) {
       return;
@@ -120,6 +122,7 @@ final class SubscriberFeeds {
       feed.nextOffset = ResultStore.getEndOffset(batch);
     }
 
+    response.setSendTimeMillis(TimeUnit.NANOSECONDS.toMillis(nowNanos));
     feed.stream.send(response.setNextOffset(feed.nextOffset).setEndOffset(feed.endOffset).build());
   }
 }
