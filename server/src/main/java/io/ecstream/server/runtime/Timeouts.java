@@ -150,6 +150,9 @@ public final class Timeouts {
 
   public static final long MAX_DRIVER_LAG_NANOS = MILLISECONDS.toNanos(200);
 
+  /** Before a handover, for the results of the work in flight, which the peer would repeat. */
+  public static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+
   /** No handover to a peer that is further behind, because it first repeats that much work. */
   public static final long MAX_PEER_DEFICIT_NANOS = MILLISECONDS.toNanos(600);
 

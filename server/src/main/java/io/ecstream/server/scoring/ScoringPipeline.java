@@ -103,6 +103,10 @@ public final class ScoringPipeline {
     hedgeControl.recordHandover();
   }
 
+  public long getWindowEndBatch() {
+    return nextBatch;
+  }
+
   /** Takes a message from a holder or a processor. */
   public void handleMessage(NodeMessage message) {
     switch (message.getKindCase()) {
@@ -117,7 +121,7 @@ public final class ScoringPipeline {
    * Advances every stage, and returns the results that are next in order.
    *
    * @param order must not have released anything that this pipeline has not returned
-   * @param hasCapacity false while the owner cannot store more results
+   * @param hasCapacity false while the owner accepts no further results
    */
   public Optional<ResultShipment> poll(BatchOrder order, boolean hasCapacity, long nowNanos) {
     decoder.startWorkers();

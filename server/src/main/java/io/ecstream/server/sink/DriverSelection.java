@@ -1,6 +1,7 @@
 package io.ecstream.server.sink;
 
 import static io.ecstream.server.runtime.Timeouts.DISCONNECTED_DRIVER_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.DRAIN_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MAX_HEARTBEAT_AGE_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_HEARTBEAT_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROGRESS_TIMEOUT_NANOS;
@@ -22,7 +23,9 @@ import io.ecstream.server.wire.DriverHeartbeat.State;
  *       no new commits, and no checkpoint has overtaken this sink; or neither sink has progressed
  *       for {@link Timeouts#PROGRESS_TIMEOUT_NANOS}, and the peer is idle or does not receive this
  *       sink's heartbeats.
- *   <li>Driving to handing over: see {@link HandoverPolicy}.
+ *   <li>Driving to handing over: see {@link HandoverPolicy}. The driver first drains: it dispatches
+ *       nothing until the peer has the results of its work in flight, or {@link
+ *       Timeouts#DRAIN_TIMEOUT_NANOS} has passed.
  *   <li>Driving to standby: the peer drives and is ahead, or level and first.
  *   <li>Handing over to standby: the peer drives, or {@link Timeouts#PROGRESS_TIMEOUT_NANOS} has
  *       passed.
@@ -46,8 +49,10 @@ final class DriverSelection {
           MAX_HEARTBEAT_TIMEOUT_DOUBLINGS,
           HEARTBEAT_TIMEOUT_DECAY_NANOS);
   private State state = STATE_STANDBY;
-  private Status status = new Status(0, 0, 0, false, false);
+  private Status status = new Status(0, 0, 0, 0, false, false);
   private DriverHeartbeat peer = DriverHeartbeat.getDefaultInstance();
+  private boolean isDraining;
+  private long drainStartNanos;
   private long stateStartNanos;
   private long peerHeartbeatNanos;
   private long peerCommitNanos = -MAX_HEARTBEAT_AGE_NANOS;
@@ -59,10 +64,12 @@ final class DriverSelection {
    * What this sink knows at a poll.
    *
    * @param nextBatch its first micro-batch without results
+   * @param dispatchedEndBatch the end of the micro-batches that it has in flight
    * @param checkpointBatch the first micro-batch after the cluster's checkpoint
    */
   record Status(
       long nextBatch,
+      long dispatchedEndBatch,
       long checkpointBatch,
       long committedEndBatch,
       boolean hasCapacity,
@@ -75,6 +82,10 @@ final class DriverSelection {
 
   boolean isDriving() {
     return state == STATE_DRIVING;
+  }
+
+  boolean isDraining() {
+    return isDraining;
   }
 
   boolean isPeerHandingOver() {
@@ -159,7 +170,14 @@ final class DriverSelection {
         handoverPolicy.startDriving(status, peer, nowNanos);
       }
     } else if (state == STATE_DRIVING) {
-      if (handoverPolicy.tryHandOver(status, peer, isPeerCurrent(nowNanos), nowNanos)) {
+      if (!isDraining
+          && handoverPolicy.tryHandOver(status, peer, isPeerCurrent(nowNanos), nowNanos)) {
+        isDraining = true;
+        drainStartNanos = nowNanos;
+      }
+      if (isDraining
+          && (peer.getNextBatch() >= status.dispatchedEndBatch()
+              || nowNanos - Math.min(drainStartNanos, progressNanos) >= DRAIN_TIMEOUT_NANOS)) {
         enterState(STATE_HANDING_OVER, nowNanos);
       }
     } else if (nowNanos - stateStartNanos > PROGRESS_TIMEOUT_NANOS) {
@@ -200,6 +218,7 @@ final class DriverSelection {
 
   private void enterState(State newState, long nowNanos) {
     state = newState;
+    isDraining = false;
     stateStartNanos = nowNanos;
   }
 }

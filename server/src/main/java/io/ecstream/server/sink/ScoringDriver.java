@@ -139,6 +139,7 @@ final class ScoringDriver {
     selection.poll(
         new DriverSelection.Status(
             checkpoint.getNextBatch(),
+            pipeline == null ? checkpoint.getNextBatch() : pipeline.getWindowEndBatch(),
             order.getCheckpoint().getNextBatch(),
             order.getNextBatch(),
             store.hasCapacity(),
@@ -147,7 +148,7 @@ final class ScoringDriver {
     applySelection();
     if (pipeline != null) {
       pipeline
-          .poll(order, store.hasCapacity(), nowNanos)
+          .poll(order, store.hasCapacity() && !selection.isDraining(), nowNanos)
           .ifPresent(shipment -> emitResults(shipment, nowNanos));
     }
     if (heartbeatInterval.tryRestart(nowNanos)) {

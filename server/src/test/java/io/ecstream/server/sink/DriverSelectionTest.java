@@ -2,6 +2,7 @@ package io.ecstream.server.sink;
 
 import static io.ecstream.server.runtime.Timeouts.DELIVERY_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.DISCONNECTED_DRIVER_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.DRAIN_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.DRIVER_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_HEARTBEAT_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROGRESS_TIMEOUT_NANOS;
@@ -23,6 +24,7 @@ class DriverSelectionTest {
     final DriverSelection selection;
     long nextBatch;
     long unappliedBatchCount;
+    long inFlightBatchCount;
     boolean canScore = true;
     boolean canSend = true;
     boolean hasCapacity = true;
@@ -136,6 +138,34 @@ class DriverSelectionTest {
   }
 
   @Test
+  void driverKeepsDrivingThroughShortStalls() {
+    for (int stallCount = 0; stallCount < 20; stallCount++) {
+      runFor(
+          28 * STEP_NANOS,
+          () -> {
+            first.unappliedBatchCount += endBatch % 10 == 0 ? 0 : 1;
+            assertThat(listDrivers()).containsExactly(first);
+          });
+      first.unappliedBatchCount = 0;
+      runFor(53 * STEP_NANOS, () -> assertThat(listDrivers()).containsExactly(first));
+    }
+  }
+
+  @Test
+  void slowDriverHandsOverOnceItsWorkInFlightIsDelivered() {
+    first.inFlightBatchCount = 5;
+    for (int step = 0; step < 200 && !first.selection.isDraining(); step++) {
+      runFor(STEP_NANOS, () -> first.unappliedBatchCount += endBatch % 2);
+    }
+    runFor(DRAIN_TIMEOUT_NANOS / 2, () -> assertThat(listDrivers()).containsExactly(first));
+
+    first.inFlightBatchCount = 0;
+    runFor(2 * STEP_NANOS, () -> {});
+
+    assertThat(listDrivers()).containsExactly(second);
+  }
+
+  @Test
   void driverDoesNotHandOverToAFullPeer() {
     first.canScore = false;
     second.hasCapacity = false;
@@ -170,12 +200,13 @@ class DriverSelectionTest {
   }
 
   private void pollSink(Sink sink, Sink peer) {
-    if (sink.selection.isDriving() && sink.canScore) {
+    if (sink.selection.isDriving() && !sink.selection.isDraining() && sink.canScore) {
       sink.nextBatch = endBatch - sink.unappliedBatchCount;
     }
     sink.selection.poll(
         new DriverSelection.Status(
             sink.nextBatch,
+            sink.nextBatch + sink.inFlightBatchCount,
             checkpointBatch,
             endBatch - sink.unappliedBatchCount,
             sink.hasCapacity,
