@@ -40,7 +40,8 @@ A quiet 32-core virtual machine (Zen 3, 16 physical cores). Processors' CPU seco
 - Longer runs cost latency: the p99.9 of the two pairs without steal rose from 65 and 74 ms to 73 and 87.
 - Without the burst, a backlog spread the whole scoring window over as many groups as it had runs. Those were
   cold, so their compilers took the cores that were to drain the backlog.
-- The first group follows the offset, not a clock, so a sink that takes over uses the warm groups.
+- Heavy load always starts at group 0, so a sink that takes over uses the warm groups. A first version advanced
+  by one group every 200 million events. That cost 0.1 CPU seconds per million, in bursts, for no gain.
 - Light load still rotates every 250 ms. It costs little, and it exercises every processor.
 
 ## Tried and dropped
@@ -49,6 +50,7 @@ A quiet 32-core virtual machine (Zen 3, 16 physical cores). Processors' CPU seco
 | --- | --- |
 | A vector kernel for the exact products, with the Vector API in processors | 345 against 620 ns an event on one thread, but a start of 3.3 CPU seconds |
 | The same, but starting with scalar kernels and switching under load ([the patch](../experiments/active-groups/deferred-vector-kernels.patch)) | 2.33 and 2.27 against 1.88 and 1.85. The switch cost each processor about 2.5 CPU seconds, and afterwards a quarter of the samples were in vector operations that C2 had not compiled |
+| Refilling a full scoring window only below 75%, on the guess that a backlog is dispatched in short runs | Runs averaged 48 micro-batches instead of 41, and the processors took 1.48 against 1.46 (single runs, busy machine) |
 | Minimum and maximum by arithmetic instead of `Math.min` | 62 against 47 ns: C2 already uses conditional moves |
 | Divisions in loops of their own, for C2 to vectorize | 30 against 100 ns for that loop, but no gain beyond the noise for a whole piece |
 

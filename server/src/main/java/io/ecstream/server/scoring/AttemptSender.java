@@ -95,8 +95,7 @@ final class AttemptSender {
           run.stream().mapToLong(task -> task.entry.getRecord().getPayloadBytes()).sum();
       Optional<List<String>> processorIds =
           pool.selectProcessors(
-              new ProcessorPool.RunLoad(
-                  run.getFirst().entry.getFirstOffset(), payloadBytes, runBytes),
+              new ProcessorPool.RunLoad(payloadBytes, runBytes),
               run.getFirst().findAttempt(),
               nowNanos);
       if (processorIds.isEmpty()) {

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the processors of each dispatch. Work goes to as few groups as it needs, counted from a
  * first group, so that their code stays compiled and their connections busy. Under light load the
- * first group advances quickly, which exercises every processor; under heavy load it follows the
- * offset (journal/active-groups.md). A group rotates its parity. A suspected member is replaced by
- * a processor of another group, so that the code regains its slack.
+ * first group advances quickly, which exercises every processor; under heavy load it is group 0
+ * (journal/active-groups.md). A group rotates its parity. A suspected member is replaced by a
+ * processor of another group, so that the code regains its slack.
  */
 final class ProcessorPool {
   /** 16 MB/s of payload per processor: a small share of a 1 Gbit/s link. */
@@ -38,13 +38,7 @@ final class ProcessorPool {
   /** A run of this many unpacked bytes means heavy load: about 100,000 events/s of 40 features. */
   private static final long HEAVY_RUN_BYTES = 256 << 10;
 
-  /**
-   * A group's first heavy load costs about 20 CPU seconds of compilation, as 20 million events do.
-   */
-  static final long EVENTS_PER_ADVANCE = 200_000_000;
-
-  /** The size of a run, and the offset of its first result. */
-  record RunLoad(long firstOffset, long payloadBytes, long unpackedBytes) {}
+  record RunLoad(long payloadBytes, long unpackedBytes) {}
 
   private static final class Group {
     final List<String> memberIds;
@@ -93,8 +87,9 @@ final class ProcessorPool {
    */
   Optional<List<String>> selectProcessors(RunLoad run, @Nullable Attempt previous, long nowNanos) {
     if (run.unpackedBytes() >= HEAVY_RUN_BYTES) {
-      // Both sinks derive the same value, so a takeover keeps the groups.
-      advanceCount = run.firstOffset() / EVENTS_PER_ADVANCE;
+      // A group's first heavy load costs 20 CPU seconds of compilation, so both sinks use the same
+      // ones.
+      advanceCount = 0;
       advanceInterval.restart(nowNanos);
     } else if (advanceInterval.tryRestart(nowNanos)) {
       advanceCount++;

@@ -37,31 +37,29 @@ class ProcessorPoolTest {
 
   @Test
   void lightLoadReachesEveryGroup() {
-    assertThat(dispatchRuns(createRun(0, 1), 400, 8)).hasSize(GROUP_COUNT);
+    assertThat(dispatchRuns(createRun(1), 400, 8)).hasSize(GROUP_COUNT);
   }
 
   @Test
-  void heavyLoadStaysOnTheGroupsOfItsOffset() {
-    dispatchRuns(createRun(0, 1), 100, 8);
+  void heavyLoadStaysOnTheFirstGroups() {
+    dispatchRuns(createRun(1), 100, 8);
 
-    assertThat(dispatchRuns(createRun(0, 12_000), 1000, 8)).containsExactly(0, 1);
-    assertThat(dispatchRuns(createRun(19 * ProcessorPool.EVENTS_PER_ADVANCE, 12_000), 1000, 8))
-        .containsExactly(9, 0);
+    assertThat(dispatchRuns(createRun(12_000), 1000, 8)).containsExactly(0, 1);
   }
 
   @Test
   void aShortBurstUsesOneGroupAndALongerOneMore() {
-    assertThat(dispatchRuns(createRun(0, 12_000), 4, 0)).containsExactly(0);
-    assertThat(dispatchRuns(createRun(0, 12_000), 8, 0)).containsExactly(1, 2);
+    assertThat(dispatchRuns(createRun(12_000), 4, 0)).containsExactly(0);
+    assertThat(dispatchRuns(createRun(12_000), 8, 0)).containsExactly(1, 2);
   }
 
   @Test
   void rowsThatDoNotPackUseMoreGroups() {
-    assertThat(dispatchRuns(new RunLoad(0, 12_000 * 320, 12_000 * 320), 1000, 8)).hasSize(4);
+    assertThat(dispatchRuns(new RunLoad(12_000 * 320, 12_000 * 320), 1000, 8)).hasSize(4);
   }
 
-  private static RunLoad createRun(long firstOffset, long eventCount) {
-    return new RunLoad(firstOffset, eventCount * 80, eventCount * 320);
+  private static RunLoad createRun(long eventCount) {
+    return new RunLoad(eventCount * 80, eventCount * 320);
   }
 
   /** Returns the indexes of the selected groups, in the order of their first use. */
