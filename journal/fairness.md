@@ -21,7 +21,8 @@ that has restarted knows nothing of earlier commits, so there a flood can take h
 | Limit the unscored events of all producers | Not built. The backlog exists to absorb bursts, so the limit applies only while a quieter producer is active |
 | A window of 80 or 100 ms of scoring, suspended when it falls to its minimum | With disks of 120 ms the flood got 68% and 49% of its unthrottled rate in the simulation |
 | A target of twice the lowest recent latency | Passed the simulation. On a real, cold cluster the quiet producer's results still took 480 to 850 ms after 10 to 20 s |
-| **Twice the mean latency during a periodic probe, at least 70 ms** | Chosen |
+| Twice the mean latency during each source's own periodic probe, at least 70 ms | A source measured the queues that the other filled, so the targets rose to 107 to 144 ms where empty queues took 11 ms |
+| **Twice the lowest latency since the last two probes, which all sources start together, at least 60 ms** | Chosen |
 
 The first real run fell from 276,000 to under 1,000 events/s, which no simulation showed. A throttled
 Java client fails over and resends, and its abandoned requests still waited at the source. They are now
@@ -33,11 +34,36 @@ Real processes: 10 processors, four producers that send `freight` rows without a
 cold start on, the cluster delivered 2.0 to 2.75 million events/s. The quiet producer's worst latency per 2 s
 was 98 to 145 ms, and it was never refused. In the first 12 s it was 218 to 630 ms.
 
+## A flood that saturates a link
+
+In `FloodTest`'s case of 300 kB/s, the quiet producer sends a tenth of what each flooding one gets. Each row
+includes those above it.
+
+| Change | Seeds above 200 ms |
+| --- | --- |
+| None | 18 of 40 |
+| Compare the producers' peak rates. During a stall, a throttled flood no longer counted as one | 4 of 40 |
+| A new driver does not hedge for 250 ms, or until its first round trip | 1 of 40 |
+| Common probes, and 60 ms | 0 of 80 |
+| That wait only after a handover, so that a takeover from a dead sink hedges as before | 1 of 120 |
+| A flood starts at four times another's rate and ends at twice; a burst of the quiet producer had ended it | 0 of 300 |
+| The window follows the recent peak of the scoring rate. With the mean, a slow start of a real quiet producer had cut 200,000 events/s to 60,000 | 0 of 300 |
+
+The other three cases of `FloodTest` pass in 40 of 40 seeds.
+
+Real processes, as in [overload.md](overload.md#admission), before the last row: 15 million events/s offered by
+8 producers to 4 cores, and 100 events/s by one more, which was never refused. Its worst latency per second was
+82 to 144 ms in 17 s of one run. In 90 s of another it exceeded 200 ms once, with 224 ms. Before that, in the flood's
+first 3 and 7 s, it was up to 264 and 344 ms. The flood got 0.2 to 0.5 million events/s, against 0.67 without the quiet
+producer. At a backlog bound of 256 MiB, on a busy machine, the flood was refused throughout 24 s, the quiet
+producer never, and its results took at most 189 ms.
+
 ## Limits
 
 - A subscriber that reads more slowly than the flood is scored still sees the quiet producer's results late.
 - A producer's first event, or its first after 5 s, waits behind what a flood has already committed.
-- A flood that suddenly saturates a link shared by both sinks stops output for up to 1 s, because each new driver
-  hedges before it has measured a round trip. In 18 of 40 seeds of `FloodTest`'s 300 kB/s case, the quiet
-  producer's results took 0.2 to 1.2 s between 3 and 6 s after the start. While throttling ended after 500 ms
-  without a result, not after 2 s, they took 2.0 to 4.4 s in 5 of 10 seeds.
+- A flood that suddenly saturates a link shared by both sinks can cause handovers. In 9 of 40 seeds, the quiet
+  producer's results took 0.2 to 0.7 s during the flood's first 3 s, which `FloodTest` does not check.
+- With 48 flooding producers on 4 cores, the quiet producer's results exceeded 200 ms in 8 of 20 s, and it was refused
+  19 times, because floods that changed their source filled its queue. Busy producers now leave an eighth of that
+  queue free; the run was not repeated.

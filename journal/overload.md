@@ -68,6 +68,42 @@ trial is cheap: a producer first lets its requests in flight finish, and a new d
 micro-batches. The clients' rules are tested against mock nodes only; the simulation's clients keep
 fixed timeouts.
 
+## Admission
+
+Ten processors, 8+2, with all 17 nodes on 4 cores, delivered half of their capacity or less under overload.
+Only the backlog bound limited ingest. While 10 million events/s were offered, the sources committed 1.85 million/s
+and 0.28 million/s were scored. The cores were never idle, and the processors got about 0.5 of the 4.
+
+`OverloadLimit` delays the requests of all but the quiet producers once results lag their commit by 1 s. It
+keeps 1.25 s of work unscored, and ends at 250 ms or when scoring has stopped for 1 s.
+
+| Option | Outcome |
+| --- | --- |
+| The 60 ms window of a [flood](fairness.md) for everyone | Not built. That window delivers only half of this cluster's capacity, and would delay acknowledgements at every failover |
+| A limit that applies in full at once | Not built. After an outage, producers would wait until its whole backlog had drained. The limit falls by 1/8 of what is scored instead |
+| The lag from one timed offset at a time | Noticed the overload up to 1 s late: the lag was 4 s after 10 s in the simulation |
+| A limit that ends when the lag falls below 1 s | The producers' full windows then passed at once: twice in 90 s the unscored events rose from 0.7 to nearly 3 million, and output fell to as little as 0.13 million/s |
+
+`experiments/overload/measure`: `freight`, label share 0.02, ext4, no ahead-of-time caches, four such clusters
+at once on a quiet 32-vCPU AMD EPYC virtual machine. One run each, of a build with both defects of the last two rows.
+The rates are offered to the client library. A request is discarded while its producer's window of 64 MiB is
+full, so the sources receive only what they accept, the windows, and resends. Million events/s:
+
+| Offered | 0.6 | 1.0 | 1.4 | 1.8 | 3 | 6 | 15 | Then 0.5, for 14 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 6 | 6 | 6 | 6 | 15 | 15 | 15 | |
+| Before, 8 producers | 0.51 | 0.37 | 0.39 | 0.29 | 0.25 | 0.47 | 0.51 | 50 million unscored, 64 s late |
+| With the limit, 8 producers | 0.50 | 0.57 | 0.62 | 0.67 | 0.66 | 0.64 | 0.67 | Drained; 339 ms in the last second |
+| With the limit, 48 producers | 0.50 | 0.55 | 0.43 | 0.57 | 0.58 | 0.64 | 0.64 | The producers' windows were still draining |
+
+The first row was at the backlog bound from 6 million/s on, and was stopped before its final check. Every result
+of the others was right. The JVMs were still compiling, so the capacity rose from 0.5 to at most 0.8 million/s.
+
+The final build ran only on cores that other work shared. At a load average of 100, it delivered 0.75 million/s
+of 10 million/s, and was back within 200 ms 4 s after the load fell to 0.2 million/s. At 275, with 2.8 of the 4 cores, it
+delivered 0.46 to 0.50 million/s of 0.7 to 1.3, and 0.51, 0.58 and 0.54 of 2, 4 and 10. At 0.3 million/s it then
+drained within 12 s, but stayed above 200 ms.
+
 ## Tried and dropped
 
 - **No backoff once the hedge budget is spent.** Two rows of `CongestionTest` exceeded their limit.
@@ -82,10 +118,10 @@ fixed timeouts.
 
 ## What remains
 
-- Where the roles share cores, accepting events starves scoring. With 10 processors on 4 quiet cores and
-  10 million events/s offered, 230,000 to 620,000 were delivered, and 1.0 to 1.4 million once the input
-  stopped (one run). The backlog drained unaided, and 430,000 events/s then had a worst latency of 200 ms.
-  Not tried: the [flood throttle](fairness.md) for equal producers too, once the lag has lasted for seconds.
+- A throttled Java producer takes its wait for a slow source, and resends its window to the other about every
+  10 s, or more often on contended cores.
+- On a saturated link, each handover between the sinks discards the work in flight. In the 3 s that begin 1 s into a sudden
+  overload, the simulation delivers 40 to 95% of the link's capacity.
 - With send queues of only 48 KB, which drop pieces, the window overshoots repeatedly: about two
   dispatches per micro-batch, and the backlog did not shrink in the 3 s after the load halved.
 - When the metadata alone saturates a sink's link, its heartbeats are no longer current, and both sinks

@@ -33,10 +33,7 @@ final class FloodTest {
     assertThat(run.maxAnswerNanos).isBetween(1L, 200_000_000L);
   }
 
-  /**
-   * The limited route carries the replies of the processors, or the second copies. With seeds 12
-   * and 37 the start of the flood causes handovers between the sinks.
-   */
+  /** The limited route carries the replies of the processors, or the second copies. */
   @ParameterizedTest
   @CsvSource({
     "processor.*, sink.*, 300000, 1",
