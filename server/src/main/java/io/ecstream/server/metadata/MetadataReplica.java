@@ -64,6 +64,11 @@ public final class MetadataReplica {
   private boolean hasSnapshot;
   private long lastContactNanos;
 
+  /** The applied count in the last {@link FollowMetadata} request. */
+  private long requestedCount;
+
+  private int controllerIndex;
+
   public MetadataReplica(Environment environment, ClusterConfig config, RecordLog historyLog) {
     maxBacklogBytes = config.settings().maxBacklogBytes();
     this.environment = environment;
@@ -223,6 +228,14 @@ public final class MetadataReplica {
     }
   }
 
+  /** Returns one controller in turn while entries arrive, and otherwise all of them. */
+  private List<String> selectControllers(long appliedCount) {
+    boolean hasAdvanced = appliedCount > requestedCount;
+    requestedCount = appliedCount;
+    controllerIndex = (controllerIndex + 1) % controllerIds.size();
+    return hasAdvanced ? List.of(controllerIds.get(controllerIndex)) : controllerIds;
+  }
+
   private void followControllers(long nowNanos) {
     long appliedCount = hasSnapshot ? state.getAppliedCount() : historyGuard.getRecordedCount();
     FollowMetadata.Builder request =
@@ -230,7 +243,7 @@ public final class MetadataReplica {
             .setAppliedCount(appliedCount)
             .setNeedsSnapshot(!hasSnapshot)
             .setWitnessReport(witness.createReport(isSessionOpen()));
-    for (String controllerId : controllerIds) {
+    for (String controllerId : selectControllers(appliedCount)) {
       request.setReceivedRepeatCount(repeatCountsByController.getOrDefault(controllerId, 0L));
       environment
           .getNetwork()

@@ -45,8 +45,11 @@ final class CheckpointReporter {
         .filter(candidate -> state.areResultsSafe(candidate.getNextOffset()))
         .findFirst()
         .ifPresent(report::setCheckpoint);
+    // Released results need no copy, so a synced offset that moves below them is not proposed.
+    long retainedOffset = state.getSubscriptions().getRetainedOffset();
     if (report.hasCheckpoint()
-        || report.getSyncedOffset() != state.getSession(sinkId).getSyncedOffset()) {
+        || Math.max(retainedOffset, report.getSyncedOffset())
+            != Math.max(retainedOffset, state.getSession(sinkId).getSyncedOffset())) {
       isReporting = true;
       replica.submitCommand(
           Command.newBuilder().setReportSinkProgress(report), outcome -> isReporting = false);

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.server.runtime.Histories;
+import io.ecstream.server.runtime.RecordingNetwork;
+import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.simulation.SimulatedNetwork;
@@ -14,8 +17,10 @@ import io.ecstream.server.simulation.SimulatedProcess;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Proposal;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +60,43 @@ class MetadataReplicaTest {
     restarted.handleEntries("controller-0", createPositionAfter(FIRST));
     assertThatThrownBy(() -> restarted.handleEntries("controller-0", createPositionAfter(OTHER)))
         .hasMessageContaining("contradicts");
+  }
+
+  @Test
+  void asksOneControllerInTurnWhileEntriesArriveAndAllOnceTheyStop() {
+    List<String> controllerIds = List.of("controller-0", "controller-1", "controller-2");
+    RecordingNetwork network = new RecordingNetwork();
+    SimulatedDisk emptyDisk = new SimulatedDisk(random, 1 << 30);
+    SimulatedProcess process =
+        new SimulatedProcess("sink-1", new Scheduler(), random, network, emptyDisk);
+    MetadataReplica follower =
+        new MetadataReplica(
+            process,
+            createConfig(
+                null,
+                controllerIds.stream()
+                    .map(id -> createNode(id, "127.0.0.1:1"))
+                    .toArray(NodeConfig[]::new)),
+            NodeStorage.open(process, emptyDisk).historyLog());
+    long nowNanos = process.getNanoTime();
+
+    for (int appliedCount = 1; appliedCount <= controllerIds.size(); appliedCount++) {
+      follower.handleSnapshot(MetadataSnapshot.newBuilder().setAppliedCount(appliedCount).build());
+      nowNanos += Timeouts.FOLLOW_INTERVAL_NANOS;
+      follower.poll(nowNanos);
+    }
+    assertOneFollowRequestEach(network, controllerIds);
+
+    follower.poll(nowNanos + Timeouts.FOLLOW_INTERVAL_NANOS);
+    assertOneFollowRequestEach(network, controllerIds);
+  }
+
+  private static void assertOneFollowRequestEach(RecordingNetwork network, List<String> nodeIds) {
+    for (String nodeId : nodeIds) {
+      assertThat(network.takeMessages(nodeId))
+          .filteredOn(NodeMessage::hasFollowMetadata)
+          .hasSize(1);
+    }
   }
 
   private static MetadataEntries createPositionAfter(ByteString proposal) {

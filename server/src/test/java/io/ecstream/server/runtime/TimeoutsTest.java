@@ -93,6 +93,13 @@ final class TimeoutsTest {
   }
 
   @Test
+  void controllerThatIsAskedInTurnSurvivesOneLostRequest() {
+    long controllerCount = 3;
+    assertThat(FOLLOWER_TIMEOUT_NANOS)
+        .isGreaterThan(2 * controllerCount * (FOLLOW_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS));
+  }
+
+  @Test
   void leaderDropsOnlyTheFirstRetryOfAProposal() {
     assertThat(PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS)
         .isStrictlyBetween(PROPOSAL_RETRY_INTERVAL_NANOS, 2 * PROPOSAL_RETRY_INTERVAL_NANOS);
