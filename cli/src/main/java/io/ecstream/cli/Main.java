@@ -16,6 +16,7 @@ import io.ecstream.cli.run.RunCommand;
 import io.ecstream.cli.subscription.SubscriptionCommand;
 import io.ecstream.launcher.CodeParameters;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -67,7 +68,10 @@ public final class Main {
   boolean printsStackTrace;
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(selectSubcommands(List.of(arguments))).execute(arguments));
+    CompletableFuture<Void> preloading = ClientPreloader.startPreloading(List.of(arguments));
+    CommandLine commandLine = createCommandLine(selectSubcommands(List.of(arguments)));
+    preloading.join();
+    System.exit(commandLine.execute(arguments));
   }
 
   /** Returns the parser with every subcommand and the error handling. */
