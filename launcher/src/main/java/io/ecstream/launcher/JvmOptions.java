@@ -88,6 +88,9 @@ final class JvmOptions {
         Math.clamp(memoryMib / (MEMORY_PER_HEAP_RATIO * nodeCount), MIN_HEAP_MIB, MAX_HEAP_MIB);
     return List.of(
         "--add-modules=jdk.incubator.vector",
+        // The start waits for the compilation of these kernels.
+        "-XX:CompileCommand=quiet",
+        "-XX:CompileCommand=CompileThresholdScaling,*.VectorKernels::*,0.1",
         "-XX:+UseZGC",
         "-XX:+AlwaysPreTouch",
         // HeapWarmUp expands the heap.

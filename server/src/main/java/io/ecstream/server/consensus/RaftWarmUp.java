@@ -34,6 +34,7 @@ final class RaftWarmUp {
   static boolean warmUpLeaderPath(RaftSettings settings) {
     Path directory = settings.getStorageDirectory().resolveSibling(NAME);
     try {
+      new FreeSpace(settings).waitUntilAvailable();
       FileUtils.deleteFully(directory);
       try {
         runGroup(createConfig(settings.config(), directory));

@@ -49,8 +49,14 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
           "Cannot use data_directory " + settings.getStorageDirectory() + ": " + exception,
           exception);
     }
-    RaftWarmUp.warmUpLeaderPath(settings);
     return new RatisConsensus(environment, settings);
+  }
+
+  /**
+   * Runs the {@link RaftWarmUp} of controller {@code nodeId}. Blocks, also while the disk is full.
+   */
+  public static void warmUpLeaderPath(ClusterConfig config, String nodeId) {
+    RaftWarmUp.warmUpLeaderPath(new RaftSettings(config, nodeId));
   }
 
   RatisConsensus(Environment environment, RaftSettings settings) {

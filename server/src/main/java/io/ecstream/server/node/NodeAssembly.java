@@ -2,8 +2,6 @@ package io.ecstream.server.node;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
-import io.ecstream.core.KernelWarmUp;
-import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.server.api.AdminService;
 import io.ecstream.server.api.IngestService;
 import io.ecstream.server.api.ResultsService;
@@ -25,27 +23,25 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
-/**
- * Builds and starts the role of a node. Kernels are warmed up before the node listens, because they
- * are many times slower until they are compiled.
- */
+/** Builds the role of a node, and starts it once its {@link NodePreparation} is complete. */
 final class NodeAssembly {
   private final NodeProcess process;
   private final ClusterConfig config;
   private final NodeConfig node;
   private final Environment environment;
+  private final CompletableFuture<Void> preparation;
 
-  private NodeAssembly(NodeProcess process) {
+  private NodeAssembly(NodeProcess process, CompletableFuture<Void> preparation) {
+    this.preparation = preparation;
     this.process = process;
     this.config = process.getConfig();
     this.node = process.getNode();
     this.environment = process.getEnvironment();
   }
 
-  static void startNode(NodeProcess process, Path configFile) {
-    NodeAssembly assembly = new NodeAssembly(process);
+  static void startNode(NodeProcess process, Path configFile, CompletableFuture<Void> preparation) {
+    NodeAssembly assembly = new NodeAssembly(process, preparation);
     switch (process.getNode().role()) {
       case CONTROLLER -> assembly.startController();
       case SOURCE -> assembly.startSource(configFile);
@@ -56,46 +52,36 @@ final class NodeAssembly {
 
   private void startController() {
     JobUpdateWarmUp.warmUpJobUpdates();
+    preparation.join();
     process.startRole(
         new ControllerRole(environment, config, RatisConsensus.create(environment, config)));
   }
 
   private void startSource(Path configFile) {
-    CompletableFuture<Void> warmUp = startWarmUp(this::warmUpEncoder);
     SourceRole source = new SourceRole(environment, config, openStorage());
     startApi(List.of(new IngestService(environment, source)));
-    warmUp.join();
+    preparation.join();
     process.startRole(new ObservedSource(environment, config, source));
+    RoleWarmUp.startWarmUp(
+        process, source, () -> source.getReplica().getState().getOrder().getNextOffset());
     // A source only needs the connections: each dispatch names its processors.
     process.watchProcessors(configFile, _ -> {});
   }
 
   private void startProcessor() {
-    KernelWarmUp.warmUpProcessor(config.job(), getCode());
+    preparation.join();
     ProcessorWarmUp.warmUpMessagePath(config, process.getExecutors());
     process.startRole(new ProcessorRole(environment));
   }
 
   private void startSink(Path configFile) {
-    CompletableFuture<Void> warmUp =
-        startWarmUp(
-            () -> {
-              warmUpEncoder();
-              KernelWarmUp.warmUpDecoder(config.job(), getCode());
-            });
     SinkRole sink = new SinkRole(environment, config, openStorage());
     startApi(List.of(new ResultsService(environment, sink), new AdminService(environment, sink)));
     ObservedSink observedSink = new ObservedSink(environment, config, sink);
-    warmUp.join();
+    preparation.join();
     process.startRole(observedSink, Dashboard.createEndpoints(observedSink::getStatus));
+    RoleWarmUp.startWarmUp(process, sink, () -> sink.getMetadata().getOrder().getNextOffset());
     process.watchProcessors(configFile, observedSink::replaceProcessors);
-  }
-
-  private CompletableFuture<Void> startWarmUp(Runnable kernelWarmUp) {
-    Executor executor = process.getExecutors().blocking();
-    return CompletableFuture.allOf(
-        CompletableFuture.runAsync(kernelWarmUp, executor),
-        CompletableFuture.runAsync(HeapWarmUp::expandHeap, executor));
   }
 
   private NodeStorage openStorage() {
@@ -104,14 +90,6 @@ final class NodeAssembly {
     DiskWatcher.startWatching(disk);
     JobUpdateWarmUp.warmUpJobUpdates();
     return storage;
-  }
-
-  private void warmUpEncoder() {
-    KernelWarmUp.warmUpEncoder(config.job(), getCode());
-  }
-
-  private ErasureCode getCode() {
-    return ErasureCode.of(config.dataPieceCount(), config.parityPieceCount());
   }
 
   private void startApi(List<BindableService> services) {

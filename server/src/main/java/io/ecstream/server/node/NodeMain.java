@@ -5,7 +5,9 @@ import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.TlsFiles;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -16,6 +18,8 @@ public final class NodeMain {
   /** Starts the line on standard error that reports why a node has stopped. */
   public static final String FATAL_ERROR_PREFIX = "ecstream: ";
 
+  // Created before any other thread logs, which SLF4J would report as a warning.
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
   private static final int USAGE_EXIT_CODE = 2;
 
   private NodeMain() {}
@@ -39,13 +43,10 @@ public final class NodeMain {
     if (tlsFiles != null) {
       tlsFiles.checkValidityPeriods();
     }
-    NodeAssembly.startNode(new NodeProcess(config, node, failureHandler), configFile);
-    LoggerFactory.getLogger(NodeMain.class)
-        .info(
-            "{} of cluster {} listens on {}",
-            nodeId,
-            config.clusterId(),
-            node.getListenAddresses());
+    CompletableFuture<Void> preparation = NodePreparation.startTasks(config, node);
+    NodeAssembly.startNode(new NodeProcess(config, node, failureHandler), configFile, preparation);
+    LOGGER.info(
+        "{} of cluster {} listens on {}", nodeId, config.clusterId(), node.getListenAddresses());
     new Semaphore(0).acquireUninterruptibly();
   }
 }
