@@ -34,3 +34,31 @@ idle machine.
 - Ratis seemed to send a second request for the commit index. Its source shows that it does not.
 - The client's linger of 1 ms seemed to delay a single event. An idle producer already skips it.
 - No poll delays a single event: a role polls after every message.
+
+## Fewer periodic messages
+
+A profile of three controllers is still flat. By thread: role and transport 35%, Ratis's gRPC 30%, its log
+writer 10%, its appenders and appliers 12%, the supervisor 6%. Applying the metadata is 4%.
+
+- While entries arrive, a source or sink sends its follow request to one controller in turn, not to all three.
+- A sink does not propose a synced offset that has moved only among released results.
+
+Both were timed together with the [warm-up of sources and sinks](start-time.md), in three alternating runs on a quiet
+32-vCPU virtual machine with 20 processors. The single events began 4 s after the start, during that warm-up.
+
+| | Before | After |
+| --- | --- | --- |
+| Controllers' CPU seconds per million events at 1.5 million/s, label share 0.02 | 0.96, 0.87, 0.88 | 0.84, 0.79, 0.81 |
+| Single events 1 to 50, up to 40 ms apart: median to the result, ms | 24.3, 23.7, 24.1 | 17.7, 16.8, 16.2 |
+| Events 151 to 200, without pauses | 16.5, 14.7, 13.6 | 11.8, 11.7, 12.4 |
+
+Begun 12 s after the start, the first 80 took 13.0 and 13.8 ms, and events 241 to 320 took 10.3 and 9.8, of
+which 7.4 precede the acknowledgement. No timer is on that path; it has two serial syncs and some 30 thread wake-ups.
+
+| Also tried | Outcome |
+| --- | --- |
+| G1 or the serial collector, with huge pages, in one follower of a busy machine | The same CPU time as ZGC, and pauses of 8 to 35 ms |
+| C2 in one follower | 11 more CPU seconds in the first 80 s of load, then 32% less. It breaks even after 3 minutes, and competes with the first load; `ECSTREAM_CONTROLLER_JAVA_OPTIONS=-XX:TieredStopAtLevel=4` selects it |
+| `CompileThresholdScaling=0.1` | No gain for single events, and a start that is 0.9 s longer |
+
+A much lower cost needs fewer commits, which adds latency, or a Raft implementation on the role's thread.

@@ -31,5 +31,58 @@ The heap was then the longest step of a source. Expanding it by 2.5 GiB took 2.9
 
 The plan was to shorten the first seconds under load with the caches' method profiles. JDK 25 stores
 profiles and linked classes only together with the archived module graph, which ZGC and the incubator
-module each disable. So sources, sinks and controllers get parsed classes only. A warm-up of their
-real message paths was not built.
+module each disable. So sources, sinks and controllers get parsed classes only.
+
+## The first seconds of a load
+
+`experiments/start-time/cold_start.py` starts `bench` at 1.5 million events/s as `cluster start` returns; its
+first event follows about 4 s later. All figures below are from a quiet 32-vCPU AMD EPYC virtual machine,
+with `freight` rows and a label share of 0.02, unless they name a busy one. Single runs, with 400 processors:
+
+| Variant | Seconds above 200 ms | Worst latency, ms |
+| --- | --- | --- |
+| Everything cold | 8.5 | 2,097 |
+| A cold load generator against warm nodes | 0.7 | 310 |
+| A generator that had warmed up its packing and checking, as in the rows below | 4.6 | 1,208 |
+| 40 processors | 4.0 | 1,084 |
+| G1 and no Vector API in sources and sinks, with caches from 8 s of training | 4.0 | 1,072 |
+| C1 only in sources and sinks | 1.3 | 482 |
+
+The host withheld 1.1 cores in the first run and at most 0.5 in the others, so the generator's warm-up
+was not kept. The cause is the profiling and optimizing compilation in sources and sinks, which took 9 cores.
+C1 only costs 3 more cores for good. On a busy machine the slow start also expired timeouts: both
+producers moved to one source, the sinks alternated, and the controllers held an election.
+
+So an idle source or sink sends 1.5 million events through a temporary cluster in its own process
+(`RoleWarmUp`). It does so after it has begun to serve, because it needs 6 s, or 18 s beside 400 starting
+processors. By then the heap was committed whole at start, and the data path was cheaper:
+
+| Seconds above 200 ms | Without `RoleWarmUp` | With it |
+| --- | --- | --- |
+| 400 processors | 1.7 | 0.6; 1.2 when the driving sink's warm-up failed |
+| 40 processors, where the load cuts the warm-up short | 2.5 | 1.6; 0.9 with `CICompilerCount=6` |
+
+It costs about 25 CPU seconds in each source and sink, and the start of 400 processors took 41 and 44 s
+instead of 36. Hence it needs 4 cores per such node. The client and the controllers are still cold, and
+about 50 compiled methods meet a new branch under the real load. The failure was a port that another
+process took between its choice and its use; ports now stay reserved.
+
+## Shorter starts
+
+| Change | Its own gain, on a busy machine |
+| --- | --- |
+| Lower compile thresholds for `VectorKernels`, for which a source or sink waits | 2.4 and 2.5 s to 0.7 and 0.8 |
+| Heap, kernels and Raft are prepared beside the construction of the node | Not measured apart |
+| Short commands initialize YAML and gRPC beside the argument parser | 1.03 to 0.89 s, medians of 7 |
+| They use the serial collector | 0.89 to 0.78 s |
+
+All together, in three alternating runs with 20 processors:
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| `--version` | 0.42, 0.33, 0.34 | 0.37, 0.32, 0.33 |
+| `subscription list` | 0.78, 0.64, 0.61 | 0.59, 0.53, 0.57 |
+| `cluster start` | 8.0, 5.3, 5.2 | 5.1, 4.7, 4.8 |
+
+A source or sink listens after 3.4 s, in which it commits 3 GiB, and the controllers have a leader after 3.6 s.
+No clear gain came from `-AlwaysPreTouch` for nodes, or from `-AOTReplayTraining` and an unrelocated cache for commands.
