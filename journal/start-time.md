@@ -53,7 +53,7 @@ was not kept. The cause is the profiling and optimizing compilation in sources a
 C1 only costs 3 more cores for good. On a busy machine the slow start also expired timeouts: both
 producers moved to one source, the sinks alternated, and the controllers held an election.
 
-So an idle source or sink sends 1.5 million events through a temporary cluster in its own process
+In a prototype, an idle source or sink sends 1.5 million events through a temporary cluster in its own process
 (`RoleWarmUp`). It does so after it has begun to serve, because it needs 6 s, or 18 s beside 400 starting
 processors. By then the heap was committed whole at start, and the data path was cheaper:
 
@@ -66,6 +66,10 @@ It costs about 25 CPU seconds in each source and sink, and the start of 400 proc
 instead of 36. Hence it needs 4 cores per such node. The client and the controllers are still cold, and
 about 50 compiled methods meet a new branch under the real load. The failure was a port that another
 process took between its choice and its use; ports now stay reserved.
+
+**It was not kept** ([the patch](../experiments/start-time/role-warm-up.patch)). The limit of 3 s is met without it,
+and one second per cluster start does not repay 530 lines, a slower start, a dependency of the server on the client,
+and plaintext ports on a node that is configured for TLS.
 
 ## Shorter starts
 

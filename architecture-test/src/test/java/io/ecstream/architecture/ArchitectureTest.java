@@ -42,7 +42,7 @@ class ArchitectureTest {
           Map.entry("client", List.of("protocol")),
           Map.entry("kafka", List.of("packing", "protocol", "client")),
           Map.entry("config", List.of("core", "protocol", "files")),
-          Map.entry("server", List.of("packing", "core", "protocol", "client", "files", "config")),
+          Map.entry("server", List.of("packing", "core", "protocol", "files", "config")),
           Map.entry("launcher", List.of("core", "protocol", "client", "config", "server")),
           Map.entry("verify", List.of("core", "protocol")),
           Map.entry(

@@ -62,8 +62,6 @@ final class NodeAssembly {
     startApi(List.of(new IngestService(environment, source)));
     preparation.join();
     process.startRole(new ObservedSource(environment, config, source));
-    RoleWarmUp.startWarmUp(
-        process, source, () -> source.getReplica().getState().getOrder().getNextOffset());
     // A source only needs the connections: each dispatch names its processors.
     process.watchProcessors(configFile, _ -> {});
   }
@@ -80,7 +78,6 @@ final class NodeAssembly {
     ObservedSink observedSink = new ObservedSink(environment, config, sink);
     preparation.join();
     process.startRole(observedSink, Dashboard.createEndpoints(observedSink::getStatus));
-    RoleWarmUp.startWarmUp(process, sink, () -> sink.getMetadata().getOrder().getNextOffset());
     process.watchProcessors(configFile, observedSink::replaceProcessors);
   }
 
