@@ -31,3 +31,10 @@ The alternatives were judged from their semantics and not built.
 With 4 threads at a load average of about 50, a backlog of 1 million events, results and labels took 40 s and
 212 CPU seconds (one run). The profile is flat: each joined event causes about ten Kafka records, in the
 repartition topic, the changelogs and the output.
+
+## Storing the backlog ends
+
+Detecting a truncation of unread input needs the last observed end offsets, also after a restart. Kafka
+Streams owns the metadata of its committed offsets, and a file in the state directory does not follow a
+partition to another process. So they are the offsets of a second consumer group, which include a leader
+epoch and need no further rights.

@@ -10,12 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
-/** Imports of a topic from which Kafka has removed records. */
+/** Imports and joins of a topic from which Kafka has removed records. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
 abstract class ImportLossCases extends KafkaFixture {
   @Test
@@ -82,6 +84,17 @@ abstract class ImportLossCases extends KafkaFixture {
         .contains("partition 0: offsets 1 to 1", "cleanup.policy", "--skip-deleted");
     runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
     assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(0L, 2L, 3L);
+
+    createJoinTopics();
+    admin
+        .alterConsumerGroupOffsets(
+            "ecstream-join-" + inputTopic + "-labelled",
+            Map.of(new TopicPartition(inputTopic, 0), new OffsetAndMetadata(1)))
+        .all()
+        .get();
+    producer.send(new ProducerRecord<>(inputTopic, 0, "key", "invalid")).get();
+    assertThat(runJoinForFailure()).contains("partition 0: offsets 1 to 1", "--skip-deleted");
+    assertThat(runJoinForFailure("--skip-deleted")).contains("offsets 1 to 1", "--skip-invalid");
   }
 
   /** As after an unclean leader election, a new leader epoch reuses imported offsets. */
@@ -117,6 +130,8 @@ abstract class ImportLossCases extends KafkaFixture {
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-invalid");
     restartWithLog(Files.readAllBytes(findSegmentFile("log")));
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-invalid");
+    createJoinTopics();
+    assertThat(runJoinForFailure()).contains("--skip-invalid");
 
     restartWithLog(survivingBytes);
     sendEvent(0, 3);
@@ -128,6 +143,9 @@ abstract class ImportLossCases extends KafkaFixture {
     runSuccessfully(listImportArguments("--until-end", "--skip-invalid", "--skip-deleted"));
     runSuccessfully(listImportArguments("--until-end"));
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 3L, 4L);
+    assertThat(runJoinForFailure())
+        .contains("truncated the log to offset 2", "through at least offset 3", "--skip-deleted");
+    assertThat(runJoinForFailure("--skip-deleted")).contains("truncated the log", "--skip-invalid");
   }
 
   @Test
@@ -148,6 +166,18 @@ abstract class ImportLossCases extends KafkaFixture {
 
     assertThat(cluster.countEvents()).isEqualTo(firstOffset + 1);
     assertThat(log).content().contains("deleted and created again");
+  }
+
+  private void createJoinTopics() throws Exception {
+    createTopic(inputTopic + "-labels");
+    createTopic(inputTopic + "-labelled");
+  }
+
+  /** A join ends only by a failure, so the input must have an invalid record. */
+  private String runJoinForFailure(String... options) throws Exception {
+    Object[] arguments =
+        listJoinArguments(inputTopic + "-labels", inputTopic + "-labelled", inputTopic + "-state");
+    return runForFailure(Stream.concat(Stream.of(arguments), Stream.of(options)).toArray());
   }
 
   private Path findSegmentFile(String extension) {

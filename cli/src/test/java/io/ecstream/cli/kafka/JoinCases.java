@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.ecstream.cli.JavaProcess;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -127,21 +126,7 @@ abstract class JoinCases extends KafkaFixture {
   }
 
   private Object[] listJoinArguments(String stateDirectory) throws IOException {
-    Path properties =
-        Files.writeString(
-            directory.resolve("join.properties"),
-            "session.timeout.ms=2000\nheartbeat.interval.ms=200\ntransaction.timeout.ms=4000");
-    return listArguments(
-        "join",
-        "labelled",
-        "--events-topic=" + inputTopic,
-        "--results-topic=" + outputTopic,
-        "--labels-topic=labels",
-        "--window=1h",
-        "--partitions=2",
-        "--threads=2",
-        "--state-directory=" + directory.resolve(stateDirectory),
-        "--kafka-config=" + properties);
+    return listJoinArguments("labels", "labelled", stateDirectory);
   }
 
   /** Includes uncommitted records, so that a kill follows within their transaction. */

@@ -13,6 +13,7 @@ import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -164,6 +165,25 @@ abstract class KafkaFixture {
             Stream.of(listArguments("export", outputTopic, options)),
             Stream.of("--subscription", outputTopic))
         .toArray();
+  }
+
+  Object[] listJoinArguments(String labelsTopic, String labelledTopic, String stateDirectory)
+      throws IOException {
+    Path properties =
+        Files.writeString(
+            directory.resolve("join.properties"),
+            "session.timeout.ms=2000\nheartbeat.interval.ms=200\ntransaction.timeout.ms=4000");
+    return listArguments(
+        "join",
+        labelledTopic,
+        "--events-topic=" + inputTopic,
+        "--results-topic=" + outputTopic,
+        "--labels-topic=" + labelsTopic,
+        "--window=1h",
+        "--partitions=2",
+        "--threads=2",
+        "--state-directory=" + directory.resolve(stateDirectory),
+        "--kafka-config=" + properties);
   }
 
   static Object[] listArguments(String direction, String topic, String... options) {

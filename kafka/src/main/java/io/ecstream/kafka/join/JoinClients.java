@@ -1,27 +1,22 @@
 package io.ecstream.kafka.join;
 
+import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.LossReporter;
-import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.streams.KafkaClientSupplier;
 
-/**
- * The clients of Kafka Streams. The main consumer reports deleted and truncated records, which
- * Kafka Streams would skip silently. That needs a reset policy in the topology, with which Kafka
- * Streams sets {@code auto.offset.reset=none}.
- */
-record JoinClients(Function<String, LossReporter> lossesByTopic) implements KafkaClientSupplier {
+/** The clients of Kafka Streams. */
+record JoinClients(
+    Function<String, LossReporter> lossesByTopic, Map<String, GroupLossDetector> detectorsByTopic)
+    implements KafkaClientSupplier {
   @Override
   public Admin getAdmin(Map<String, Object> settings) {
     return Admin.create(settings);
@@ -34,21 +29,7 @@ record JoinClients(Function<String, LossReporter> lossesByTopic) implements Kafk
 
   @Override
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> settings) {
-    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer()) {
-      @Override
-      public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
-        try {
-          return super.poll(timeout);
-        } catch (OffsetOutOfRangeException e) {
-          for (TopicPartition partition : e.partitions()) {
-            seek(
-                partition,
-                lossesByTopic.apply(partition.topic()).reportMissingOffset(this, partition, e));
-          }
-          return ConsumerRecords.empty();
-        }
-      }
-    };
+    return new InputConsumer(settings, lossesByTopic, detectorsByTopic);
   }
 
   @Override

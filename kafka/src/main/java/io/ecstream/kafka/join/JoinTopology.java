@@ -40,7 +40,7 @@ final class JoinTopology {
     builder.stream(
             List.of(topics.events(), topics.results(), topics.labels()),
             Consumed.with(Serdes.ByteArray(), Serdes.ByteArray())
-                .withOffsetResetPolicy(AutoOffsetReset.earliest()) // JoinClients needs this.
+                .withOffsetResetPolicy(AutoOffsetReset.earliest()) // InputConsumer needs this.
                 .withTimestampExtractor((record, _) -> Math.max(0, record.timestamp())))
         .process(() -> new InputProcessor(decoder, options.skipsInvalidRecords(), onSkip))
         .repartition(

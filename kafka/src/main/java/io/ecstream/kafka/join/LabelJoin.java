@@ -1,5 +1,6 @@
 package io.ecstream.kafka.join;
 
+import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
 import io.ecstream.protocol.v1.JobDescription;
@@ -9,15 +10,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.errors.StreamsException;
@@ -45,11 +51,29 @@ public final class LabelJoin {
   /** Runs until the JVM shuts down or the join fails. */
   public void joinLabels(JobDescription job, JoinOptions options, JoinListener listener)
       throws IOException, InterruptedException {
-    int replicaCount;
-    try (Admin admin = kafka.createAdmin()) {
-      replicaCount =
-          KafkaClients.countReplicas(KafkaClients.describeTopic(admin, options.topics().output()));
-      new StartCheck(admin, applicationId, options).checkTopics();
+    Admin admin = kafka.createAdmin();
+    try {
+      runTopology(admin, job, options, listener);
+    } finally {
+      admin.close(Duration.ZERO); // Does not wait for a request of monitorBacklog.
+    }
+  }
+
+  private void runTopology(
+      Admin admin, JobDescription job, JoinOptions options, JoinListener listener)
+      throws IOException, InterruptedException {
+    JoinOptions.Topics topics = options.topics();
+    int replicaCount =
+        KafkaClients.countReplicas(KafkaClients.describeTopic(admin, topics.output()));
+    new StartCheck(admin, applicationId, options).checkTopics();
+    Function<String, LossReporter> lossesByTopic =
+        topic -> new LossReporter(topic, options.skipsDeletedRecords(), listener::onSkip);
+    Map<String, GroupLossDetector> detectors = new HashMap<>();
+    for (String topic : List.of(topics.events(), topics.results(), topics.labels())) {
+      GroupLossDetector detector =
+          new GroupLossDetector(kafka, admin, applicationId, topic, lossesByTopic.apply(topic));
+      detector.refreshBacklogEnds();
+      detectors.put(topic, detector);
     }
     StreamsConfig config = new StreamsConfig(createSettings(replicaCount));
     // By default RocksDB extracts its library to a temporary file, which each kill leaves behind.
@@ -61,19 +85,40 @@ public final class LabelJoin {
         new KafkaStreams(
             JoinTopology.createTopology(job, options, listener::onSkip, counters),
             config,
-            new JoinClients(
-                topic -> new LossReporter(topic, options.skipsDeletedRecords(), listener::onSkip)));
+            new JoinClients(lossesByTopic, detectors));
     streams.setUncaughtExceptionHandler(
         failure -> {
           failures.add(failure);
           return StreamThreadExceptionResponse.SHUTDOWN_CLIENT;
         });
     Runtime.getRuntime().addShutdownHook(new Thread(() -> streams.close(CLOSE_TIMEOUT)));
+    ExecutorService monitors =
+        Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().daemon().name("backlog-monitor").factory());
     try {
       streams.start();
+      detectors
+          .values()
+          .forEach(detector -> monitors.execute(() -> monitorBacklog(detector, failures)));
       throw unwrapFailure(reportUntilFailure(counters, failures, listener));
     } finally {
+      monitors.shutdownNow();
       streams.close(CLOSE_TIMEOUT);
+    }
+  }
+
+  private static void monitorBacklog(
+      GroupLossDetector detector, BlockingQueue<Throwable> failures) {
+    while (true) {
+      try {
+        Thread.sleep(GroupLossDetector.REFRESH_INTERVAL);
+        detector.refreshBacklogEnds();
+      } catch (RetriableException _) {
+        // The stored backlog ends remain, so the next refresh validates them.
+      } catch (InterruptedException | RuntimeException e) {
+        failures.add(e);
+        return;
+      }
     }
   }
 

@@ -13,13 +13,9 @@ import org.apache.kafka.common.TopicPartition;
 /** Detects the situations that Kafka Streams reports obscurely or not at all. */
 record StartCheck(Admin admin, String applicationId, JoinOptions options) {
   void checkTopics() throws InterruptedException {
-    JoinOptions.Topics topics = options.topics();
     Map<TopicPartition, OffsetAndMetadata> nextOffsets =
         KafkaClients.awaitResult(
             admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata());
-    for (String input : List.of(topics.events(), topics.results(), topics.labels())) {
-      KafkaClients.describeTopic(admin, input); // Fails if the topic does not exist.
-    }
     String topic = "%s-%s-repartition".formatted(applicationId, JoinTopology.REPARTITION_NAME);
     if (KafkaClients.awaitResult(admin.listTopics().names()).contains(topic)) {
       checkRepartitionTopic(topic, !nextOffsets.isEmpty());

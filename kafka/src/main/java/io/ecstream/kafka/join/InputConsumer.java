@@ -1,0 +1,95 @@
+package io.ecstream.kafka.join;
+
+import io.ecstream.kafka.GroupLossDetector;
+import io.ecstream.kafka.LossReporter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/**
+ * The main consumer of Kafka Streams. It reports deleted, compacted and truncated records, which
+ * Kafka Streams would skip silently. That needs a reset policy in the topology, with which Kafka
+ * Streams sets {@code auto.offset.reset=none}.
+ */
+final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
+  private static final long UNKNOWN_OFFSET = -1;
+
+  private final Function<String, LossReporter> lossesByTopic;
+  private final Map<String, GroupLossDetector> detectorsByTopic;
+
+  /** The position after the last poll. A rebalance or an aborted transaction makes it stale. */
+  private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
+
+  InputConsumer(
+      Map<String, Object> settings,
+      Function<String, LossReporter> lossesByTopic,
+      Map<String, GroupLossDetector> detectorsByTopic) {
+    super(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    this.lossesByTopic = lossesByTopic;
+    this.detectorsByTopic = detectorsByTopic;
+  }
+
+  @Override
+  public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+    try {
+      ConsumerRecords<byte[], byte[]> records = super.poll(timeout);
+      checkGaps(records);
+      return records;
+    } catch (OffsetOutOfRangeException e) {
+      for (TopicPartition partition : e.partitions()) {
+        OffsetAndMetadata next =
+            lossesByTopic.apply(partition.topic()).reportMissingOffset(this, partition, e);
+        seek(partition, next);
+        nextOffsets.put(partition, next.offset());
+      }
+      return ConsumerRecords.empty();
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+
+  private void checkGaps(ConsumerRecords<byte[], byte[]> records) throws InterruptedException {
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> end : records.nextOffsets().entrySet()) {
+      TopicPartition partition = end.getKey();
+      long nextOffset = nextOffsets.getOrDefault(partition, UNKNOWN_OFFSET);
+      for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+        checkGap(partition, nextOffset, record.offset());
+        nextOffset = record.offset() + 1;
+      }
+      checkGap(partition, nextOffset, end.getValue().offset());
+      nextOffsets.put(partition, end.getValue().offset());
+    }
+  }
+
+  private void checkGap(TopicPartition partition, long nextOffset, long endOffset)
+      throws InterruptedException {
+    // The repartition topic has no detector.
+    GroupLossDetector detector = detectorsByTopic.get(partition.topic());
+    if (detector != null && nextOffset != endOffset) {
+      long readOffset = nextOffset < endOffset ? nextOffset : UNKNOWN_OFFSET;
+      detector.checkGap(
+          partition.partition(),
+          () -> Math.max(readOffset, fetchStartOffset(partition)),
+          endOffset);
+    }
+  }
+
+  /** Returns the offset at which the group resumes {@code partition}. */
+  private long fetchStartOffset(TopicPartition partition) {
+    OffsetAndMetadata committed = committed(Set.of(partition)).get(partition);
+    return committed != null
+        ? committed.offset()
+        : Objects.requireNonNull(beginningOffsets(Set.of(partition)).get(partition));
+  }
+}
