@@ -23,6 +23,23 @@ unreachable `expected_epoch` already returns the state, so no call was added.
 Two 8-byte sums in the cursor locate one changed event exactly. Prefix hashes at intervals would also
 bound several changes, but only to a range, and would enlarge the cursor of every request.
 
+## Recognizing an input after a job update
+
+Deleting a removed feature's column changed the hash of the leading events, so every row was sent again.
+
+| Option | Assessment |
+| --- | --- |
+| Require `--producer-id` for an input that lacks an earlier feature | No stored state, but it refuses every new file after a removal |
+| One alias per feature | The producer ids per input grow with the features |
+| Aliases keyed by stream and id, each with hashes of 16 feature values (chosen) | An input takes up to 870 bytes of metadata instead of 690. Inputs whose ids restart share a list, which costs one call per 22 inputs to read; concurrent writers retry when they are fenced |
+
+The remaining columns cannot prove that the file is the same, so the user chooses here too.
+
+Features that a job update added have one digest each. A single digest of the sent features could not be
+verified after the next update without reading the input twice, which a pipe does not allow. For the same
+reason, the cursor has a hash of the column names: a pipe's first block is parsed under each earlier set of
+names, and that hash selects one.
+
 ## A last line without a line break
 
 RFC 4180 allows it, but its bytes equal those of a partly written line. Waiting for the file to grow

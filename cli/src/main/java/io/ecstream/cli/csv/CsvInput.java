@@ -76,10 +76,16 @@ public final class CsvInput implements Closeable {
    */
   public <T> BlockPipeline<T> parseBlocks(
       int maxRowCount, EventLayout layout, int[] numberColumns, Function<RowBlock, T> parser) {
+    return new BlockPipeline<>(splitBlocks(maxRowCount, layout, numberColumns), parser);
+  }
+
+  /** Like {@link #parseBlocks}, but starts no thread and returns the unparsed blocks. */
+  BlockPipeline.BlockSource<RowBlock> splitBlocks(
+      int maxRowCount, EventLayout layout, int[] numberColumns) {
     EventLineMatcher matcher = new EventLineMatcher(header, layout);
     header.checkSkippedLines(skippedLines, matcher);
     RecordSplitter splitter = new RecordSplitter(text, header, matcher, maxRowCount);
-    return new BlockPipeline<>(() -> readBlock(splitter, numberColumns), parser);
+    return () -> readBlock(splitter, numberColumns);
   }
 
   private @Nullable RowBlock readBlock(RecordSplitter splitter, int[] numberColumns) {

@@ -1,5 +1,6 @@
 package io.ecstream.cli.csv;
 
+import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.EventParser.ParsedBlock;
 import io.ecstream.config.JobDescriptions;
@@ -21,10 +22,16 @@ public final class EventCsvReader implements Closeable {
   private final Path file;
   private final CsvOptions options;
   private final CsvInput input;
-  private final JobDescription job;
-  private final EventLayout layout;
-  private final EventParser parser;
-  private final BlockPipeline<ParsedBlock> blocks;
+  private final BlockPipeline.BlockSource<RowBlock> rowBlocks;
+  private JobDescription job;
+  private EventLayout layout;
+  private EventParser parser;
+  private @Nullable RowBlock peekedBlock;
+  private @Nullable CsvException readFailure;
+
+  /** Null until the first call of {@link #readEvents}. */
+  private @Nullable BlockPipeline<ParsedBlock> blocks;
+
   private @Nullable CsvException failure;
   private long eventCount;
   private double[] epochSeconds = {};
@@ -39,9 +46,8 @@ public final class EventCsvReader implements Closeable {
     this.isMinusOneLabelKnown = options.minusOneLabel != null;
     this.layout = EventLayout.findColumns(input.getHeader(), JobDescriptions.getColumns(job));
     this.parser = new EventParser(input.getHeader(), layout, options, job);
-    this.blocks =
-        input.parseBlocks(
-            job.getMaxRequestEvents(), layout, parser.getNumberColumns(), parser::parseBlock);
+    this.rowBlocks =
+        input.splitBlocks(job.getMaxRequestEvents(), layout, parser.getNumberColumns());
   }
 
   /** Opens {@code file}, which is standard input if it is "-". */
@@ -86,12 +92,54 @@ public final class EventCsvReader implements Closeable {
     return input.isRegularFile();
   }
 
+  /** Selects the columns of {@code newJob}. Call this before {@link #readEvents}. */
+  public void replaceJob(JobDescription newJob) {
+    Preconditions.checkState(blocks == null, "readEvents was called");
+    layout = EventLayout.findColumns(getHeader(), JobDescriptions.getColumns(newJob));
+    parser = new EventParser(getHeader(), layout, options, newJob);
+    job = newJob;
+  }
+
+  /**
+   * Returns the first events without consuming them, or null if there is no valid first event.
+   * Without an id column, their ids are 0. Call this before {@link #readEvents}.
+   */
+  public @Nullable EventColumns peekEvents() throws InterruptedException {
+    Preconditions.checkState(blocks == null, "readEvents was called");
+    for (RowBlock rows = readRowBlock(); rows != null; rows = readRowBlock()) {
+      ParsedBlock block = parser.parseBlock(rows);
+      boolean hasEvents = Columns.countEvents(block.events()) > 0;
+      if (hasEvents || block.failure() != null) {
+        peekedBlock = rows;
+        return hasEvents ? block.events() : null;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable RowBlock readRowBlock() throws InterruptedException {
+    if (readFailure != null) {
+      throw readFailure;
+    }
+    try {
+      return peekedBlock == null ? rowBlocks.readBlock() : peekedBlock;
+    } catch (CsvException e) {
+      readFailure = e; // A further read could continue after the invalid rows.
+      throw e;
+    } finally {
+      peekedBlock = null;
+    }
+  }
+
   /**
    * Returns 1 to {@code max_request_events} events, or null at the end.
    *
    * @throws CsvException at an invalid row, once the rows before it have been returned
    */
   public @Nullable EventColumns readEvents() throws InterruptedException {
+    if (blocks == null) {
+      blocks = new BlockPipeline<>(this::readRowBlock, parser::parseBlock);
+    }
     while (failure == null) {
       ParsedBlock block = blocks.takeBlock();
       if (block == null) {
@@ -155,7 +203,9 @@ public final class EventCsvReader implements Closeable {
 
   @Override
   public void close() throws IOException {
-    blocks.close();
+    if (blocks != null) {
+      blocks.close();
+    }
     input.close();
   }
 }

@@ -80,15 +80,21 @@ public final class CsvSender {
 
   private long sendFile(ProducerInspector inspector, Path file, @Nullable String producerId)
       throws IOException, InterruptedException {
-    List<JobDescription> jobs =
-        new ColumnNameSelector(
-                file, csvOptions, events -> fetchCandidates(inspector, events, producerId))
-            .selectColumnNames(inspector.fetchJobs());
+    List<JobDescription> jobs = inspector.fetchJobs();
+    InputAliases aliases = new InputAliases(clientConfig, inspector);
+    ColumnNameSelector.CandidateFetcher fetcher =
+        events ->
+            producerId != null
+                ? List.of(inspector.fetchState(producerId))
+                : DefaultProducerIds.fetchCandidates(inspector, aliases, events);
     try (EventCsvReader reader = InputLayout.openReader(file, csvOptions, jobs)) {
-      InputLayout layout = new InputLayout(reader.getHeader(), jobs);
+      InputLayout layout =
+          new InputLayout(
+              reader.getHeader(),
+              new ColumnNameSelector(file, csvOptions, reader, fetcher).selectColumnNames(jobs));
+      reader.replaceJob(layout.parsedJob);
       InputPosition position = new InputPosition(reader, layout);
-      List<EventColumns> leadingEvents =
-          position.peekEvents(DefaultProducerIds.LEADING_EVENT_COUNT);
+      List<LeadingEvent> leadingEvents = position.peekLeadingEvents();
       if (leadingEvents.isEmpty()) {
         errors.println(reader.getInputName() + " has no events.");
         return 0;
@@ -104,8 +110,7 @@ public final class CsvSender {
               layout,
               () -> EventCsvReader.open(file, csvOptions, layout.parsedJob),
               sendOptions.skipsChangedEvents);
-      CommittedState state =
-          matcher.selectCandidate(fetchCandidates(inspector, leadingEvents, producerId));
+      CommittedState state = matcher.selectCandidate(fetcher.fetchCandidates(leadingEvents));
       if (state.committedSequence() > 0) {
         errors.printf(
             Locale.ROOT,
@@ -117,8 +122,8 @@ public final class CsvSender {
       matcher.skipCommittedEvents(position, state);
       try {
         if (loadSendableEvents(position) > 0) {
-          if (producerId == null && state.committedSequence() < 2 && leadingEvents.size() == 2) {
-            DefaultProducerIds.commitAlias(clientConfig, leadingEvents.get(1), state.producerId());
+          if (producerId == null) {
+            aliases.commitAlias(leadingEvents.getLast(), state.producerId());
           }
           ProducerOptions options =
               ProducerOptions.DEFAULTS.withJobEpoch(layout.sentJob.getJobEpoch());
@@ -137,14 +142,6 @@ public final class CsvSender {
       }
       return position.getEventCount();
     }
-  }
-
-  private static List<CommittedState> fetchCandidates(
-      ProducerInspector inspector, List<EventColumns> leadingEvents, @Nullable String producerId)
-      throws InterruptedException {
-    return producerId != null
-        ? List.of(inspector.fetchState(producerId))
-        : DefaultProducerIds.fetchCandidates(inspector, leadingEvents);
   }
 
   /** At an invalid row, throws once the events before it are committed. */

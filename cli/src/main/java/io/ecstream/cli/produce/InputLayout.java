@@ -5,10 +5,15 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.cli.csv.CsvHeader;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.EventLayout;
 import io.ecstream.cli.csv.IdParser;
 import io.ecstream.cli.csv.InputFeatures;
+import io.ecstream.cli.produce.AddedFeatureDigest.AddedFeature;
+import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.FeatureMapping;
+import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
@@ -16,15 +21,21 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The feature columns with which one input is parsed, sent and hashed.
  *
  * <p>Of the cluster's jobs whose features the input has, the newest is sent. The oldest is hashed
- * for the cursor and the default producer id: no job update changes which one that is, so an input
- * resumes across job updates, even if it has gained the appended columns.
+ * for the default producer id and the cursor: no job update changes which one that is, so an input
+ * resumes across job updates, even if it has gained columns. The cursor has a second hash, of the
+ * features that the other jobs added.
  */
 final class InputLayout {
   final JobDescription parsedJob;
@@ -33,6 +44,12 @@ final class InputLayout {
   /** The features of the latest job that are not sent. */
   final List<String> missingNames;
 
+  /** The parsed features that the oldest job lacks, in the order of their addition. */
+  final List<AddedFeature> addedFeatures = new ArrayList<>();
+
+  /** The features epochs of the jobs whose features the input has, ascending. */
+  final List<Integer> epochs;
+
   private final FeatureMapping sentMapping;
   private final FeatureMapping hashedMapping;
 
@@ -40,10 +57,21 @@ final class InputLayout {
   InputLayout(CsvHeader header, List<JobDescription> jobs) {
     List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
     sentJob = matches.getLast();
-    parsedJob = InputFeatures.mergeFeatures(List.of(matches.getFirst(), sentJob));
+    parsedJob = InputFeatures.mergeFeatures(matches);
     List<String> parsedNames = InputFeatures.listNames(parsedJob);
     sentMapping = new FeatureMapping(parsedNames, InputFeatures.listNames(sentJob));
     hashedMapping = new FeatureMapping(parsedNames, InputFeatures.listNames(matches.getFirst()));
+    epochs = matches.stream().map(job -> Math.toIntExact(job.getFeaturesEpoch())).toList();
+    Set<Integer> knownIndexes = new HashSet<>();
+    for (JobDescription job : matches) {
+      FeatureMapping mapping = new FeatureMapping(parsedNames, InputFeatures.listNames(job));
+      for (int feature = 0; feature < job.getFeaturesCount(); feature++) {
+        int index = mapping.findSourceIndex(feature);
+        if (knownIndexes.add(index) && job.getFeaturesEpoch() > epochs.getFirst()) {
+          addedFeatures.add(new AddedFeature(index, Math.toIntExact(job.getFeaturesEpoch())));
+        }
+      }
+    }
     Set<String> sentNames = Set.copyOf(InputFeatures.listNames(sentJob));
     missingNames =
         InputFeatures.listNames(jobs.getLast()).stream()
@@ -54,6 +82,43 @@ final class InputLayout {
   static EventCsvReader openReader(Path file, CsvOptions options, List<JobDescription> jobs)
       throws IOException {
     return EventCsvReader.open(file, options, header -> new InputLayout(header, jobs).parsedJob);
+  }
+
+  /** Returns the leading events of an input that starts with {@code events}. */
+  List<LeadingEvent> listLeadingEvents(@Nullable EventColumns events, EventLayout columns) {
+    int eventCount = events == null ? 0 : Columns.countEvents(events);
+    return IntStream.range(0, Math.min(DefaultProducerIds.LEADING_EVENT_COUNT, eventCount))
+        .mapToObj(row -> Columns.sliceEvents(Objects.requireNonNull(events), row, 1))
+        .map(event -> createLeadingEvent(columns.eventId() >= 0 ? event : clearRowIndex(event)))
+        .toList();
+  }
+
+  /** A generated event id changes when a row is inserted, so it must not identify the input. */
+  private static EventColumns clearRowIndex(EventColumns event) {
+    return event.toBuilder().setEventIds(ByteString.copyFrom(new byte[Long.BYTES])).build();
+  }
+
+  private LeadingEvent createLeadingEvent(EventColumns event) {
+    EventColumns hashedColumns = selectHashedColumns(event);
+    return new LeadingEvent(
+        hashedColumns,
+        new EventFingerprint(
+            epochs.getFirst(),
+            DefaultProducerIds.hashWithoutLabel(hashedColumns),
+            EventFingerprint.hashValues(event, InputFeatures.listNames(parsedJob))));
+  }
+
+  /** Returns the hash of the names of the stream, id and label columns. */
+  int hashColumnNames() {
+    InputColumns names = JobDescriptions.getColumns(parsedJob);
+    return String.join("\n", names.stream(), names.eventId(), names.label()).hashCode();
+  }
+
+  /** Returns whether the input has the feature columns that the hashes of {@code cursor} cover. */
+  boolean hasColumnsOf(ByteString cursor) {
+    InputCursor.ColumnState columns = InputCursor.parseColumnState(cursor);
+    return columns == null
+        || (columns.hashedEpoch() == epochs.getFirst() && epochs.contains(columns.sentEpoch()));
   }
 
   EventColumns selectSentColumns(EventColumns events) {

@@ -3,12 +3,12 @@ package io.ecstream.cli.produce;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.produce.InputCursor.ColumnState;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes events from a CSV, and compares those taken so far with an {@link InputCursor}. */
@@ -16,6 +16,7 @@ final class InputPosition {
   private final EventCsvReader reader;
   private final InputLayout layout;
   private final PrefixDigest digest = new PrefixDigest();
+  private final AddedFeatureDigest addedDigest;
   private EventChecksums checksums = EventChecksums.EMPTY;
   private ByteString firstEventHash = ByteString.EMPTY;
   private @Nullable EventColumns untakenEvents;
@@ -24,29 +25,17 @@ final class InputPosition {
   InputPosition(EventCsvReader reader, InputLayout layout) {
     this.layout = layout;
     this.reader = reader;
+    this.addedDigest = new AddedFeatureDigest(layout.addedFeatures);
   }
 
   long getEventCount() {
     return digest.getEventCount();
   }
 
-  /**
-   * Returns the hashed columns of the next 1 to {@code maxEventCount} events without taking them;
-   * none at the end.
-   */
-  List<EventColumns> peekEvents(int maxEventCount) throws InterruptedException {
-    return IntStream.range(0, Math.min(maxEventCount, loadEvents()))
-        .mapToObj(row -> Columns.sliceEvents(Objects.requireNonNull(untakenEvents), row, 1))
-        .map(layout::selectHashedColumns)
-        .map(this::clearRowIndex)
-        .toList();
-  }
-
-  /** A generated event id changes when a row is inserted, so it must not identify the input. */
-  private EventColumns clearRowIndex(EventColumns event) {
-    return reader.getLayout().eventId() >= 0
-        ? event
-        : event.toBuilder().setEventIds(ByteString.copyFrom(new byte[Long.BYTES])).build();
+  /** Returns the leading events without taking them. Call this before any event is taken. */
+  List<LeadingEvent> peekLeadingEvents() throws InterruptedException {
+    loadEvents();
+    return layout.listLeadingEvents(untakenEvents, reader.getLayout());
   }
 
   /** Reads events unless some are untaken, and returns how many are; 0 at the end of the input. */
@@ -95,6 +84,7 @@ final class InputPosition {
     }
     checksums = checksums.addEvents(hashedEvents, getEventCount());
     digest.addEvents(hashedEvents);
+    addedDigest.addEvents(events);
     return events;
   }
 
@@ -111,13 +101,27 @@ final class InputPosition {
   }
 
   ByteString createCursor() {
-    return InputCursor.encodeCursor(firstEventHash, digest, checksums);
+    int sentEpoch = layout.epochs.getLast();
+    ColumnState columns =
+        new ColumnState(
+            layout.epochs.getFirst(),
+            sentEpoch,
+            layout.hashColumnNames(),
+            addedDigest.computeHash(sentEpoch));
+    return InputCursor.encodeCursor(firstEventHash, digest, checksums, columns);
   }
 
   /** Returns whether {@code cursor} describes exactly the taken events. */
   boolean matchesCursor(ByteString cursor) {
     InputCursor parsed = InputCursor.parseCursor(cursor);
-    return parsed == null ? getEventCount() == 0 : parsed.prefixHash().equals(digest.computeHash());
+    if (parsed == null) {
+      return getEventCount() == 0;
+    }
+    ColumnState columns = parsed.columns();
+    return layout.hasColumnsOf(cursor)
+        && parsed.prefixHash().equals(digest.computeHash())
+        && (columns == null
+            || columns.addedFeaturesHash().equals(addedDigest.computeHash(columns.sentEpoch())));
   }
 
   /** Returns the index of the only taken event that differs from {@code cursor}, if it is known. */

@@ -1,5 +1,6 @@
 package io.ecstream.cli.produce;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
@@ -53,13 +54,16 @@ final class PrefixDigest {
   }
 
   ByteString computeHash() {
+    return combineDigests(
+        hasTextIds ? Iterables.concat(columnDigests, List.of(textIdDigest)) : columnDigests);
+  }
+
+  /** Returns the hash of the current values of {@code digests}, which remain unchanged. */
+  static ByteString combineDigests(Iterable<MessageDigest> digests) {
     MessageDigest combined = createDigest();
     try {
-      for (MessageDigest digest : columnDigests) {
+      for (MessageDigest digest : digests) {
         combined.update(((MessageDigest) digest.clone()).digest());
-      }
-      if (hasTextIds) {
-        combined.update(((MessageDigest) textIdDigest.clone()).digest());
       }
     } catch (CloneNotSupportedException e) {
       throw new AssertionError("the JDK's SHA-256 is cloneable", e);
@@ -100,7 +104,7 @@ final class PrefixDigest {
     return entries.flip();
   }
 
-  private static MessageDigest createDigest() {
+  static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

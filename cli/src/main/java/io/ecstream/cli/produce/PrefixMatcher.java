@@ -71,6 +71,9 @@ final class PrefixMatcher {
       difference = "it has only %d. Nothing was sent".formatted(position.getEventCount());
     } else if (skipsChangedEvents || position.matchesCursor(state.cursor())) {
       return;
+    } else if (!layout.hasColumnsOf(state.cursor())) {
+      difference =
+          "they were read from other feature columns, so they cannot be compared. Nothing was sent. If it is the same input with no row inserted or removed, pass --skip-committed to send only the later events";
     } else {
       OptionalLong index = position.findChangedIndex(state.cursor());
       difference =

@@ -28,7 +28,7 @@ public record Feature(String name, double offset, double scale) {
   }
 
   /** CSV headers are matched without regard to case and surrounding whitespace. */
-  static String normalizeName(String name) {
+  public static String normalizeName(String name) {
     return name.strip().toLowerCase(Locale.ROOT);
   }
 }

@@ -1,0 +1,173 @@
+package io.ecstream.cli.produce;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.SmallCluster;
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.Event;
+import io.ecstream.client.EventColumnsBuilder;
+import io.ecstream.client.Producer;
+import io.ecstream.client.ProducerInspector;
+import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.protocol.v1.EventColumns;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The tests share one cluster, so each has its own feature names. */
+@Timeout(300)
+class ProduceAfterJobUpdateTest {
+  @RegisterExtension static final SmallCluster cluster = new SmallCluster();
+
+  private final String config = cluster.getConfigOption();
+  private long firstOffset;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void recordFirstOffset() throws Exception {
+    firstOffset = cluster.countEvents();
+  }
+
+  @Test
+  void recognizesAFileWithoutTheColumnOfARemovedFeature() throws Exception {
+    updateJob("features: [{name: a}, {name: b}]");
+    runSuccessfully("produce", config, writeFile("event_id,a,b\n1,10,20\n2,11,21\n"));
+    updateJob("features: [{name: b}]");
+
+    Path reduced = writeFile("event_id,b\n1,20\n2,21\n3,22\n");
+    assertThat(runForFailure("produce", config, reduced))
+        .contains("other feature columns", "--skip-committed", "--producer-id");
+    runSuccessfully("produce", config, "--skip-committed", reduced);
+    runSuccessfully("produce", config, reduced);
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 3);
+
+    runSuccessfully("produce", config, writeFile("event_id,b\n1,30\n2,31\n"));
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 5);
+  }
+
+  @Test
+  void distinguishesFilesWithoutIdsByTheirRemainingFeatures() throws Exception {
+    updateJob("features: [{name: c}, {name: d}]");
+    runSuccessfully("produce", config, writeFile("c,d\n0,1\n"));
+    runSuccessfully("produce", config, writeFile("c,d\n0,2\n"));
+    updateJob("features: [{name: d}]");
+
+    for (String content : List.of("note,d\n,1\n", "note,d\n,2\n")) {
+      assertThat(runForFailure("produce", config, writeFile(content)))
+          .contains("other feature columns");
+    }
+    runSuccessfully("produce", config, writeFile("note,d\n,3\n"));
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 3);
+  }
+
+  @Test
+  void keepsConcurrentAliasesThatExceedOneCursor() throws Exception {
+    EventColumnsBuilder builder = new EventColumnsBuilder();
+    builder.addEvent(Event.createUnlabelled("concurrent", 1, 0, 0));
+    EventColumns columns = builder.takeColumns();
+    LeadingEvent event =
+        new LeadingEvent(
+            columns, new EventFingerprint(0, PrefixDigest.hashEvents(columns), Map.of()));
+    List<String> producerIds =
+        Stream.of("a", "b", "c", "d", "e")
+            .map(letter -> letter.repeat(Producer.MAX_CURSOR_BYTES / 3))
+            .toList();
+    ClientConfig clientConfig = ClientConfigs.create(cluster.getCluster().getConfig());
+    try (ProducerInspector inspector = new ProducerInspector(clientConfig);
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      InputAliases aliases = new InputAliases(clientConfig, inspector);
+      List<Future<String>> commits = new ArrayList<>();
+      for (String producerId : producerIds) {
+        commits.add(
+            executor.submit(
+                () -> {
+                  aliases.commitAlias(event, producerId);
+                  return producerId;
+                }));
+      }
+      for (Future<String> commit : commits) {
+        commit.get();
+      }
+      assertThat(aliases.fetchProducerIds(event)).containsExactlyInAnyOrderElementsOf(producerIds);
+    }
+  }
+
+  @Test
+  void sendsANewFileWithTheEventIdsOfADeletedProducer() throws Exception {
+    updateJob("features: [{name: h}]");
+    runSuccessfully("produce", config, writeFile("event_id,h\n1,70\n2,71\n"));
+    runSuccessfully("producer", "delete", config, "--prefix=csv-");
+
+    runSuccessfully("produce", config, writeFile("event_id,h\n1,72\n2,73\n"));
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 4);
+  }
+
+  @Test
+  void comparesTheColumnsOfAddedFeatures() throws Exception {
+    updateJob("features: [{name: e}]");
+    updateJob("features: [{name: e}, {name: f}]");
+    String content = "event_id,e,f,later\n1,40,50,0\n2,41,51,0\n";
+    runSuccessfully("produce", config, writeFile(content));
+    Path different = writeFile(content.replace("51", "59"));
+    assertThat(runForFailure("produce", config, different)).contains("differs", "--producer-id");
+
+    updateJob("features: [{name: later}, {name: f}, {name: e}]");
+    assertThat(runForFailure("produce", config, different)).contains("differs");
+    runSuccessfully("produce", config, writeFile(content + "3,42,52,0\n"));
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 3);
+  }
+
+  @Test
+  void resumesAPipeAfterTheIdAndLabelColumnsChange() throws Exception {
+    String job = "{features: [{name: g}], columns: {event_id: %s, label: %s}}";
+    String content = "shipment,parcel,late,lost,g\n1,11,1,1,60\n2,12,0,1,61\n";
+    updateJob(job.formatted("shipment", "late"));
+    runSuccessfully("produce", config, writeFile(content));
+    runSuccessfully("produce", config, "--producer-id=named", writeFile(content));
+    updateJob(job.formatted("shipment", "lost"));
+    updateJob(job.formatted("parcel", "lost"));
+
+    produceFromPipe(content + "3,13,0,1,62\n");
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 5);
+    produceFromPipe(content + "3,13,0,1,62\n", "--producer-id=named");
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 6);
+  }
+
+  private void produceFromPipe(String content, String... options) throws Exception {
+    Path log = directory.resolve("log");
+    Object[] arguments =
+        Stream.concat(Stream.of("produce", config, "-"), Stream.of(options)).toArray();
+    try (JavaProcess produce = JavaProcess.startCommand(log, arguments)) {
+      try (Writer input = produce.process().outputWriter(UTF_8)) {
+        input.write(content);
+      }
+      assertThat(produce.process().waitFor()).as(Files.readString(log)).isZero();
+    }
+  }
+
+  private void updateJob(String job) throws IOException {
+    runSuccessfully("job", "update", config, writeFile(job));
+  }
+
+  private Path writeFile(String content) throws IOException {
+    return Files.writeString(Files.createTempFile(directory, "file", ""), content);
+  }
+}
