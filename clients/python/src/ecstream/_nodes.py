@@ -2,6 +2,7 @@
 
 import queue
 import secrets
+import threading
 import time
 from collections.abc import Sequence
 from typing import Any, TypeVar
@@ -21,6 +22,7 @@ OLDER_RELEASE_MESSAGE = (
 RETRY_DELAY_SECONDS = 0.02
 _HEDGE_DELAY_SECONDS = 0.2
 _ATTEMPT_TIMEOUT_SECONDS = 5
+_CLOSE_TIMEOUT_SECONDS = 0.05
 _CLUSTER_ID_HEADER = "ecstream-cluster-id"
 _CLUSTER_MISMATCH_CODE = grpc.StatusCode.FAILED_PRECONDITION
 _CHANNEL_OPTIONS = (
@@ -66,6 +68,13 @@ def describe_status(call: grpc.Call) -> str:
     return f"{call.code().name}: {call.details()}"
 
 
+def _close_channel(channel: grpc.Channel) -> None:
+    """Uses a thread, since gRPC waits for a write in progress until the node reads it."""
+    thread = threading.Thread(target=channel.close, name="ecstream-closer", daemon=True)
+    thread.start()
+    thread.join(_CLOSE_TIMEOUT_SECONDS)
+
+
 class Nodes:
     def __init__(self, role: str, addresses: Sequence[str], config: ClientConfig) -> None:
         if not addresses:
@@ -96,7 +105,7 @@ class Nodes:
         return self._channels[index]
 
     def replace_connection(self, index: int) -> None:
-        self._channels[index].close()
+        _close_channel(self._channels[index])
         self._channels[index] = self._create_channel(self._addresses[index])
 
     def record_failure(self, index: int, call: grpc.Call) -> bool:
@@ -161,7 +170,7 @@ class Nodes:
 
     def close(self) -> None:
         for channel in self._channels:
-            channel.close()
+            _close_channel(channel)
 
     def _start_attempt(self, index: int, method: str, request: Message) -> grpc.Future:
         return (
