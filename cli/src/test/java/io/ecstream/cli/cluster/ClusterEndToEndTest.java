@@ -198,8 +198,11 @@ class ClusterEndToEndTest {
     return nodes;
   }
 
-  /** An election makes healthy nodes unhealthy until it ends. */
-  private Map<String, JsonNode> waitForRunningNodes() {
+  /** Every node answers once the start has returned, but an election makes some unhealthy. */
+  private Map<String, JsonNode> waitForRunningNodes() throws Exception {
+    assertThat(queryNodes().values())
+        .map(node -> node.get("state").asText())
+        .isSubsetOf("running", "unhealthy");
     return await()
         .atMost(Duration.ofMinutes(1))
         .until(
