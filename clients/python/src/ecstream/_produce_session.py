@@ -34,7 +34,7 @@ class ProduceSession:
     """Runs on the sending thread.
 
     After a refusal it waits until the call has answered everything, backs off, and probes with one
-    request. It resends to a usable source when its own fails, is silent or commits nothing. It
+    request. It resends to a usable source when its own fails, times out or commits nothing. It
     leaves a slow source once nothing is in flight, so that nothing is sent twice.
     """
 

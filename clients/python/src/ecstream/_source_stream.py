@@ -29,7 +29,7 @@ class SourceStream:
         return self._is_alive() and heartbeat is not None and heartbeat.is_healthy
 
     def is_response_pending(self, timeout_seconds: float) -> bool:
-        """Returns whether the call is new or silent, for less than `timeout_seconds`."""
+        """Returns whether the call is new or unresponsive, for less than `timeout_seconds`."""
         return (
             not self.reader.has_ended
             and (self.reader.heartbeat is None or not self._is_alive())
@@ -64,7 +64,7 @@ class SourceStream:
             yield from response.bundled_responses
 
     def repair_call(self) -> bool:
-        """Reopens a call that has ended or is long silent, and returns whether it did."""
+        """Reopens a call that has ended or timed out, and returns whether it did."""
         if self.reader.is_exhausted() and self.reader.get_age_seconds() >= RETRY_DELAY_SECONDS:
             self._last_failure = describe_status(self.reader.call)
             self._nodes.record_failure(self._index, self.reader.call)

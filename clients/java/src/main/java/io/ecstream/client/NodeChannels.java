@@ -31,14 +31,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The thread also keeps the clock for failure detection. A tick advances it by at most {@link
  * #MAX_TICK_CREDIT_MILLIS}, and sockets are read between ticks, so a pause of this process is not
- * mistaken for the silence of a node.
+ * mistaken for the inactivity of a node.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
 final class NodeChannels implements AutoCloseable {
   /** A stream without any message for this long suggests that its node is paused or cut off. */
-  static final long SILENCE_TIMEOUT_MILLIS = 70;
+  static final long INACTIVITY_TIMEOUT_MILLIS = 70;
 
-  /** After this much silence, a new connection recovers sooner than TCP retransmission. */
+  /** After this much inactivity, a new connection recovers sooner than TCP retransmission. */
   static final long CONNECTION_TIMEOUT_MILLIS = 2_000;
 
   private static final long TICK_MILLIS = 10;

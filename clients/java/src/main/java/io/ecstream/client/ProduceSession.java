@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>Refusal: wait until the call has answered everything, back off, then probe with the first
  *       uncommitted request.
- *   <li>The source failed, is silent or unhealthy, or commits nothing: resend to a usable source.
- *       If there is none, stay.
+ *   <li>The source failed, is unresponsive or unhealthy, or commits nothing: resend to a usable
+ *       source. If there is none, stay.
  *   <li>The source is slow, or the preferred one has been usable for a while: stop sending, and
  *       move once nothing is in flight, so that nothing is sent twice.
  * </ul>

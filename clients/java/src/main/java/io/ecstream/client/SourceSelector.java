@@ -28,8 +28,8 @@ final class SourceSelector {
   /** The source that the producer has left most recently is last. */
   private final List<SourceStream> candidates;
 
-  private final AdaptiveTimeout silenceTimeout =
-      new AdaptiveTimeout(NodeChannels.SILENCE_TIMEOUT_MILLIS, 3, 5_000);
+  private final AdaptiveTimeout inactivityTimeout =
+      new AdaptiveTimeout(NodeChannels.INACTIVITY_TIMEOUT_MILLIS, 3, 5_000);
   private final AdaptiveTimeout lagTimeout = new AdaptiveTimeout(MIN_LAG_TIMEOUT_MILLIS, 7, 10_000);
   private final AdaptiveTimeout returnDelay =
       new AdaptiveTimeout(MIN_RETURN_DELAY_MILLIS, 4, 60_000);
@@ -74,7 +74,7 @@ final class SourceSelector {
         isSlow() && nowMillis - slowSinceMillis >= getLagTimeoutMillis(nowMillis);
     boolean hasFailed =
         !activeStream.isUsable()
-            && !activeStream.isResponsePending(silenceTimeout.getTimeout(nowMillis));
+            && !activeStream.isResponsePending(inactivityTimeout.getTimeout(nowMillis));
     if (!isStalled && !isDrainOverdue && !hasFailed) {
       return activeStream.isDelayed() ? findAlternative(SourceStream::isUsable) : Optional.empty();
     }
@@ -97,7 +97,7 @@ final class SourceSelector {
 
   void selectStream(SourceStream target, long nowMillis) {
     if (activeStream.isOpen() && !activeStream.isResponsive()) {
-      silenceTimeout.recordExpiry(nowMillis);
+      inactivityTimeout.recordExpiry(nowMillis);
     } else if (isSlow()) {
       (isReturnRecent(nowMillis) ? returnDelay : lagTimeout).recordExpiry(nowMillis);
     } else if (activeStream.isUsable()

@@ -58,7 +58,7 @@ final class SourceStream {
   }
 
   boolean isResponsive() {
-    return hasResponded && getSilenceMillis() < NodeChannels.SILENCE_TIMEOUT_MILLIS;
+    return hasResponded && getInactivityMillis() < NodeChannels.INACTIVITY_TIMEOUT_MILLIS;
   }
 
   /** Returns whether the requests of the open call are overdue at the source. */
@@ -70,9 +70,9 @@ final class SourceStream {
     return call != null;
   }
 
-  /** Returns whether the call is new or silent, for less than {@code timeoutMillis}. */
+  /** Returns whether the call is new or unresponsive, for less than {@code timeoutMillis}. */
   boolean isResponsePending(long timeoutMillis) {
-    return isOpen() && !isResponsive() && getSilenceMillis() < timeoutMillis;
+    return isOpen() && !isResponsive() && getInactivityMillis() < timeoutMillis;
   }
 
   long getUsableMillis() {
@@ -106,25 +106,25 @@ final class SourceStream {
   void cancelCall() {
     if (call != null) {
       call.cancel("the producer abandoned the call", null);
-      forgetCall("no response");
+      discardCall("no response");
     }
   }
 
   void handleTick() {
-    if (call == null && getSilenceMillis() >= REOPEN_DELAY_MILLIS) {
+    if (call == null && getInactivityMillis() >= REOPEN_DELAY_MILLIS) {
       openCall();
-    } else if (call != null && getSilenceMillis() >= NodeChannels.CONNECTION_TIMEOUT_MILLIS) {
+    } else if (call != null && getInactivityMillis() >= NodeChannels.CONNECTION_TIMEOUT_MILLIS) {
       cancelCall();
       channels.replaceConnection(nodeIndex);
       listener.onClosed(this, Status.DEADLINE_EXCEEDED);
     }
   }
 
-  private long getSilenceMillis() {
+  private long getInactivityMillis() {
     return channels.getClockMillis() - lastActivityMillis;
   }
 
-  private void forgetCall(String reason) {
+  private void discardCall(String reason) {
     call = null;
     hasResponded = false;
     failure = reason;
@@ -187,7 +187,7 @@ final class SourceStream {
     @Override
     public void onClose(Status status, Metadata trailers) {
       if (call == ownCall) {
-        forgetCall(NodeChannels.describeStatus(status));
+        discardCall(NodeChannels.describeStatus(status));
         listener.onClosed(SourceStream.this, status);
       }
     }

@@ -18,15 +18,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one Subscribe call open, and moves it to another sink at the same offset when it fails, is
- * silent, lags or reports that it is unhealthy. Runs on the I/O thread.
+ * unresponsive, lags or reports that it is unhealthy. Runs on the I/O thread.
  *
  * <p>The next response is requested only while the queue is not full, so gRPC flow control holds
- * back the sink. Silence counts only while a response is requested.
+ * back the sink. Inactivity counts only while a response is requested.
  */
 final class SubscribeSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubscribeSession.class);
   private static final long REOPEN_DELAY_MILLIS = 20;
-  private static final int MAX_SILENCE_DOUBLINGS = 3;
+  private static final int MAX_INACTIVITY_DOUBLINGS = 3;
   private static final long BACKOFF_RESET_MILLIS = 3_000;
 
   private final NodeChannels channels;
@@ -40,7 +40,7 @@ final class SubscribeSession {
   private boolean isAwaitingResponse;
   private long openedMillis = -REOPEN_DELAY_MILLIS;
   private long requestedMillis;
-  private int silenceDoublingCount;
+  private int inactivityDoublingCount;
   private int rejectionCount;
   private boolean isReceiving;
   private boolean isStopped;
@@ -86,20 +86,20 @@ final class SubscribeSession {
       return;
     }
     if (nowMillis - openedMillis >= BACKOFF_RESET_MILLIS) {
-      silenceDoublingCount = 0;
+      inactivityDoublingCount = 0;
     }
     if (isFiltered) {
       // Heartbeats are less frequent, and hundreds of subscribers would reconnect at once.
-      silenceDoublingCount = Math.max(1, silenceDoublingCount);
+      inactivityDoublingCount = Math.max(1, inactivityDoublingCount);
     }
-    long silenceMillis = isAwaitingResponse ? nowMillis - requestedMillis : 0;
-    if (silenceMillis >= NodeChannels.CONNECTION_TIMEOUT_MILLIS) {
+    long inactivityMillis = isAwaitingResponse ? nowMillis - requestedMillis : 0;
+    if (inactivityMillis >= NodeChannels.CONNECTION_TIMEOUT_MILLIS) {
       channels.replaceConnection(nodeIndex);
       switchSink("no heartbeat");
-    } else if (silenceMillis >= NodeChannels.SILENCE_TIMEOUT_MILLIS << silenceDoublingCount
+    } else if (inactivityMillis >= NodeChannels.INACTIVITY_TIMEOUT_MILLIS << inactivityDoublingCount
         && hasAlternative()) {
-      // A large response on a slow link looks like silence, so repeated timeouts get longer.
-      silenceDoublingCount = Math.min(MAX_SILENCE_DOUBLINGS, silenceDoublingCount + 1);
+      // A large response on a slow link looks like inactivity, so repeated timeouts get longer.
+      inactivityDoublingCount = Math.min(MAX_INACTIVITY_DOUBLINGS, inactivityDoublingCount + 1);
       channels.replaceConnection(nodeIndex);
       switchSink("no heartbeat");
     }
@@ -176,7 +176,7 @@ final class SubscribeSession {
         || getStartOffset(response) < response.getNextOffset()) {
       acceptResponse(response);
       checkLag(response);
-    } else if (channels.getClockMillis() - openedMillis >= NodeChannels.SILENCE_TIMEOUT_MILLIS
+    } else if (channels.getClockMillis() - openedMillis >= NodeChannels.INACTIVITY_TIMEOUT_MILLIS
         && hasAlternative()) {
       switchSink("reports that it cannot make progress");
     } else {

@@ -33,7 +33,7 @@ class AdminClientTest {
 
   @Test
   void repeatsAnUnansweredImportWithTheSameToken() throws Exception {
-    first.isSilent = true;
+    first.isUnresponsive = true;
 
     assertThat(admin.importModel(Coefficients.getDefaultInstance()).getBatch()).isEqualTo(3);
     assertThat(second.importTokens).hasSize(1).doesNotContain(0L).containsAll(first.importTokens);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A restartable gRPC server on a loopback port, with a timer for heartbeats. */
 abstract class FakeNode implements AutoCloseable {
-  volatile boolean isSilent;
+  volatile boolean isUnresponsive;
   volatile boolean isHealthy = true;
   volatile String clusterId = "original";
 
@@ -59,12 +59,14 @@ abstract class FakeNode implements AutoCloseable {
     return "127.0.0.1:" + port;
   }
 
-  /** Runs {@code task} every {@code periodMillis} until the call is cancelled, unless silent. */
+  /**
+   * Runs {@code task} every {@code periodMillis} until the call is cancelled, unless unresponsive.
+   */
   void repeatDuringCall(StreamObserver<?> responses, long periodMillis, Runnable task) {
     ScheduledFuture<?> repetition =
         timer.scheduleWithFixedDelay(
             () -> {
-              if (!isSilent) {
+              if (!isUnresponsive) {
                 task.run();
               }
             },

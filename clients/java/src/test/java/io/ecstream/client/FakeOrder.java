@@ -63,7 +63,7 @@ final class FakeOrder {
         .build();
   }
 
-  synchronized void forgetFinalSequences() {
+  synchronized void clearFinalSequences() {
     finalSequences.clear();
   }
 

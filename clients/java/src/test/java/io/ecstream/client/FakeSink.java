@@ -82,7 +82,7 @@ final class FakeSink extends FakeNode {
   }
 
   private <R> void respond(StreamObserver<R> observer, R response) {
-    if (!isSilent) {
+    if (!isUnresponsive) {
       observer.onNext(response);
       observer.onCompleted();
     }

@@ -50,7 +50,7 @@ final class FakeSource extends FakeNode {
 
   private void handleRequest(ProduceRequest request, StreamObserver<ProduceResponse> responses) {
     requestCount.incrementAndGet();
-    if (isSilent || !isHealthy || request.getFirstSequence() >= ignoredSequence) {
+    if (isUnresponsive || !isHealthy || request.getFirstSequence() >= ignoredSequence) {
       return;
     }
     // Read before the commit, which a test may observe and then reset losesResponses.
@@ -87,7 +87,7 @@ final class FakeSource extends FakeNode {
   private final class Service extends IngestGrpc.IngestImplBase {
     @Override
     public void getJob(GetJobRequest request, StreamObserver<JobDescription> response) {
-      if (!isSilent) {
+      if (!isUnresponsive) {
         response.onNext(
             JobDescription.newBuilder()
                 .addFeatures(JobDescription.Feature.newBuilder().setName("x").setScale(1))
@@ -100,7 +100,7 @@ final class FakeSource extends FakeNode {
     @Override
     public void openProducer(
         OpenProducerRequest request, StreamObserver<OpenProducerResponse> response) {
-      if (!isSilent) {
+      if (!isUnresponsive) {
         response.onNext(order.openProducer(request));
         response.onCompleted();
       }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class NodeChannelsTest {
   @Test
-  void aPauseOfTheClientDoesNotCountAsSilence() throws Exception {
+  void aPauseOfTheClientDoesNotCountAsInactivity() throws Exception {
     try (FakeSink sink = new FakeSink()) {
       sink.start();
       ClientConfig config = new ClientConfig(List.of(), List.of(sink.getAddress()));
@@ -29,7 +29,7 @@ class NodeChannelsTest {
         await().until(() -> tickMillis.size() > 2);
 
         assertThat(tickMillis.get(2) - tickMillis.get(1))
-            .isBetween(1L, NodeChannels.SILENCE_TIMEOUT_MILLIS / 2);
+            .isBetween(1L, NodeChannels.INACTIVITY_TIMEOUT_MILLIS / 2);
       }
     }
   }

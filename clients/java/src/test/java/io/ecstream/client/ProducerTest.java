@@ -123,13 +123,13 @@ class ProducerTest {
   }
 
   @Test
-  void leavesASilentSourceAndReturnsWhenItRecovers() throws Exception {
+  void leavesAnUnresponsiveSourceAndReturnsWhenItRecovers() throws Exception {
     producer.send(createEvents(0, 10)).get();
-    first.isSilent = true;
+    first.isUnresponsive = true;
     producer.send(createEvents(10, 20)).get();
     assertThat(producer.getStatus().failoverCount()).isPositive();
 
-    first.isSilent = false;
+    first.isUnresponsive = false;
     int requestCount = first.requestCount.get();
     while (first.requestCount.get() <= requestCount + 1) {
       producer.send(createEvents(producer.getNextSequence(), producer.getNextSequence() + 1)).get();
@@ -189,7 +189,7 @@ class ProducerTest {
   void fencingWithoutAFinalSequenceIsAnUnknownOutcome() throws Exception {
     List<CompletableFuture<Long>> futures = sendOneCommittedAndOneIgnoredRequest();
     Producer.open(config, "p").close();
-    order.forgetFinalSequences();
+    order.clearFinalSequences();
     resumeSources();
 
     assertThatThrownBy(futures.get(0)::get).hasCauseInstanceOf(UnknownOutcomeException.class);
@@ -222,7 +222,7 @@ class ProducerTest {
 
   @Test
   void opensThroughAnotherSourceAndNamesEverySourceOnTimeout() throws Exception {
-    first.isSilent = true;
+    first.isUnresponsive = true;
     Producer.open(config, "p", ProducerOptions.DEFAULTS.withPreferredSourceIndex(0)).close();
     second.kill();
 

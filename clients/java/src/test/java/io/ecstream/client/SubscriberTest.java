@@ -50,9 +50,9 @@ class SubscriberTest {
   void continuesAtItsOffsetThroughEveryKindOfFault() throws Exception {
     try (Subscriber subscriber = Subscriber.open(config, "default", 0)) {
       readUntil(subscriber, 250);
-      first.isSilent = true;
+      first.isUnresponsive = true;
       readUntil(subscriber, 520);
-      first.isSilent = false;
+      first.isUnresponsive = false;
       second.isHealthy = false;
       readUntil(subscriber, 777);
       second.isHealthy = true;
@@ -118,7 +118,7 @@ class SubscriberTest {
               channels,
               SubscribeRequest.newBuilder().setSubscription("default").setFirstOffset(10).build());
 
-      // The session gets no further tick, so no silence timeout can make it switch sinks.
+      // The session gets no further tick, so no inactivity timeout can make it switch sinks.
       channels.executeAndWait(session::handleTick);
       // After its reopen delay, it opens the next call without a tick.
       channels.executeAndWait(
@@ -149,7 +149,7 @@ class SubscriberTest {
   void coalescesCommitsAndRetriesThemOnAnotherSink() throws Exception {
     try (Subscriber subscriber = Subscriber.open(config, "default")) {
       readUntil(subscriber, 100);
-      first.isSilent = true;
+      first.isUnresponsive = true;
       var futures = LongStream.range(1, 100).mapToObj(subscriber::commitAsync).toList();
       subscriber.commit(100);
 

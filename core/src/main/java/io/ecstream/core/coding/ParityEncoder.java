@@ -27,7 +27,6 @@ final class ParityEncoder {
   private int stripeCount;
   private int lastStripe;
   private double[] values = {};
-
   private long[] highSums = {};
   private long[] lowSums = {};
 
@@ -78,7 +77,6 @@ final class ParityEncoder {
     }
     if (values.length < rowCount + ColumnReader.PADDING) {
       values = new double[rowCount + ColumnReader.PADDING];
-
       highSums = new long[stripeCount + ColumnReader.PADDING];
       lowSums = new long[stripeCount + ColumnReader.PADDING];
     }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * In all cases the most up-to-date log must have the hash of the highest witnessed position.
  */
 final class AdmissionRule {
-  /** How long a controller may be silent before the witnesses stand in for it. */
+  /** How long a controller may be unresponsive before the witnesses stand in for it. */
   static final long INACTIVITY_TIMEOUT_NANOS = 500_000_000;
 
   private record Report(StatusQuery reply, long receivedNanos) {
@@ -129,12 +129,13 @@ final class AdmissionRule {
     if (floor != null) {
       return "its log is behind %s; it waits for a leader".formatted(floor.position());
     }
-    List<String> silentIds = controllerIds.stream().filter(id -> !reports.containsKey(id)).toList();
-    if (silentIds.isEmpty()) {
+    List<String> unresponsiveIds =
+        controllerIds.stream().filter(id -> !reports.containsKey(id)).toList();
+    if (unresponsiveIds.isEmpty()) {
       return "no controller has the %d entries that sources and sinks have seen; restore a newer data_directory"
           .formatted(witnessedPosition.getEntryCount());
     }
-    String description = "%s do not answer; start them".formatted(silentIds);
+    String description = "%s do not answer; start them".formatted(unresponsiveIds);
     if (hasMajority() && streamStatuses().noneMatch(RaftStatus::getHasWitnessedHistory)) {
       return "%s with their data_directory, since no other controller has the %d entries that sources and sinks have seen"
           .formatted(description, witnessedPosition.getEntryCount());

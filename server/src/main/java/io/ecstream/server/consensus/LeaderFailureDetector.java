@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts an election as soon as a majority finds the leader disconnected or silent. Ratis's own
- * timeout cannot be that short, because it also bounds the syncs of an election
+ * Starts an election as soon as a majority finds the leader disconnected or unresponsive. Ratis's
+ * own timeout cannot be that short, because it also bounds the syncs of an election
  * (journal/fast-failover.md). Only the follower with the longest log stands, so no vote is split.
  * Safety does not depend on this class, and Ratis's timeout follows if that election fails.
  */

@@ -199,7 +199,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
           hasStarted -> {
             if (hasStarted) {
               LOGGER.info(
-                  "Started an election: leader {} is disconnected or silent", contact.leaderId());
+                  "Started an election: leader {} is disconnected or unresponsive",
+                  contact.leaderId());
             }
           });
     }

@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Tracks which nodes answer, also in an idle cluster, by pinging those that are silent. Unlike
+ * Tracks which nodes answer, also in an idle cluster, by pinging those that are inactive. Unlike
  * {@link PeerMonitor} it affects no dispatch, so its timeout is long enough not to flap under load.
  */
 public final class NodeLiveness {
   public enum State {
     UP,
-    /** Connected but silent: paused, overloaded or cut off. */
+    /** Connected but unresponsive: paused, overloaded or cut off. */
     UNRESPONSIVE,
     /** Not connected. */
     DOWN
@@ -64,7 +64,7 @@ public final class NodeLiveness {
     sliceIndex = (sliceIndex + 1) % SLICE_COUNT;
     for (int index = sliceIndex; index < nodes.size(); index += SLICE_COUNT) {
       String nodeId = nodes.get(index).id();
-      if (isSilent(nodeId, LIVENESS_PING_DELAY_NANOS, nowNanos) && network.isConnected(nodeId)) {
+      if (isInactive(nodeId, LIVENESS_PING_DELAY_NANOS, nowNanos) && network.isConnected(nodeId)) {
         network.send(nodeId, PeerMonitor.PING);
       }
     }
@@ -86,10 +86,10 @@ public final class NodeLiveness {
    * Timeouts#LIVENESS_TIMEOUT_NANOS}.
    */
   public boolean hasTimedOut(String nodeId, long nowNanos) {
-    return isSilent(nodeId, LIVENESS_TIMEOUT_NANOS, nowNanos);
+    return isInactive(nodeId, LIVENESS_TIMEOUT_NANOS, nowNanos);
   }
 
-  private boolean isSilent(String nodeId, long durationNanos, long nowNanos) {
+  private boolean isInactive(String nodeId, long durationNanos, long nowNanos) {
     Peer peer = peers.get(nodeId);
     return peer == null || nowNanos - peer.lastMessageNanos >= durationNanos;
   }

@@ -74,7 +74,9 @@ public final class PeerMonitor {
     return network.isConnected(peerId);
   }
 
-  /** Pings the silent peers sooner, because work waits until one of them is available again. */
+  /**
+   * Pings the unresponsive peers sooner, because work waits until one of them is available again.
+   */
   public void requestUrgentPings() {
     isPingUrgent = true;
   }

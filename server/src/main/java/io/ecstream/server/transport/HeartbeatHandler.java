@@ -16,9 +16,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
   private static final int INTERVAL_MILLIS = 100;
-  private static final int MAX_SILENT_TICK_COUNT = 5;
+  private static final int MAX_INACTIVE_TICK_COUNT = 5;
 
-  private int silentTickCount;
+  private int inactiveTickCount;
   private boolean isHeartbeatPending;
 
   @Override
@@ -34,18 +34,18 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
-    silentTickCount = 0;
+    inactiveTickCount = 0;
     context.fireChannelRead(bytes);
   }
 
   private void handleTick(Channel channel) {
-    silentTickCount = channel.config().isAutoRead() ? silentTickCount + 1 : 0;
-    if (silentTickCount > MAX_SILENT_TICK_COUNT) {
+    inactiveTickCount = channel.config().isAutoRead() ? inactiveTickCount + 1 : 0;
+    if (inactiveTickCount > MAX_INACTIVE_TICK_COUNT) {
       channel
           .pipeline()
           .fireExceptionCaught(
               new SocketTimeoutException(
-                  "nothing received for " + MAX_SILENT_TICK_COUNT * INTERVAL_MILLIS + " ms"));
+                  "nothing received for " + MAX_INACTIVE_TICK_COUNT * INTERVAL_MILLIS + " ms"));
     } else if (!isHeartbeatPending) {
       isHeartbeatPending = true;
       FrameEncoder.writeHeartbeat(channel).addListener(write -> isHeartbeatPending = false);

@@ -89,7 +89,7 @@ class ControllerRoleTest {
   }
 
   @Test
-  void stopsPushingToASilentFollower() {
+  void stopsPushingToAnUnresponsiveFollower() {
     sendFollowRequest(0, false);
     scheduler.runFor(Duration.ofSeconds(1));
     commitProposal(10);
@@ -136,7 +136,7 @@ class ControllerRoleTest {
   }
 
   @Test
-  void isSilentOutsideAQuorumButRecordsWitnesses() {
+  void isUnresponsiveOutsideAQuorumButRecordsWitnesses() {
     consensus.isInQuorum = false;
     announcedCount = 9;
 

@@ -30,7 +30,7 @@ class HedgingTest {
   }
 
   @Test
-  void hedgesASilentHolderOnTheOtherAfterTheHedgeDelay() {
+  void hedgesAnUnresponsiveHolderOnTheOtherAfterTheHedgeDelay() {
     dispatchOneBatch();
     sink.runFor(MAX_HEDGE_DELAY_MILLIS / 5 - 1);
     assertThat(takeAllDispatches()).isEmpty();
@@ -95,7 +95,7 @@ class HedgingTest {
 
   @ParameterizedTest
   @ValueSource(longs = {60, 400, 5000})
-  void oneSlowSampleKeepsTheHedgeOfASilentHolderWithinTheFailoverLimit(long sampleMillis) {
+  void oneSlowSampleKeepsTheHedgeOfAnUnresponsiveHolderWithinTheFailoverLimit(long sampleMillis) {
     finishSlowBatch(sampleMillis);
     Dispatch dispatch = dispatchOneBatch();
 

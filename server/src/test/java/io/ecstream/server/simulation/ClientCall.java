@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /**
  * One gRPC call from a client to one process: ordered in each direction. A partition holds its
- * messages back, and a dead process is silent, so that clients must rely on their timeouts.
+ * messages back, and a dead process is unresponsive, so that clients must rely on their timeouts.
  */
 final class ClientCall<T> implements ResponseStream<T>, Responder<T> {
   /** The address of all clients in partitions. */

@@ -99,7 +99,7 @@ class NettyNetworkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void replacesASilentConnection(boolean usesTls, @TempDir Path directory) throws Exception {
+  void replacesAnUnresponsiveConnection(boolean usesTls, @TempDir Path directory) throws Exception {
     NodeConfig controllerNode = createNode("controller-0");
     Path tlsDirectory = usesTls ? directory : null;
     ClusterConfig config = createConfig(tlsDirectory, sourceNode, controllerNode);
