@@ -25,5 +25,11 @@ On 2 cores, the peak proportional set size of Maven, the test JVM and all their 
 ## Failures
 
 Stress found no race. The tests of the client, the transport and consensus passed 279 runs of a class on
-2 busy cores, 110 of them with the JVM paused for up to 0.7 s about once a second. The races that were
-fixed were found by reading, apart from the one in [monitoring.md](monitoring.md).
+2 busy cores, 110 of them with the JVM paused for up to 0.7 s about once a second. Full runs found three,
+one of which is in [monitoring.md](monitoring.md):
+
+- Python's `send` hung while a source was paused: gRPC's `Channel.close` waits for a write in progress.
+  A thread now closes the channel.
+- `ChaosCommandTest` deadlocked after a slow restart. At 500 events/s, the audit subscription fills a
+  backlog of 16 MiB in 13 s, and the run waited for new events before it read that subscription. It now
+  reads first if a quarter of the backlog is used.

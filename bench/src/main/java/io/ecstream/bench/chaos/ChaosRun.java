@@ -134,6 +134,10 @@ public final class ChaosRun {
     long startNanos = clients.getClock().getNanos();
     injector.injectFault(kind);
     context.probe().awaitRecovery();
+    // During a long fault, the audit's results can fill the backlog, and the sources refuse events.
+    if (context.probe().readBacklogBytes() > context.getConfig().settings().maxBacklogBytes() / 4) {
+      context.audit().compareAndRetainAgain();
+    }
     clients.awaitResults();
     long endNanos = clients.getClock().getNanos() + SETTLING_TIME.toNanos() / 2;
     Thread.sleep(SETTLING_TIME);
