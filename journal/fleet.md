@@ -366,9 +366,10 @@ Commit 0d6ad19. The five-minute runs killed 80 processors in their first 15 s.
   200 ms from admission to commit, and the two syncs of a record up to 720 ms. That source had retransmitted
   13,818 TCP segments and the generator 27,881, and the minimum retransmission timeout is 200 ms. Records
   finish in order and a copy is repeated only after 400 ms, so one stalled connection would hold every
-  acknowledgement. That cause fits, but is not proven. To try next: repeat a copy as soon as later ones are
-  confirmed.
+  acknowledgement. That cause fits, but is not proven. [Later runs](link-stalls.md) on 40 processors found
+  other causes: heap commits and stalls of single links.
 - **A saturated link between the sinks still makes both drive.** In the 8-source runs they dispatched 249,000
-  and 213,000 micro-batches. Heartbeats that are over 250 ms late count as absent.
+  and 213,000 micro-batches. Heartbeats that were over 250 ms late counted as absent
+  ([since changed](link-stalls.md#two-drivers-on-a-saturated-link)).
 - **The `gaussian` runs do not show the cluster's limit.** One generator had to send 450 MB/s, and five
   of the eight sources were slow senders.
