@@ -44,6 +44,17 @@ A quiet 32-core virtual machine (Zen 3, 16 physical cores). Processors' CPU seco
   by one group every 200 million events. That cost 0.1 CPU seconds per million, in bursts, for no gain.
 - Light load still rotates every 250 ms. It costs little, and it exercises every processor.
 
+## Together with the work on the sources
+
+200 processors, 3 million events/s, 40 processors paused, three alternating runs of 8 s. CPU seconds per million events:
+
+| | 4f7202e | bd02bcc |
+| --- | --- | --- |
+| Processors | 2.23 (steal 1.3), 2.00, 2.00 | 1.14, 1.11, 1.14 |
+| Sources ([source-cpu.md](source-cpu.md)) | 2.05, 1.85, 1.83 | 1.23, 1.20, 1.25 |
+| All nodes | 5.53, 4.91, 4.90 | 3.30, 3.20, 3.31 |
+| Load generator | 1.09, 0.99, 0.99 | 0.78, 0.76, 0.77 |
+
 ## Tried and dropped
 
 | Option | Result |
@@ -57,3 +68,10 @@ A quiet 32-core virtual machine (Zen 3, 16 physical cores). Processors' CPU seco
 **The wrong guess** was that the kernels' microbenchmark predicts the cluster. Warm, they are about half of
 a processor's time. About a third is the cost of waking with cold caches, twice per run: once for the
 pieces and once for the models. Sending both in one message is the next step, and is not built.
+
+## What limits the rate now
+
+6 million events/s keep about 24 of 32 virtual cores busy, and the output then catches up at little more than 7
+million. So a disturbance builds a backlog that lasts for minutes. A backlog also raises the CPU time per event by
+about a third in every role (single runs: 3.2 in the nodes at 6 million, 4.4 with 7.5 million offered). Payload is then read
+back from the disk and more groups are in use; their shares are not measured.

@@ -43,4 +43,4 @@ searched for.
 The 69 ms gap misses the 50 ms bound. It came after the 80 processors resumed, and acknowledgements,
 which involve no processor, had a 70 ms gap in the same run. That suggests competition for the
 machine's cores, not a wait for replies; it was not isolated. [throughput.md](throughput.md) has the
-changes that followed, and [docs/benchmarks.md](../docs/benchmarks.md#against-010) compares the releases.
+changes that followed, and [earlier-benchmarks.md](earlier-benchmarks.md#against-010) compares the releases.

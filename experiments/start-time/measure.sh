@@ -18,8 +18,8 @@ time_command() {
 time_command --version
 time_command cluster start "$directory/idle" --job "$directory/job.yaml" --processors 20
 for node in controller-0 source-0 sink-0 processor-19; do
-  echo "$node started, listens, has a leader or is warm at:" \
-    "$(grep -E 'started at|listens|Leader: c|Warmed up' "$directory/idle/logs/$node.log" | grep -oP 'T..:..:\K.....' | xargs)"
+  echo "$node started, listens, or has a leader at:" \
+    "$(grep -E 'started at|listens|Leader: c' "$directory/idle/logs/$node.log" | grep -oP 'T..:..:\K.....' | xargs)"
 done
 sleep "${2:-0}"
 "$JAVA_HOME/bin/java" -cp "$1/target/launch/lib/*" "$(dirname "$0")/IdleLatency.java" \
