@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,8 @@ final class NodeChannels implements AutoCloseable {
   private final EventLoopGroup eventLoopGroup;
   private final EventLoop eventLoop;
   private final List<ManagedChannel> channels = new ArrayList<>();
+  private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClosed;
   private Runnable tickListener = () -> {};
   private long lastTickNanos = System.nanoTime();
   private long clockNanos;
@@ -93,7 +97,6 @@ final class NodeChannels implements AutoCloseable {
       throw e;
     }
     eventLoop.scheduleWithFixedDelay(this::handleTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
-
     eventLoop.scheduleWithFixedDelay(
         this::connectChannels, 0, RECONNECT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -157,6 +160,21 @@ final class NodeChannels implements AutoCloseable {
     eventLoop.execute(task);
   }
 
+  /**
+   * Runs {@code task}, which is to complete {@code result} on the I/O thread. {@link #close} drops
+   * the scheduled tasks, and therefore fails {@code result}.
+   */
+  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
+  void executeCall(Runnable task, CompletableFuture<?> result) {
+    pendingResults.add(result);
+    result.whenComplete((response, failure) -> pendingResults.remove(result));
+    if (isClosed) {
+      failPendingResults();
+    } else {
+      execute(task);
+    }
+  }
+
   void schedule(Runnable task, long delayMillis) {
     eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
   }
@@ -178,6 +196,8 @@ final class NodeChannels implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
+    failPendingResults();
     channels.forEach(ManagedChannel::shutdownNow);
     try {
       for (ManagedChannel channel : channels) {
@@ -188,6 +208,14 @@ final class NodeChannels implements AutoCloseable {
     }
     eventLoopGroup.shutdownGracefully(
         SHUTDOWN_QUIET_MILLIS, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void failPendingResults() {
+    for (CompletableFuture<?> result : pendingResults) {
+      result.completeExceptionally(
+          new UnknownOutcomeException(
+              "the client was closed, so the outcome of the call is unknown"));
+    }
   }
 
   private ManagedChannel createChannel(String address, ChannelCredentials credentials) {

@@ -194,7 +194,6 @@ final class SubscribeSession {
     } else if (lagDetector.recordResponse(
             request.getFirstOffset(), response.getEndOffset(), nowMillis)
         && hasAlternative()) {
-
       switchSink("results lag behind the commits");
     } else if (delayDetector.recordResponse(response, nowMillis) && hasAlternative()) {
       switchSink("results are suddenly delayed");

@@ -70,7 +70,7 @@ final class UnaryCaller {
   /** Returns a future that fails only with a {@link ClientException}. */
   <Q, R> CompletableFuture<R> callMethodAsync(MethodDescriptor<Q, R> method, Q request) {
     HedgedCall<Q, R> call = new HedgedCall<>(method, request);
-    channels.execute(call::start);
+    channels.executeCall(call::start, call.result);
     return call.result;
   }
 
@@ -99,7 +99,7 @@ final class UnaryCaller {
         result.completeExceptionally(createTimeoutException());
       }
       if (result.isDone()) {
-        attemptsByNode.values().forEach(attempt -> attempt.cancel(false));
+        cancelAttempts();
         return;
       }
       if (channels.getClockMillis() >= nextAttemptMillis) {
@@ -129,6 +129,7 @@ final class UnaryCaller {
       try {
         R response = Futures.getDone(attempt);
         firstNodeIndex = nodeIndex;
+        cancelAttempts();
         result.complete(response);
       } catch (ExecutionException e) {
         Status status = Status.fromThrowable(e);
@@ -140,6 +141,7 @@ final class UnaryCaller {
           if (failure.startsWith("UNIMPLEMENTED: Method ")) {
             failure = OLDER_RELEASE_MESSAGE;
           }
+          cancelAttempts();
           result.completeExceptionally(
               new ClientException(
                   "%s rejected %s: %s"
@@ -148,6 +150,11 @@ final class UnaryCaller {
                   status.asRuntimeException()));
         }
       }
+    }
+
+    /** gRPC cancels a call only with {@code mayInterruptIfRunning}. */
+    private void cancelAttempts() {
+      attemptsByNode.values().forEach(attempt -> attempt.cancel(true));
     }
 
     private UnknownOutcomeException createTimeoutException() {

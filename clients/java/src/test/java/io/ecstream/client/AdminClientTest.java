@@ -2,10 +2,13 @@ package io.ecstream.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.ecstream.protocol.v1.Coefficients;
+import io.grpc.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +40,31 @@ class AdminClientTest {
 
     assertThat(admin.importModel(Coefficients.getDefaultInstance()).getBatch()).isEqualTo(3);
     assertThat(second.importTokens).hasSize(1).doesNotContain(0L).containsAll(first.importTokens);
+  }
+
+  @Test
+  void cancelsTheUnansweredAttemptOfACompletedCall() throws Exception {
+    first.isUnresponsive = true;
+    admin.importModel(Coefficients.getDefaultInstance());
+    first.isUnresponsive = false;
+    second.isUnresponsive = true;
+    // This call follows the cancellation on the connection to the first sink.
+    admin.listSubscriptions();
+
+    assertThat(first.importContexts).allMatch(Context::isCancelled);
+  }
+
+  @Test
+  void closeFailsTheCallsOfOtherThreads() {
+    first.isUnresponsive = true;
+    second.isUnresponsive = true;
+    var result = new FutureTask<>(() -> admin.importModel(Coefficients.getDefaultInstance()));
+    new Thread(result).start();
+    await().until(() -> !first.importTokens.isEmpty());
+    admin.close();
+
+    assertThatThrownBy(result::get).hasCauseInstanceOf(UnknownOutcomeException.class);
+    assertThatThrownBy(admin::listSubscriptions).hasMessageContaining("closed");
   }
 
   @Test

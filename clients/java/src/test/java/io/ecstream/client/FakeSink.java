@@ -16,6 +16,7 @@ import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.grpc.BindableService;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -32,6 +33,7 @@ final class FakeSink extends FakeNode {
   final List<SubscribeRequest> subscribeRequests = new CopyOnWriteArrayList<>();
   final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
   final List<Long> importTokens = new CopyOnWriteArrayList<>();
+  final List<Context> importContexts = new CopyOnWriteArrayList<>();
   final AtomicLong sentEventCount = new AtomicLong();
   volatile CompletableFuture<Boolean> subscribeGate = CompletableFuture.completedFuture(true);
   volatile long endOffset;
@@ -147,6 +149,7 @@ final class FakeSink extends FakeNode {
     public void importModel(
         ImportModelRequest request, StreamObserver<ImportModelResponse> response) {
       importTokens.add(request.getImportToken());
+      importContexts.add(Context.current());
       respond(response, ImportModelResponse.newBuilder().setBatch(3).build());
     }
   }
