@@ -11,12 +11,20 @@ public final class LatencyDistribution {
   private final Histogram histogram = new Histogram(INFINITE_MICROS, 3);
   private final ByteBuffer encoding = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
 
+  /** Events with both a finite and an infinite sample. */
+  private long repeatedCount;
+
   public void recordLatency(long latencyNanos, long eventCount) {
     histogram.recordValueWithCount(Math.max(0, latencyNanos / 1000), eventCount);
   }
 
-  /** Records events that were refused or have no result. */
-  public void recordInfiniteLatency(long eventCount) {
+  /**
+   * Records events as infinitely late. The results of the refused ones are among the finite
+   * samples; they are taken to be the lowest ones, so that no percentile is understated.
+   */
+  public void recordInfiniteLatency(long refusedCount, long missingCount) {
+    repeatedCount += refusedCount;
+    long eventCount = refusedCount + missingCount;
     if (eventCount > 0) {
       histogram.recordValueWithCount(INFINITE_MICROS, eventCount);
     }
@@ -38,6 +46,7 @@ public final class LatencyDistribution {
 
   public void clear() {
     histogram.reset();
+    repeatedCount = 0;
   }
 
   public long getCount() {
@@ -46,7 +55,8 @@ public final class LatencyDistribution {
 
   /** Returns the latency at {@code percentile}, from 0 to 100; 0 if there is no sample. */
   public double getPercentileMillis(double percentile) {
-    long micros = histogram.getValueAtPercentile(percentile);
+    double repeatedShare = repeatedCount / Math.max(1.0, (double) getCount());
+    long micros = histogram.getValueAtPercentile(percentile + (100 - percentile) * repeatedShare);
     return micros >= INFINITE_MICROS ? Double.POSITIVE_INFINITY : micros / 1e3;
   }
 }

@@ -12,8 +12,9 @@ import java.util.stream.Stream;
 /**
  * Arrivals of results or acknowledgements, summarized per 100 ms of arrival time.
  *
- * <p>A gap is the time without any arrival while an event was due. It belongs to the interval in
- * which it ends. One thread records; any thread may read the completed intervals.
+ * <p>A gap is the time without any arrival while an event was due. It counts in every interval that
+ * it overlaps, with its length up to the end of that interval. One thread records; any thread may
+ * read the completed intervals.
  */
 public final class Timeline {
   private static final long INTERVAL_NANOS = 100_000_000;
@@ -45,12 +46,13 @@ public final class Timeline {
    * @param earliestDueNanos the earliest scheduled send time among its events
    */
   public synchronized void recordArrival(long arrivalNanos, long earliestDueNanos) {
-    while (arrivalNanos >= intervalStartNanos + INTERVAL_NANOS) {
-      completeInterval();
-    }
-    long gapNanos = arrivalNanos - Math.max(lastArrivalNanos, earliestDueNanos);
-    intervalGapNanos = Math.max(intervalGapNanos, gapNanos);
+    recordGap(Math.max(lastArrivalNanos, earliestDueNanos), arrivalNanos);
     lastArrivalNanos = Math.max(lastArrivalNanos, arrivalNanos);
+  }
+
+  /** Records that events were still due at {@code endNanos}, when the measurement ended. */
+  public synchronized void recordFinalGap(long endNanos) {
+    recordGap(lastArrivalNanos, endNanos);
   }
 
   public void recordLatency(long latencyNanos, long eventCount) {
@@ -79,7 +81,7 @@ public final class Timeline {
     intervalStartNanos += INTERVAL_NANOS;
   }
 
-  /** Returns the longest gap that ended in a time range, whose bounds are rounded down. */
+  /** Returns the longest gap that overlaps a time range, whose bounds are rounded down. */
   public synchronized double getMaxGapMillis(long startNanos, long endNanos) {
     long gapNanos =
         selectIntervals(startNanos, endNanos).mapToLong(Interval::gapNanos).max().orElse(0);
@@ -119,6 +121,15 @@ public final class Timeline {
               interval.gapNanos() / 1e6));
     }
     Files.write(file, lines);
+  }
+
+  private void recordGap(long startNanos, long endNanos) {
+    while (endNanos >= intervalStartNanos + INTERVAL_NANOS) {
+      intervalGapNanos =
+          Math.max(intervalGapNanos, intervalStartNanos + INTERVAL_NANOS - startNanos);
+      completeInterval();
+    }
+    intervalGapNanos = Math.max(intervalGapNanos, endNanos - startNanos);
   }
 
   private Stream<Interval> selectIntervals(long startNanos, long endNanos) {

@@ -123,7 +123,7 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
       for (TimedTask task : timedTasks) {
         tasks.startTask("timed-task", () -> task.run(clock));
       }
-      LoadOutcome outcome = run.runLoad(clock);
+      LoadOutcome outcome = run.runLoad(clock, LoadRun.STALL_TIMEOUT);
       tasks.awaitTasks();
       return outcome;
     }

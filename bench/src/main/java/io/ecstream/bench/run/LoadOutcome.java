@@ -46,7 +46,7 @@ record LoadOutcome(
     long refusedCount = producers.getRefusedCount() + missingCount;
     LatencyDistribution latencies = new LatencyDistribution();
     latencies.addAll(output.getLatencies());
-    latencies.recordInfiniteLatency(refusedCount);
+    latencies.recordInfiniteLatency(producers.getRefusedCount(), missingCount);
     double seconds = output.getElapsedSeconds();
     BenchReport report = new BenchReport(output.getTimeline(), violations.describeViolations());
     report.putFigure("events_per_second", Math.round(getEventsPerSecond()));

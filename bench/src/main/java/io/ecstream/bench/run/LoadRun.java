@@ -24,7 +24,7 @@ final class LoadRun {
   /** Events that are still unsent this long after the schedule's end count as missing. */
   private static final Duration SEND_OVERTIME = Duration.ofSeconds(10);
 
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
   private static final long PROGRESS_INTERVAL_NANOS = 2_000_000_000L;
 
   private final LoadSpec spec;
@@ -60,7 +60,9 @@ final class LoadRun {
     return RunClock.startAfter(schedule.getWarmUpNanos() + 100_000_000);
   }
 
-  LoadOutcome runLoad(RunClock clock) throws ExecutionException, InterruptedException {
+  LoadOutcome runLoad(RunClock clock, Duration stallTimeout)
+      throws ExecutionException, InterruptedException {
+    long endNanos;
     try (TaskGroup consumers = new TaskGroup();
         TaskGroup senders = new TaskGroup()) {
       consumers.startTask("result-receiver", () -> receiver.receiveResults(target, clock));
@@ -76,13 +78,20 @@ final class LoadRun {
         reportProgress(clock);
       }
       senders.cancelTasks();
-      awaitResults(consumers, clock);
+      awaitResults(consumers, clock, stallTimeout);
+      endNanos = clock.getNanos();
       receiver.requestStop();
       consumers.awaitTasks();
     }
     for (int producer = 0; producer < spec.producerCount(); producer++) {
       checker.checkProducerTotal(
           producer, producers.getAcknowledgedCount(producer), producers.getSentCount(producer));
+    }
+    if (receiver.getReceivedCount() < producers.getSentCount()) {
+      output.getTimeline().recordFinalGap(endNanos);
+    }
+    if (producers.getAcknowledgedCount() < producers.getSentCount()) {
+      producers.getTimeline().recordFinalGap(endNanos);
     }
     output.getTimeline().completeInterval();
     producers.getTimeline().completeInterval();
@@ -126,7 +135,7 @@ final class LoadRun {
         checker.getModelVersion() > modelVersion);
   }
 
-  private void awaitResults(TaskGroup consumers, RunClock clock)
+  private void awaitResults(TaskGroup consumers, RunClock clock, Duration stallTimeout)
       throws ExecutionException, InterruptedException {
     long sentCount = producers.getSentCount();
     long receivedCount = -1;
@@ -135,13 +144,13 @@ final class LoadRun {
         && (receivedCount < sentCount || producers.getAcknowledgedCount() < sentCount)) {
       if (receiver.getReceivedCount() > receivedCount) {
         receivedCount = receiver.getReceivedCount();
-        deadlineNanos = clock.getNanos() + STALL_TIMEOUT.toNanos();
+        deadlineNanos = clock.getNanos() + stallTimeout.toNanos();
       } else if (clock.getNanos() > deadlineNanos) {
         violations.addViolation(
             Invariant.OUTPUT_RESUMES,
             "no result for %d s, with %d events sent, %d acknowledged and %d received"
                 .formatted(
-                    STALL_TIMEOUT.toSeconds(),
+                    stallTimeout.toSeconds(),
                     sentCount,
                     producers.getAcknowledgedCount(),
                     receivedCount));

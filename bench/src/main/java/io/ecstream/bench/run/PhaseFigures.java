@@ -46,10 +46,9 @@ record PhaseFigures(
     long durationNanos =
         Math.min(Timeline.roundDown(endNanos), elapsedNanos) - Timeline.roundDown(startNanos);
     long eventsPerSecond = Math.round(latencies.getCount() * 1e9 / durationNanos);
-    long refusedCount =
-        acknowledgements.getRefusedCount(startNanos, endNanos)
-            + (endNanos > elapsedNanos ? missingCount : 0);
-    latencies.recordInfiniteLatency(refusedCount);
+    long refusedCount = acknowledgements.getRefusedCount(startNanos, endNanos);
+    long phaseMissingCount = endNanos > elapsedNanos ? missingCount : 0;
+    latencies.recordInfiniteLatency(refusedCount, phaseMissingCount);
     Map<String, Object> figures = new LinkedHashMap<>();
     figures.put("start_seconds", roundFigure(startNanos / 1e9));
     figures.put("events_per_second", eventsPerSecond);
@@ -57,7 +56,7 @@ record PhaseFigures(
     figures.put("latency_p50_ms", latencies.getPercentileMillis(50));
     figures.put("latency_p999_ms", latencies.getPercentileMillis(99.9));
     figures.put("latency_max_ms", latencies.getPercentileMillis(100));
-    figures.put("refused_count", refusedCount);
+    figures.put("refused_count", refusedCount + phaseMissingCount);
     figures.put(
         "ack_latency_p999_ms",
         acknowledgements.getLatencies(startNanos, endNanos).getPercentileMillis(99.9));

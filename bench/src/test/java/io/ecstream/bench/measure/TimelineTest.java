@@ -10,11 +10,11 @@ class TimelineTest {
   private final Timeline timeline = new Timeline(0);
 
   @Test
-  void gapBelongsToTheRangeInWhichItEnds() {
+  void gapCountsInEveryRangeWithItsLengthUpToThere() {
     timeline.recordArrival(10 * MILLISECOND, 0);
     timeline.recordArrival(450 * MILLISECOND, 0);
     timeline.completeInterval();
-    assertThat(timeline.getMaxGapMillis(0, 400 * MILLISECOND)).isEqualTo(10);
+    assertThat(timeline.getMaxGapMillis(0, 400 * MILLISECOND)).isEqualTo(390);
     assertThat(timeline.getMaxGapMillis(400 * MILLISECOND, Long.MAX_VALUE)).isEqualTo(440);
   }
 

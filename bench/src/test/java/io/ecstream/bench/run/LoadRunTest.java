@@ -50,18 +50,39 @@ class LoadRunTest {
     assertThat(figures).containsEntry("latency_max_ms", Double.POSITIVE_INFINITY);
   }
 
+  @Test
+  void outputThatNeverResumesIsAGap() throws Exception {
+    try (LoadTarget target =
+        new FaultyTarget(Duration.ZERO, Acknowledgement.ACCEPTED) {
+          @Override
+          public List<ResultBatch> pollResults() throws InterruptedException {
+            super.pollResults();
+            return List.of();
+          }
+        }) {
+      BenchReport report = createReport(target, Duration.ZERO);
+      assertThat(report.getViolations()).isNotEmpty();
+      assertThat((Double) report.getFigures().get("max_output_gap_ms")).isGreaterThan(900);
+    }
+  }
+
+  private static BenchReport createReport(LoadTarget target, Duration stallTimeout)
+      throws ExecutionException, InterruptedException {
+    LoadRun run = new LoadRun(LOAD, new Workload(JOB, LOAD.seed(), 1), target, _ -> {});
+    return run.runLoad(run.startClock(), stallTimeout).createReport();
+  }
+
   private static Map<String, Object> measureLoad(Duration firstDelay, Acknowledgement firstOutcome)
       throws ExecutionException, InterruptedException {
     try (LoadTarget target = new FaultyTarget(firstDelay, firstOutcome)) {
-      LoadRun run = new LoadRun(LOAD, new Workload(JOB, LOAD.seed(), 1), target, _ -> {});
-      BenchReport report = run.runLoad(run.startClock()).createReport();
+      BenchReport report = createReport(target, LoadRun.STALL_TIMEOUT);
       assertThat(report.getViolations()).isEmpty();
       return report.getFigures();
     }
   }
 
   /** Delays its first request, and gives that request a chosen outcome. */
-  private static final class FaultyTarget implements LoadTarget {
+  private static class FaultyTarget implements LoadTarget {
     private final LoadTarget target = new SingleProcessTarget(JOB);
     private final Duration firstDelay;
     private final Acknowledgement firstOutcome;

@@ -41,7 +41,7 @@ class PhaseFiguresTest {
     assertThat(warnings).singleElement().asString().contains("malformed");
     assertThat(phases.keySet()).containsExactly("start", "kill", "kill_2");
     assertThat(phases.get("start"))
-        .containsEntry("max_output_gap_ms", 10.0)
+        .containsEntry("max_output_gap_ms", 990.0)
         .containsEntry("latency_max_ms", 1.0);
     assertThat(phases.get("kill"))
         .containsEntry("max_output_gap_ms", 1500.0)
@@ -50,6 +50,21 @@ class PhaseFiguresTest {
     assertThat(phases.get("kill_2"))
         .containsEntry("refused_count", 7L)
         .containsEntry("latency_max_ms", Double.POSITIVE_INFINITY);
+  }
+
+  @Test
+  void refusedEventsCountOnceInThePercentiles() {
+    recordResults(10, 1);
+    results.completeInterval();
+    Timeline acknowledgements = new Timeline(0);
+    acknowledgements.recordRefusal(60);
+    acknowledgements.completeInterval();
+
+    assertThat(
+            new PhaseFigures(results, acknowledgements, 100 * MILLISECOND, 0)
+                .describePhases(List.of())
+                .get("start"))
+        .containsEntry("latency_p50_ms", Double.POSITIVE_INFINITY);
   }
 
   private void recordResults(long arrivalMillis, long latencyMillis) {
