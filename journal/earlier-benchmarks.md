@@ -69,7 +69,7 @@ machine with occasional compile jobs. The plot shows the second.
 
 ![Median and p99.9 latency from 0.5 to 3 million events per second](latency-rates.png)
 
-One cluster, 12 to 30 s per row. `bench/plots` has the scripts of both plots.
+One cluster, 12 to 30 s per row. `experiments/plots` has the scripts of both plots.
 
 | Million events/s | Label share, fault | p50, ms | p99.9, ms | Gap at the failure, at the rejoin, ms |
 | --- | --- | --- | --- | --- |
