@@ -1,15 +1,13 @@
 """Clients whose addresses lead to a node of another cluster."""
 
 import shutil
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 
 import grpc
 import pytest
 import yaml
+from fake_node import start_fake_node
 from local_cluster import LocalCluster, generate_frame, run_command, start_cluster
 
 from ecstream import AdminClient, ClientError, Producer, Subscriber, UnknownOutcomeError
@@ -26,18 +24,6 @@ class MismatchHandler:
         )
 
 
-@contextmanager
-def start_mismatched_node() -> Iterator[str]:
-    """Yields the address of a server that rejects every call, as a node of another cluster does."""
-    server = grpc.server(ThreadPoolExecutor(2), [MismatchHandler()])
-    port = server.add_insecure_port("127.0.0.1:0")
-    server.start()
-    try:
-        yield f"127.0.0.1:{port}"
-    finally:
-        server.stop(0)
-
-
 def replace_cluster(cluster: LocalCluster, cluster_id: str) -> None:
     """Starts an empty cluster with `cluster_id` on the addresses of `cluster`."""
     run_command("cluster", "stop", cluster.directory)
@@ -51,7 +37,7 @@ def replace_cluster(cluster: LocalCluster, cluster_id: str) -> None:
 
 def test_clients_fail_only_when_every_node_belongs_to_another_cluster(tmp_path: Path) -> None:
     frame = generate_frame(10, seed=1)
-    with start_cluster(tmp_path) as cluster, start_mismatched_node() as stale_address:
+    with start_cluster(tmp_path) as cluster, start_fake_node(MismatchHandler()) as stale_address:
         config = cluster.read_config()
         config = replace(
             config,

@@ -2,11 +2,10 @@
 
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from unittest.mock import Mock
 
 import grpc
+from fake_node import start_fake_node
 
 from ecstream import ClientConfig, Subscriber
 from ecstream._source_selector import SourceSelector
@@ -76,21 +75,10 @@ class SinkHandler:
             time.sleep(0.01)
 
 
-@contextmanager
-def start_sink(result_count: int) -> Iterator[str]:
-    server = grpc.server(ThreadPoolExecutor(4), [SinkHandler(result_count)])
-    port = server.add_insecure_port("127.0.0.1:0")
-    server.start()
-    try:
-        yield f"127.0.0.1:{port}"
-    finally:
-        server.stop(0)
-
-
 def test_subscriber_leaves_a_healthy_sink_that_lags() -> None:
     with (
-        start_sink(1) as slow_address,
-        start_sink(COMMITTED_EVENT_COUNT) as fast_address,
+        start_fake_node(SinkHandler(1)) as slow_address,
+        start_fake_node(SinkHandler(COMMITTED_EVENT_COUNT)) as fast_address,
         Subscriber(ClientConfig([], [slow_address, fast_address]), first_offset=0) as subscriber,
     ):
         results = subscriber.poll(timeout_seconds=20, min_count=COMMITTED_EVENT_COUNT)

@@ -1,9 +1,8 @@
 """A node of release 0.2.0 ignores the request fields that it does not know."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import grpc
 import pytest
+from fake_node import start_fake_node
 
 from ecstream import AdminClient, ClientConfig, ClientError, Producer
 
@@ -23,11 +22,8 @@ class OlderNodeHandler:
 
 
 def test_refuses_each_request_that_the_node_would_misread() -> None:
-    server = grpc.server(ThreadPoolExecutor(2), [OlderNodeHandler()])
-    addresses = [f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"]
-    server.start()
-    try:
-        config = ClientConfig(addresses, addresses)
+    with start_fake_node(OlderNodeHandler()) as address:
+        config = ClientConfig([address], [address])
         with AdminClient(config) as admin:
             with pytest.raises(ClientError, match="older release"):
                 admin.create_subscription("filtered", streams="stream")
@@ -35,5 +31,3 @@ def test_refuses_each_request_that_the_node_would_misread() -> None:
                 admin.create_subscription("limited", max_lag=1)
         with pytest.raises(ClientError, match="older release"):
             Producer(config, "producer")
-    finally:
-        server.stop(0)
