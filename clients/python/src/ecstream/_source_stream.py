@@ -15,7 +15,7 @@ from ecstream.v1.ecstream_pb2 import ProduceResponse
 
 
 class SourceStream:
-    """Stays open while the producer uses another source, to tell whether this one is usable."""
+    """Stays open while the producer uses another source, to show whether this one is usable."""
 
     def __init__(self, nodes: Nodes, index: int, clock: Clock) -> None:
         self._nodes = nodes
@@ -26,13 +26,13 @@ class SourceStream:
 
     def is_usable(self) -> bool:
         heartbeat = self.reader.heartbeat
-        return self._is_alive() and heartbeat is not None and heartbeat.is_healthy
+        return self._is_responsive() and heartbeat is not None and heartbeat.is_healthy
 
     def is_response_pending(self, timeout_seconds: float) -> bool:
         """Returns whether the call is new or unresponsive, for less than `timeout_seconds`."""
         return (
             not self.reader.has_ended
-            and (self.reader.heartbeat is None or not self._is_alive())
+            and (self.reader.heartbeat is None or not self._is_responsive())
             and self.reader.get_inactivity_seconds() < timeout_seconds
         )
 
@@ -47,7 +47,7 @@ class SourceStream:
             problem = describe_status(self.reader.call)
         elif self.reader.heartbeat is None:
             problem = self._last_failure
-        elif not self._is_alive():
+        elif not self._is_responsive():
             problem = "no heartbeat"
         else:
             problem = "no commit" if self.is_usable() else "reports that it cannot commit"
@@ -84,7 +84,7 @@ class SourceStream:
         self.reader.cancel()
         self._requests.put(None)
 
-    def _is_alive(self) -> bool:
+    def _is_responsive(self) -> bool:
         return (
             not self.reader.has_ended
             and self.reader.get_inactivity_seconds() < INACTIVITY_TIMEOUT_SECONDS

@@ -53,7 +53,7 @@ class ResponseReader(Generic[ResponseT]):
         self.has_ended = False
         self._clock = clock
         self._is_heartbeat = is_heartbeat
-        self._opened_seconds = self._heard_seconds = clock.seconds
+        self._opened_seconds = self._activity_seconds = clock.seconds
         self._responses: queue.Queue[ResponseT] = queue.Queue(capacity)
         self._is_cancelled = False
         threading.Thread(target=self._read_responses, name="ecstream-reader", daemon=True).start()
@@ -62,7 +62,7 @@ class ResponseReader(Generic[ResponseT]):
         return self._clock.seconds - self._opened_seconds
 
     def get_inactivity_seconds(self) -> float:
-        return self._clock.seconds - self._heard_seconds if self._responses.empty() else 0
+        return self._clock.seconds - self._activity_seconds if self._responses.empty() else 0
 
     def is_exhausted(self) -> bool:
         """Returns whether the call has ended and every response is taken."""
@@ -74,7 +74,7 @@ class ResponseReader(Generic[ResponseT]):
             first = self._responses.get(timeout=timeout_seconds)
         except queue.Empty:
             return []
-        self._heard_seconds = self._clock.seconds
+        self._activity_seconds = self._clock.seconds
         return [first, *(self._responses.get() for _ in range(self._responses.qsize()))]
 
     def cancel(self) -> None:
@@ -86,7 +86,7 @@ class ResponseReader(Generic[ResponseT]):
         # The owner reads the status from the call.
         with contextlib.suppress(grpc.RpcError):
             for response in self.call:
-                self._heard_seconds = self._clock.seconds
+                self._activity_seconds = self._clock.seconds
                 if self._is_cancelled:
                     break
                 if self._is_heartbeat(response):

@@ -12,7 +12,7 @@ public final class JobDescriptions {
 
   private JobDescriptions() {}
 
-  /** Returns what clients need to know of {@code job}. */
+  /** Returns the part of {@code job} that clients use. */
   public static JobDescription describeJob(Job job) {
     JobDescription.Builder description =
         JobDescription.newBuilder()
@@ -22,7 +22,6 @@ public final class JobDescriptions {
                   case LOGISTIC -> JobDescription.Loss.LOSS_LOGISTIC;
                   case SQUARED -> JobDescription.Loss.LOSS_SQUARED;
                 });
-
     for (Feature feature : job.features()) {
       description
           .addFeaturesBuilder()

@@ -6,8 +6,8 @@ import java.util.Map;
 
 /**
  * Sources and sinks are the witnesses of the controllers' commits. A witness receives an entry only
- * after one of its backups knows of the commit, so a starting controller can ask the backups
- * instead.
+ * after one of its backups has been notified of the commit, so a starting controller can ask the
+ * backups instead.
  */
 public final class Witnesses {
   private Witnesses() {}

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 
-/** Faults in which clients misbehave. */
+/** Faults that clients cause. */
 record ClientFaults(FaultContext context) {
   private static final Duration FLOOD_DURATION = Duration.ofSeconds(4);
   private static final int INSTANCE_COUNT = 4;
@@ -64,7 +64,7 @@ record ClientFaults(FaultContext context) {
     clients.sendEvents(current, 1);
   }
 
-  /** Tells whether a count has not grown for a second. */
+  /** Detects that a count has not grown for a second. */
   private static final class StallDetector {
     private long lastCount = -1;
     private long lastGrowthNanos;

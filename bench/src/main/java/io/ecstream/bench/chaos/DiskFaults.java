@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
 /**
- * Faults that lose or damage a node's data. To make the data matter, results are retained by the
- * audit, and payload by pausing the processors.
+ * Faults that lose or damage a node's data. So that the data is still needed, results are retained
+ * by the audit, and payload by pausing the processors.
  */
 record DiskFaults(FaultContext context, ProcessFaults processes) {
   /** Skips the segment header, which has a second copy. */
@@ -73,7 +73,7 @@ record DiskFaults(FaultContext context, ProcessFaults processes) {
     processes.restoreNodes(pausedIds);
   }
 
-  /** Returns the processors that were paused to that end. */
+  /** Returns the processors that were paused to retain the payload. */
   private List<String> retainDataOf(NodeRole role)
       throws IOException, ExecutionException, InterruptedException {
     context.audit().retainResults();
@@ -95,7 +95,7 @@ record DiskFaults(FaultContext context, ProcessFaults processes) {
     processes.restoreNodes(nodeIds);
   }
 
-  /** Chooses positions below the last nonzero byte, so that they are likely to hit records. */
+  /** Chooses positions below the last nonzero byte, so that they are likely to lie in records. */
   private void flipBitsOfSegment(Path file) throws IOException {
     byte[] content = Files.readAllBytes(file);
     int endPosition = content.length;

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 
-/** Waits for what must happen by itself. The timeout is no measure of speed. */
+/** Waits for conditions that the cluster must reach unaided. The timeout only detects a hang. */
 final class Liveness {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 

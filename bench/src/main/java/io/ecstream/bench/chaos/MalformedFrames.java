@@ -11,7 +11,7 @@ import java.net.SocketTimeoutException;
 import java.util.Arrays;
 import java.util.List;
 
-/** Sends bad input to the listening addresses of the run's own cluster. */
+/** Sends malformed input to the listening addresses of the run's own cluster. */
 record MalformedFrames(FaultContext context) {
   private static final int INPUT_BYTES = 64 << 10;
   private static final int TRUNCATED_BYTES = 3;

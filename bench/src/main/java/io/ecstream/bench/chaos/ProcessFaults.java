@@ -11,7 +11,7 @@ import java.util.concurrent.ExecutionException;
 /** Faults that kill or pause processes. Each returns with its processes running again. */
 record ProcessFaults(FaultContext context) {
 
-  /** Fails nodes that the cluster must do without: output has to resume before they return. */
+  /** Fails nodes whose loss the cluster tolerates: output must resume before they rejoin. */
   void failTolerably(List<String> nodeIds, boolean isKill)
       throws IOException, ExecutionException, InterruptedException {
     stopNodes(nodeIds, isKill);

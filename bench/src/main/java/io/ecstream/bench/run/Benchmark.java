@@ -64,7 +64,7 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
     }
   }
 
-  /** Measures a running local cluster, and leaves every node that it hit running again. */
+  /** Measures a running local cluster, and leaves every node that it failed running again. */
   public BenchReport measureLocalCluster(LocalCluster cluster, String subscription, FaultSpec fault)
       throws ExecutionException, InterruptedException, IOException {
     ClusterConfig config = cluster.getConfig();

@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "replace-host",
     description = {
-      "Move the nodes of a dead machine to a new host.",
+      "Move the nodes of a failed machine to a new host.",
       "Rewrites cluster.yaml and their certificates, and prints the remaining steps."
     })
 final class ReplaceHostCommand implements Callable<Integer> {
@@ -26,7 +26,10 @@ final class ReplaceHostCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "DIR", description = "The cluster's directory.")
   private Path directory;
 
-  @Parameters(index = "1", paramLabel = "OLD_HOST", description = "The host that is gone for good.")
+  @Parameters(
+      index = "1",
+      paramLabel = "OLD_HOST",
+      description = "The host that has failed permanently.")
   private String oldHost;
 
   @Parameters(index = "2", paramLabel = "NEW_HOST", description = "A host that has no nodes yet.")

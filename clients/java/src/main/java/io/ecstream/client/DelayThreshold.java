@@ -1,6 +1,6 @@
 package io.ecstream.client;
 
-/** Tells a sudden delay from the usual ones. Expects about one sample per heartbeat interval. */
+/** Detects a delay far above the moving mean. Expects about one sample per heartbeat interval. */
 final class DelayThreshold {
   /** Between one and two heartbeat intervals. */
   private static final long MIN_THRESHOLD_MILLIS = 30;

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * and then nothing of that call is accepted.
  *
  * <p>A future completes with the sequence number that follows its last event, once that event and
- * all before it are committed. It fails only if the producer stops for good, with {@link
+ * all before it are committed. It fails only if the producer stops permanently, with {@link
  * ProducerFencedException}, {@link UnknownOutcomeException} or another {@link ClientException},
  * which later calls throw too. Futures complete in order on the I/O thread, so callbacks must not
  * block.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Produce call to one source, reopened whenever it ends. It stays open while the producer uses
- * another source, so that its heartbeats tell whether it is usable. Confined to the I/O thread.
+ * another source, so that its heartbeats show whether it is usable. Confined to the I/O thread.
  */
 final class SourceStream {
   private static final long REOPEN_DELAY_MILLIS = 20;
@@ -52,7 +52,7 @@ final class SourceStream {
     return nodeIndex;
   }
 
-  /** Returns whether the source was heard recently and can commit. */
+  /** Returns whether the source has responded within the inactivity timeout and can commit. */
   boolean isUsable() {
     return isResponsive() && isHealthy;
   }

@@ -6,7 +6,6 @@ package io.ecstream.client;
  * failover helps at once (journal/link-stalls.md). Does no I/O.
  */
 final class TransitDelayDetector {
-
   private static final double MEAN_GAIN = 1.0 / 32;
   private static final double RECENT_GAIN = 0.5;
 
