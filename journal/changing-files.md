@@ -33,7 +33,16 @@ Deleting a removed feature's column changed the hash of the leading events, so e
 | One alias per feature | The producer ids per input grow with the features |
 | Aliases keyed by stream and id, each with hashes of 16 feature values (chosen) | An input takes up to 870 bytes of metadata instead of 690. Inputs whose ids restart share a list, which costs one call per 22 inputs to read; concurrent writers retry when they are fenced |
 
-The remaining columns cannot prove that the file is the same, so the user chooses here too.
+The remaining columns cannot prove that the file is the same, so the user chooses here too. If every feature
+was renamed, the values are compared without their names.
+
+An input of 0.2.0 has no alias, and its id hashes every feature, so nothing can recognize it without one.
+
+| Option | Assessment |
+| --- | --- |
+| Refuse every unknown input that lacks a first feature | Also affects clusters that 0.2.0 never ran |
+| `produce` lists the ids, to find cursors of version 1 | Needs the `admin` certificate and a sink |
+| `job update` lists them and sets a marker, which `produce` reads (chosen) | One producer id. A job update through the API bypasses it |
 
 Features that a job update added have one digest each. A single digest of the sent features could not be
 verified after the next update without reading the input twice, which a pipe does not allow. For the same
@@ -48,10 +57,15 @@ a complete file. The first version therefore always withheld it and exited 1, wh
 editors and spreadsheets save, and that 0.2.0 accepted.
 
 Now the line is sent if a pipe has ended, or if the file has been unchanged for 2 s and /proc shows no
-descriptor open for writing, which covers the slow writer. What remains is a copy that was cut, or a
-writer that died, within the last value. The cursor's hash then makes the next run on the complete file
-fail and name that event, so nothing is duplicated. No rule can close this gap: a file cut from `715.5` to `7` has
-the same bytes as a complete file that ends in `7`.
+descriptor open for writing, which covers the slow writer. That still sent `7` for `715.5` after a cut copy or
+a writer's crash. A cut before the last field changes the field count, so only the last value is in doubt, and its
+column is the only evidence: the line is withheld if that value, or its fraction, is shorter than all others.
+
+That finds every cut in a column with fixed decimals, and every cut that changes the integer part in a column
+that always has a fraction, as pandas writes floats. If the rows are in random order, each of the two tests refuses a
+complete file of n rows with a probability of at most 1/n; hence the minimum of 20 rows. It misses `71` for `715` among
+integers of 1 to 3 digits, since a complete file can have the same bytes. The cursor's hash then makes the next run on
+the complete file fail and name that event, so nothing is duplicated.
 
 ## Output
 

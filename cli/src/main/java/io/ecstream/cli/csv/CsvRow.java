@@ -37,6 +37,11 @@ public final class CsvRow {
     return new String(text, boundaries[column], boundaries[column + 1] - boundaries[column]);
   }
 
+  /** Like {@link #getText}, without a copy. The result is valid until the next row. */
+  CharSequence viewText(int column) {
+    return CharBuffer.wrap(text, boundaries[column], boundaries[column + 1] - boundaries[column]);
+  }
+
   /** Like {@link #getText}, but fails if the field had undecodable bytes. */
   public String getDecodedText(int column) {
     String field = getText(column);

@@ -23,6 +23,7 @@ public final class EventCsvReader implements Closeable {
   private final CsvOptions options;
   private final CsvInput input;
   private final BlockPipeline.BlockSource<RowBlock> rowBlocks;
+  private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
   private JobDescription job;
   private EventLayout layout;
   private EventParser parser;
@@ -36,6 +37,7 @@ public final class EventCsvReader implements Closeable {
   private long eventCount;
   private double[] epochSeconds = {};
   private long unterminatedLine;
+  private @Nullable String unterminatedValue;
   private boolean isMinusOneLabelKnown;
 
   private EventCsvReader(Path file, CsvOptions options, CsvInput input, JobDescription job) {
@@ -151,6 +153,8 @@ public final class EventCsvReader implements Closeable {
       failure = block.failure();
       if (Columns.countEvents(block.events()) > 0) {
         unterminatedLine = block.unterminatedLine();
+        unterminatedValue = block.unterminatedValue();
+        lastColumnProfile.addProfile(block.lastColumnProfile());
         epochSeconds = block.epochSeconds();
         EventColumns events =
             layout.eventId() < 0 ? assignRowIndexes(block.events()) : block.events();
@@ -167,6 +171,11 @@ public final class EventCsvReader implements Closeable {
    */
   public long getUnterminatedLine() {
     return unterminatedLine;
+  }
+
+  /** Returns whether that row ends in a value that is shorter than all others of its column. */
+  public boolean isLastValueTooShort() {
+    return unterminatedValue != null && lastColumnProfile.isValueTooShort(unterminatedValue);
   }
 
   /** At the end of the input, returns whether a process may still append to it. May take 2 s. */

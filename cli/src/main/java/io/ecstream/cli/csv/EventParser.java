@@ -22,6 +22,8 @@ final class EventParser {
    * @param failure the fault of that row, if there is one
    * @param minusOneLine the first line with the binary label -1, or 0
    * @param unterminatedLine the line of the last event if no line break follows it, or 0
+   * @param lastColumnProfile covers the other events, if the last column is used
+   * @param unterminatedValue the value on that line in the last column, if it is used and unquoted
    */
   @SuppressWarnings("ArrayRecordComponent")
   record ParsedBlock(
@@ -29,7 +31,9 @@ final class EventParser {
       double[] epochSeconds,
       @Nullable CsvException failure,
       long minusOneLine,
-      long unterminatedLine) {}
+      long unterminatedLine,
+      LastColumnProfile lastColumnProfile,
+      @Nullable String unterminatedValue) {}
 
   private static final String DEFAULT_STREAM = "default";
 
@@ -42,6 +46,9 @@ final class EventParser {
   private final int timeColumn;
   private final int[] featureColumns;
 
+  /** The index of the header's last column, or -1 if the events do not use it. */
+  private final int lastColumn;
+
   EventParser(CsvHeader header, EventLayout layout, CsvOptions options, JobDescription job) {
     this.options = options;
     inputName = header.inputName();
@@ -53,6 +60,11 @@ final class EventParser {
         Ints.contains(featureColumns, layout.servedPrediction()) ? -1 : layout.servedPrediction();
     timeColumn =
         options.timeColumn == null ? -1 : header.getColumns(List.of(options.timeColumn))[0];
+    int lastIndex = header.names().size() - 1;
+    boolean usesLastColumn =
+        IntStream.concat(Arrays.stream(featureColumns), layout.listIndexes())
+            .anyMatch(column -> column == lastIndex);
+    lastColumn = usesLastColumn ? lastIndex : -1;
   }
 
   int[] getNumberColumns() {
@@ -64,7 +76,7 @@ final class EventParser {
   }
 
   ParsedBlock parseBlock(RowBlock block) {
-    EventCollector collector = new EventCollector();
+    EventCollector collector = new EventCollector(block.getUnterminatedLine());
     CsvException failure = null;
     try {
       block.forEachRow(collector::addRow);
@@ -76,15 +88,24 @@ final class EventParser {
         collector.epochSeconds.build().toArray(),
         failure,
         collector.minusOneLine,
-        collector.lastLine == block.getUnterminatedLine() ? collector.lastLine : 0);
+        collector.lastLine == block.getUnterminatedLine() ? collector.lastLine : 0,
+        collector.lastColumnProfile,
+        block.endsWithQuote() ? null : collector.unterminatedValue);
   }
 
   private final class EventCollector {
     private final EventColumnsBuilder events = new EventColumnsBuilder();
     private final double[] features = new double[featureColumns.length];
     private final DoubleStream.Builder epochSeconds = DoubleStream.builder();
+    private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
+    private final long unterminatedLine;
+    private @Nullable String unterminatedValue;
     private long minusOneLine;
     private long lastLine;
+
+    EventCollector(long unterminatedLine) {
+      this.unterminatedLine = unterminatedLine;
+    }
 
     void addRow(CsvRow row) {
       String stream = layout.stream() < 0 ? DEFAULT_STREAM : row.getDecodedText(layout.stream());
@@ -109,6 +130,11 @@ final class EventParser {
       }
       events.addEvent(event);
       lastLine = row.getLine();
+      if (lastColumn >= 0 && lastLine == unterminatedLine) {
+        unterminatedValue = row.getText(lastColumn);
+      } else if (lastColumn >= 0) {
+        lastColumnProfile.addValue(row.viewText(lastColumn));
+      }
     }
 
     private double parseSampleWeight(CsvRow row) {

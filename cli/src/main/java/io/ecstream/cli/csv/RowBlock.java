@@ -26,6 +26,10 @@ public final class RowBlock {
     return block.unterminatedLine();
   }
 
+  boolean endsWithQuote() {
+    return block.text().endsWith("\"");
+  }
+
   /**
    * Passes each row that is neither blank nor a repeated header to {@code action}.
    *

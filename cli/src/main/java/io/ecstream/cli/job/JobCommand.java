@@ -3,9 +3,11 @@ package io.ecstream.cli.job;
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.client.AdminClient;
 import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
+import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.JobFileResponse;
 import java.io.IOException;
@@ -77,6 +79,7 @@ public final class JobCommand {
       throws IOException, InterruptedException {
     Job job = JobFile.read(jobFile);
     try (AdminClient admin = configOption.createAdminClient()) {
+      LegacyInputMarker.commitIfNeeded(admin, ClientConfigs.createAdmin(configOption.readConfig()));
       ChangeResponse response =
           admin.updateJob(JobFile.format(job), admin.fetchLatestJobFile().getJobEpoch());
       StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());

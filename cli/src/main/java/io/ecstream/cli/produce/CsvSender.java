@@ -7,6 +7,7 @@ import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.job.ScalingCheck;
+import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.PreparedRequest;
 import io.ecstream.client.Producer;
@@ -117,6 +118,10 @@ public final class CsvSender {
             "Producer '%s' has committed %,d events; skipping them if the input starts with them.%n",
             state.producerId(),
             state.committedSequence());
+      } else if (producerId == null && layout.epochs.getFirst() > 0 && aliases.hasLegacyInputs()) {
+        throw new IllegalArgumentException(
+            "%s lacks a feature of the first job, so it cannot be compared with the inputs that ecstream 0.2.0 sent. Nothing was sent. If it is one of them, pass --skip-committed and its --producer-id from 'ecstream producer list'; if it is new, pass an unused --producer-id. Once none of those inputs will be sent again, end this check with 'ecstream producer delete %s'"
+                .formatted(reader.getInputName(), LegacyInputMarker.PRODUCER_ID));
       }
       // Opening fences a running instance, so the input must first match and have an event to send.
       matcher.skipCommittedEvents(position, state);

@@ -1,6 +1,7 @@
 package io.ecstream.cli.produce;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.client.ProducerInspector.CommittedState;
 import io.ecstream.core.numeric.LittleEndian;
@@ -67,6 +68,6 @@ final class DefaultProducerIds {
   }
 
   static String formatId(ByteString hash) {
-    return "csv-" + HexFormat.of().formatHex(hash.toByteArray());
+    return LegacyInputMarker.CSV_ID_PREFIX + HexFormat.of().formatHex(hash.toByteArray());
   }
 }

@@ -64,12 +64,18 @@ record EventFingerprint(int hashedEpoch, ByteString eventHash, Map<Integer, Inte
     }
   }
 
-  /** If {@code hashedEpoch} differs, compares the values that both fingerprints have. */
+  /**
+   * If {@code hashedEpoch} differs, compares the features that both fingerprints have. If there is
+   * none, the features may have been renamed, so every value of one must occur in the other.
+   */
   boolean matchesEvent(EventFingerprint other) {
     if (hashedEpoch == other.hashedEpoch) {
       return eventHash.equals(other.eventHash);
     }
     MapDifference<Integer, Integer> values = Maps.difference(valueHashes, other.valueHashes);
-    return !values.entriesInCommon().isEmpty() && values.entriesDiffering().isEmpty();
+    return values.entriesDiffering().isEmpty()
+        && (!values.entriesInCommon().isEmpty()
+            || valueHashes.values().containsAll(other.valueHashes.values())
+            || other.valueHashes.values().containsAll(valueHashes.values()));
   }
 }

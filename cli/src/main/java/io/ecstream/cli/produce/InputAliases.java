@@ -1,6 +1,7 @@
 package io.ecstream.cli.produce;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.Producer;
@@ -34,7 +35,7 @@ record InputAliases(ClientConfig config, ProducerInspector inspector) {
   List<String> fetchProducerIds(LeadingEvent event) throws InterruptedException {
     List<String> producerIds = new ArrayList<>();
     for (int pageIndex = 0; ; pageIndex++) {
-      ByteString page = fetchPage(formatPageId(event, pageIndex));
+      ByteString page = fetchCursor(formatPageId(event, pageIndex));
       if (ByteString.EMPTY.equals(page)) {
         return producerIds;
       }
@@ -46,6 +47,12 @@ record InputAliases(ClientConfig config, ProducerInspector inspector) {
     }
   }
 
+  /** Returns whether a job update has found inputs of release 0.2.0, which have no alias. */
+  boolean hasLegacyInputs() throws InterruptedException {
+    ByteString marker = fetchCursor(LegacyInputMarker.PRODUCER_ID);
+    return marker != null && !marker.isEmpty();
+  }
+
   /** Adds an alias from {@code event} to {@code producerId}, unless it exists. */
   void commitAlias(LeadingEvent event, String producerId) throws IOException, InterruptedException {
     ByteString.Output bytes = ByteString.newOutput();
@@ -55,7 +62,7 @@ record InputAliases(ClientConfig config, ProducerInspector inspector) {
     ByteString entry = bytes.toByteString();
     for (int pageIndex = 0; ; pageIndex++) {
       String pageId = formatPageId(event, pageIndex);
-      ByteString page = fetchPage(pageId);
+      ByteString page = fetchCursor(pageId);
       boolean exists =
           parseAliases(page).stream()
               .anyMatch(
@@ -94,10 +101,10 @@ record InputAliases(ClientConfig config, ProducerInspector inspector) {
     return alias.fingerprint().eventHash().equals(event.fingerprint().eventHash());
   }
 
-  /** Returns null if {@code producer delete} has deleted {@code pageId}. */
-  private @Nullable ByteString fetchPage(String pageId) throws InterruptedException {
+  /** Returns null if {@code producer delete} has deleted {@code producerId}. */
+  private @Nullable ByteString fetchCursor(String producerId) throws InterruptedException {
     try {
-      return inspector.fetchState(pageId).cursor();
+      return inspector.fetchState(producerId).cursor();
     } catch (ClientException e) {
       if (Status.fromThrowable(e).getCode() == Status.Code.NOT_FOUND) {
         return null;

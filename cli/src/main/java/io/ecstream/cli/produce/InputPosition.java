@@ -59,16 +59,22 @@ final class InputPosition {
     if (mayInputGrow == null) {
       mayInputGrow = reader.mayGrow();
     }
-    if (!mayInputGrow) {
+    if (!mayInputGrow && !reader.isLastValueTooShort()) {
       return eventCount;
     }
-    if (eventCount == 1) {
-      throw new CsvException(
-          reader.getInputName(),
-          reader.getUnterminatedLine(),
-          "the last line has no line break, and the file is still being written; wait for the writer, or pass --accept-unterminated-line");
+    if (eventCount > 1) {
+      return eventCount - 1;
     }
-    return eventCount - 1;
+    String problem =
+        mayInputGrow
+            ? "the file is still being written; wait for the writer"
+            : "its value in column '%s' has fewer characters or decimals than all others, so it may be truncated; complete the line and end it with a line break"
+                .formatted(reader.getHeader().names().getLast());
+    throw new CsvException(
+        reader.getInputName(),
+        reader.getUnterminatedLine(),
+        "the last line has no line break, and %s, or pass --accept-unterminated-line"
+            .formatted(problem));
   }
 
   /** Takes {@code eventCount} of the loaded events. */

@@ -12,8 +12,7 @@ final class SendOptions {
 
   @Option(
       names = "--accept-unterminated-line",
-      description =
-          "Send a last line that has no line break, even if the file is still open for writing.")
+      description = "Send a last line that has no line break, even if it may be partly written.")
   boolean acceptsUnterminatedLine;
 
   static SendOptions createForCompleteInput() {

@@ -183,6 +183,45 @@ class EventCsvReaderTest extends CsvReaderFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      emptyValue = "",
+      textBlock =
+          """
+          # header                 | row count | earlier value | last value | expected
+          stream,event_id,label,x,y | 2         | 120.5         | 715        | true
+          stream,event_id,label,x,y | 2         | 120.25        | 7.5        | false
+          stream,event_id,label,x,y | 1         | 120.5         | 715        | false
+          stream,event_id,label,x,y | 500       | 1.25          | 715.2      | true
+          stream,event_id,label,x,y | 500       | 1200          | 715        | true
+          stream,event_id,label,x,y | 500       | 1200          | 7155       | false
+          stream,event_id,label,x,y | 500       | 1200          | "715"      | false
+          stream,event_id,label,x,y | 500       | ''            | ''         | false
+          stream,event_id,label,x,y | 500       | NA            | 715        | false
+          stream,event_id,x,y,label | 500       | 1             | ''         | true
+          label,event_id,x,y,stream | 500       | hamburg       | hamb       | true
+          label,event_id,x,y,remark | 500       | hamburg       | hamb       | false
+          """)
+  void comparesTheLastValueOfAnUnterminatedRowWithItsColumn(
+      String header, int rowCount, String earlierValue, String lastValue, boolean expected)
+      throws Exception {
+    String content =
+        header
+            + "\n"
+            + ("1,1,1,1," + earlierValue + "\n").repeat(rowCount)
+            + "1,1,1,1,"
+            + lastValue;
+    Path file = Files.writeString(directory.resolve("events.csv"), content);
+    try (EventCsvReader reader = EventCsvReader.open(file, options, job.build())) {
+      while (reader.readEvents() != null) {
+        assertThat(reader.isLastValueTooShort())
+            .isEqualTo(expected && reader.getUnterminatedLine() > 0);
+      }
+      assertThat(reader.isLastValueTooShort()).isEqualTo(expected);
+    }
+  }
+
   @Test
   void readsMoreColumnsThanTheWidestJobHas() throws Exception {
     String content = "unused,".repeat(20_000) + HEADER + "0,".repeat(20_000) + "a,1,0,1,2\n";

@@ -79,6 +79,18 @@ class ProduceAfterJobUpdateTest {
   }
 
   @Test
+  void recognizesAFileWhoseFeaturesWereAllRenamed() throws Exception {
+    updateJob("features: [{name: km}]");
+    runSuccessfully("produce", config, writeFile("event_id,km\n1,80\n2,81\n"));
+    updateJob("features: [{name: distance}]");
+
+    assertThat(runForFailure("produce", config, writeFile("event_id,distance\n1,80\n2,81\n")))
+        .contains("other feature columns");
+    runSuccessfully("produce", config, writeFile("event_id,distance\n1,82\n2,83\n"));
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 4);
+  }
+
+  @Test
   void keepsConcurrentAliasesThatExceedOneCursor() throws Exception {
     EventColumnsBuilder builder = new EventColumnsBuilder();
     builder.addEvent(Event.createUnlabelled("concurrent", 1, 0, 0));

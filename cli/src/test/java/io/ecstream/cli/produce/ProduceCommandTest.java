@@ -9,9 +9,11 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
+import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
+import io.ecstream.config.JobFile;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
@@ -75,6 +77,17 @@ class ProduceCommandTest {
   void sendsTheUnterminatedLineOfAClosedFile() throws IOException {
     runSuccessfully("produce", config, writeInput("closed,1,0,1,5\nclosed,2,0,1,5"));
     assertThat(consumeEventIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void withholdsTheUnterminatedLineOfAClosedFileIfItsLastValueIsTooShort() throws IOException {
+    String rows = "cut,1,0,1,120.5\ncut,2,1,1,840.0\ncut,3,1,1,7";
+    assertThat(runForFailure("produce", config, writeInput(rows)))
+        .contains("line 4: the last line has no line break", "'y'", "The first 2 events");
+    assertThat(consumeEventIds()).containsExactly(1L, 2L);
+
+    runSuccessfully("produce", config, writeInput(rows + "15.5"));
+    assertThat(consumeEventIds()).containsExactly(3L);
   }
 
   @Test
@@ -184,6 +197,28 @@ class ProduceCommandTest {
     runForFailure("produce", config, writeInput("old,1,,1,5\nold,2,1,1,5\nold,3,1,1,5\n"));
 
     assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L, 1L, 4L, 5L);
+  }
+
+  @Test
+  void refusesAnInputThatMayHaveAVersion1CursorOnceItLacksAFeature() throws Exception {
+    commitWithVersion1Cursor("", 11, 12);
+    Path job = Files.writeString(directory.resolve("job.yaml"), "features: [{name: y}]");
+    runSuccessfully("job", "update", config, job);
+    Path reduced = directory.resolve("reduced.csv");
+    try {
+      Files.writeString(reduced, "stream,event_id,label,y\nold,11,1,5\nold,12,1,5\n");
+      assertThat(runForFailure("produce", config, reduced))
+          .contains("inputs that ecstream 0.2.0 sent", "--producer-id");
+      runSuccessfully("produce", config, writeInput("old,13,1,1,5\n"));
+
+      runSuccessfully("producer", "delete", config, LegacyInputMarker.PRODUCER_ID);
+      Files.writeString(reduced, "stream,event_id,label,y\nold,14,1,5\n");
+      runSuccessfully("produce", config, reduced);
+    } finally {
+      runSuccessfully(
+          "job", "update", config, Files.writeString(job, JobFile.format(SmallCluster.JOB)));
+    }
+    assertThat(consumeEventIds()).containsExactly(11L, 12L, 13L, 14L);
   }
 
   private static void commitWithVersion1Cursor(String idSuffix, long... eventIds) throws Exception {
