@@ -21,8 +21,19 @@ final class ReleaseRule {
     this.backupIds = backupIds;
   }
 
+  /**
+   * Ignores a report that a later one has overtaken. An incomplete report always counts, because
+   * its witness may have restarted and lost its position.
+   */
   void recordReport(String witnessId, WitnessReport report) {
-    reports.put(witnessId, report);
+    HistoryPosition previous = getReport(witnessId).getPosition();
+    boolean isOvertaken =
+        report.getIsComplete()
+            && report.getPosition().getTerm() == previous.getTerm()
+            && report.getPosition().getEntryCount() < previous.getEntryCount();
+    if (!isOvertaken) {
+      reports.put(witnessId, report);
+    }
   }
 
   boolean hasReported(String witnessId, HistoryPosition position) {

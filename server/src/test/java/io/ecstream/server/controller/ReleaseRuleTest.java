@@ -56,6 +56,21 @@ class ReleaseRuleTest {
     assertThat(rule.getReleasedCount("sink-1", APPLIED)).isZero();
   }
 
+  @Test
+  void ignoresAnOvertakenReportButNotThatOfARestartedWitness() {
+    recordReport("sink-1", 3, 10, 0);
+    WitnessReport.Builder report = WitnessReport.newBuilder().setIsComplete(true);
+    WitnessReport.Builder olderReport =
+        report.clone().setPosition(APPLIED.toBuilder().setEntryCount(9));
+    rule.recordReport("source-0", report.setPosition(APPLIED).build());
+
+    rule.recordReport("source-0", olderReport.build());
+    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(10);
+
+    rule.recordReport("source-0", olderReport.setIsComplete(false).build());
+    assertThat(rule.getReleasedCount("source-0", APPLIED)).isEqualTo(9);
+  }
+
   private void recordReport(String witnessId, long term, long entryCount, long unanimousCount) {
     rule.recordReport(
         witnessId,
