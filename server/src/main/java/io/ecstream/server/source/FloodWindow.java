@@ -29,6 +29,13 @@ final class FloodWindow {
   private double scoredEventsPerNano;
   private double peakEventsPerNano;
   private double localEventsPerNano;
+
+  /**
+   * The events scored within about the target latency. It doubles with each round trip when a flood
+   * starts, while the rates are still far below the capacity.
+   */
+  private double recentScoredCount;
+
   private long scoredOffset;
   private long localUncommittedCount;
   private long localAnsweredCount;
@@ -79,6 +86,11 @@ final class FloodWindow {
             scoredEventsPerNano,
             peakEventsPerNano
                 * StrictMath.exp((double) (lastPollNanos - nowNanos) / PEAK_TIME_CONSTANT_NANOS));
+    recentScoredCount =
+        recentScoredCount
+                * StrictMath.exp(
+                    (double) (lastPollNanos - nowNanos) / (double) target.getTargetNanos())
+            + (double) scoredCount;
     localAnsweredCount = 0;
     lastPollNanos = nowNanos;
     if (scoredCount > 0 || scoredOffset == endOffset) {
@@ -107,7 +119,9 @@ final class FloodWindow {
           case QUIET -> true;
           case BUSY -> !overloadLimit.isReached(unscoredCount);
           case FLOODING ->
-              unscoredCount < peakEventsPerNano * (double) target.getTargetNanos()
+              unscoredCount
+                      < Math.max(
+                          recentScoredCount, peakEventsPerNano * (double) target.getTargetNanos())
                   || nowNanos - lastProgressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
         };
   }

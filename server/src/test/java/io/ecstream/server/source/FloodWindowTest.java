@@ -5,6 +5,8 @@ import static io.ecstream.server.source.ProducerShares.RateClass.BUSY;
 import static io.ecstream.server.source.ProducerShares.RateClass.FLOODING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.server.wire.ProducerRange;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +19,19 @@ class FloodWindowTest {
   private long nowNanos;
   private long scoredOffset;
   private long endOffset;
+
+  /** Without a latency sample the target is at its maximum; with this one it is 60 ms. */
+  @BeforeEach
+  void recordLatencySample() {
+    PendingRequest request =
+        new PendingRequest(
+            new ProduceCall(new FloodThrottleTest.DiscardingStream()),
+            ProducerRange.getDefaultInstance(),
+            0,
+            0);
+    window.recordRelease(request, 0);
+    window.recordAnswer(request, 0);
+  }
 
   @Test
   void staysFullForAFloodDuringAFailoverButNotDuringAnOutage() {
@@ -35,6 +50,16 @@ class FloodWindowTest {
 
     assertThat(window.hasCapacity(FLOODING, endOffset + 45 * CAPACITY_PER_MILLI, nowNanos))
         .isTrue();
+  }
+
+  @Test
+  void newFloodGetsMostOfItsWindowWithinTheTargetLatency() {
+    runLoad(60, CAPACITY_PER_MILLI, CAPACITY_PER_MILLI);
+
+    assertThat(window.hasCapacity(FLOODING, endOffset + 35 * CAPACITY_PER_MILLI, nowNanos))
+        .isTrue();
+    assertThat(window.hasCapacity(FLOODING, endOffset + 60 * CAPACITY_PER_MILLI, nowNanos))
+        .isFalse();
   }
 
   @ParameterizedTest
