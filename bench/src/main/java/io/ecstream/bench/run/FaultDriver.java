@@ -17,9 +17,6 @@ final class FaultDriver {
   private static final String FAILURE = "failure";
   private static final String REJOIN = "rejoin";
 
-  /** A restarted node still counts as failed until its peers have dialed it again. */
-  private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
-
   private final LocalCluster cluster;
   private final FaultSpec spec;
   private final long seed;
@@ -81,30 +78,27 @@ final class FaultDriver {
     if (nodeIds.isEmpty()) {
       return;
     }
-    Duration period = spec.period();
-    Duration rejoinTime = spec.rejoinTime();
-    long failureNanos = spec.failureTime().toNanos();
-    for (int index = 0; ; index++) {
-      clock.sleepUntil(failureNanos);
-      nodeIds = spec.selectNodes(cluster.getConfig(), seed + index);
-      failNodes(clock);
-      if (rejoinTime == null) {
-        return;
-      }
-      long outageNanos = rejoinTime.minus(spec.failureTime()).toNanos();
-      clock.sleepUntil(failureNanos + outageNanos);
-      marks.add(new Mark(clock.getNanos(), REJOIN));
-      progress.accept("rejoin: " + FaultSpec.describeNodes(nodeIds));
-      restoreNodes();
-      if (period == null) {
-        return;
-      }
-      failureNanos =
-          Math.max(failureNanos + period.toNanos(), clock.getNanos() + RECONNECT_DELAY.toNanos());
-      if (failureNanos + outageNanos >= duration.toNanos()) {
-        return;
-      }
-    }
+    FaultSchedule.runFaults(
+        spec,
+        duration,
+        new FaultSchedule.Target() {
+          @Override
+          public void failNodesAt(long timeNanos, int failureIndex)
+              throws IOException, InterruptedException {
+            clock.sleepUntil(timeNanos);
+            nodeIds = spec.selectNodes(cluster.getConfig(), seed + failureIndex);
+            failNodes(clock);
+          }
+
+          @Override
+          public long rejoinNodesAt(long timeNanos) throws IOException, InterruptedException {
+            clock.sleepUntil(timeNanos);
+            marks.add(new Mark(clock.getNanos(), REJOIN));
+            progress.accept("rejoin: " + FaultSpec.describeNodes(nodeIds));
+            restoreNodes();
+            return clock.getNanos();
+          }
+        });
   }
 
   private void failNodes(RunClock clock) throws IOException, InterruptedException {
