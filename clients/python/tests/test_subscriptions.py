@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterator
+from unittest.mock import patch
 
 import pandas as pd
 import pytest
@@ -15,6 +16,7 @@ from ecstream import (
     Producer,
     Subscriber,
 )
+from ecstream._nodes import Nodes, RejectionError
 
 TIMEOUT_SECONDS = 120
 
@@ -67,3 +69,16 @@ def test_expired_subscription_fails_when_it_is_opened(config: ClientConfig) -> N
         wait_until(lambda: admin.describe_subscription("limited").is_expired)
     with pytest.raises(OffsetReleasedError, match="max_lag of 10"):
         Subscriber(config, "limited")
+
+
+def test_repeated_deletion_keeps_a_subscription_created_again(config: ClientConfig) -> None:
+    with AdminClient(config) as admin:
+        admin.create_subscription("reused")
+        with patch.object(
+            Nodes, "call_method", autospec=True, side_effect=Nodes.call_method
+        ) as spy:
+            admin.delete_subscription("reused")
+        admin.create_subscription("reused")
+        with pytest.raises(RejectionError, match="created again"):
+            Nodes.call_method(*spy.call_args.args)
+        admin.delete_subscription("reused")

@@ -62,11 +62,9 @@ class AdminClient:
         return [_convert_subscription(message) for message in self._fetch_subscriptions()]
 
     def describe_subscription(self, name: str) -> SubscriptionOptions:
-        for message in self._fetch_subscriptions():
-            if message.name == name:
-                streams, prefixes = list(message.filter.names), list(message.filter.prefixes)
-                return SubscriptionOptions(streams, prefixes, message.max_lag, message.is_expired)
-        raise UnknownSubscriptionError(name)
+        message = self._fetch_subscription(name)
+        streams, prefixes = list(message.filter.names), list(message.filter.prefixes)
+        return SubscriptionOptions(streams, prefixes, message.max_lag, message.is_expired)
 
     def create_subscription(
         self,
@@ -87,7 +85,7 @@ class AdminClient:
             ClientError: the existing subscription has other options or has expired.
         """
         request = messages.CreateSubscriptionRequest(
-            name=name, start_at_end=start_at_end, max_lag=max_lag
+            name=name, start_at_end=start_at_end, max_lag=max_lag, creation_token=create_token()
         )
         if streams is not None or stream_prefixes is not None:
             request.filter.SetInParent()
@@ -104,9 +102,9 @@ class AdminClient:
 
     def delete_subscription(self, name: str) -> None:
         # NOT_FOUND also answers the retry of a successful call, so existence is checked separately.
-        if all(subscription.name != name for subscription in self.list_subscriptions()):
-            raise UnknownSubscriptionError(name)
-        request = messages.DeleteSubscriptionRequest(name=name)
+        request = messages.DeleteSubscriptionRequest(
+            name=name, expected_creation_token=self._fetch_subscription(name).creation_token
+        )
         try:
             self._nodes.call_method("Admin/DeleteSubscription", request, messages.Subscription)
         except RejectionError as error:
@@ -200,6 +198,12 @@ class AdminClient:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _fetch_subscription(self, name: str) -> messages.Subscription:
+        for message in self._fetch_subscriptions():
+            if message.name == name:
+                return message
+        raise UnknownSubscriptionError(name)
 
     def _fetch_subscriptions(self) -> Iterable[messages.Subscription]:
         return self._nodes.call_method(

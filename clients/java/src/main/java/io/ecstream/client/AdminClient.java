@@ -65,7 +65,7 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Creates a subscription that may have a stream filter and a lag limit, or returns the existing
-   * one.
+   * one. This method sets the {@code creation_token}.
    *
    * @throws ClientException if the existing one has other options or has expired
    */
@@ -74,7 +74,9 @@ public final class AdminClient implements AutoCloseable {
     if (request.hasFilter() || request.getMaxLag() != 0) {
       requireCurrentRelease();
     }
-    return caller.callMethod(AdminGrpc.getCreateSubscriptionMethod(), request);
+    return caller.callMethod(
+        AdminGrpc.getCreateSubscriptionMethod(),
+        request.toBuilder().setCreationToken(UnaryCaller.createToken()).build());
   }
 
   /**
@@ -84,14 +86,18 @@ public final class AdminClient implements AutoCloseable {
    */
   public void deleteSubscription(String name) throws InterruptedException {
     // NOT_FOUND also answers the retry of a successful call, so existence is checked separately.
-    if (listSubscriptions().getSubscriptionsList().stream()
-        .noneMatch(subscription -> subscription.getName().equals(name))) {
-      throw new UnknownSubscriptionException(name);
-    }
+    Subscription existing =
+        listSubscriptions().getSubscriptionsList().stream()
+            .filter(subscription -> subscription.getName().equals(name))
+            .findAny()
+            .orElseThrow(() -> new UnknownSubscriptionException(name));
     try {
       caller.callMethod(
           AdminGrpc.getDeleteSubscriptionMethod(),
-          DeleteSubscriptionRequest.newBuilder().setName(name).build());
+          DeleteSubscriptionRequest.newBuilder()
+              .setName(name)
+              .setExpectedCreationToken(existing.getCreationToken())
+              .build());
     } catch (ClientException e) {
       if (UnaryCaller.getRejectionCode(e) != Status.Code.NOT_FOUND) {
         throw e;

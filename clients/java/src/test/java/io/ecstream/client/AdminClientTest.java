@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import io.ecstream.protocol.v1.Coefficients;
 import io.grpc.Context;
 import java.io.IOException;
@@ -73,6 +74,18 @@ class AdminClientTest {
 
     assertThatThrownBy(() -> admin.deleteSubscription("other"))
         .isInstanceOf(UnknownSubscriptionException.class);
+  }
+
+  @Test
+  void identifiesASubscriptionByItsCreationToken() throws Exception {
+    admin.deleteSubscription("default");
+    assertThatThrownBy(() -> admin.createSubscription("new", false))
+        .isInstanceOf(ClientException.class);
+
+    assertThat(Iterables.concat(first.creationTokens, second.creationTokens))
+        .hasSizeGreaterThan(1)
+        .contains(5L)
+        .doesNotContain(0L);
   }
 
   @Test

@@ -32,6 +32,7 @@ final class FakeSink extends FakeNode {
 
   final List<SubscribeRequest> subscribeRequests = new CopyOnWriteArrayList<>();
   final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
+  final List<Long> creationTokens = new CopyOnWriteArrayList<>();
   final List<Long> importTokens = new CopyOnWriteArrayList<>();
   final List<Context> importContexts = new CopyOnWriteArrayList<>();
   final AtomicLong sentEventCount = new AtomicLong();
@@ -125,7 +126,7 @@ final class FakeSink extends FakeNode {
       respond(
           response,
           ListSubscriptionsResponse.newBuilder()
-              .addSubscriptions(Subscription.newBuilder().setName("default"))
+              .addSubscriptions(Subscription.newBuilder().setName("default").setCreationToken(5))
               .build());
     }
   }
@@ -135,12 +136,14 @@ final class FakeSink extends FakeNode {
     @Override
     public void deleteSubscription(
         DeleteSubscriptionRequest request, StreamObserver<Subscription> response) {
+      creationTokens.add(request.getExpectedCreationToken());
       response.onError(Status.NOT_FOUND.asException());
     }
 
     @Override
     public void createSubscription(
         CreateSubscriptionRequest request, StreamObserver<Subscription> response) {
+      creationTokens.add(request.getCreationToken());
       response.onError(
           Status.PERMISSION_DENIED.withDescription("not an administrator").asException());
     }

@@ -233,8 +233,7 @@ public final class MetadataState {
           subscriptions.createSubscription(
               command.getCreateSubscription(), limits, order.getCheckpoint().getNextOffset());
       case SKIP_RESULTS -> subscriptions.skipResults(command.getSkipResults());
-      case DELETE_SUBSCRIPTION ->
-          subscriptions.deleteSubscription(command.getDeleteSubscription().getName());
+      case DELETE_SUBSCRIPTION -> subscriptions.deleteSubscription(command.getDeleteSubscription());
       case IMPORT_MODEL ->
           changes.changeModel(
               ModelChanges.convertImport(command.getImportModel()), getBacklogBytes(), limits);

@@ -10,6 +10,7 @@ public final class SubscriptionState {
   private final String name;
   private final @Nullable SubscriptionFilter filter;
   private final long maxLag;
+  private final long creationToken;
   private long position;
 
   /** No result from this offset up to {@code position} matches {@code filter}. */
@@ -21,6 +22,7 @@ public final class SubscriptionState {
     name = stored.getName();
     filter = stored.hasFilter() ? new SubscriptionFilter(stored.getFilter()) : null;
     maxLag = stored.getMaxLag();
+    creationToken = stored.getCreationToken();
     position = stored.getPosition();
     committedOffset = position - stored.getSkippedCount();
     isExpired = stored.getIsExpired();
@@ -58,6 +60,10 @@ public final class SubscriptionState {
 
   long getMaxLag() {
     return maxLag;
+  }
+
+  long getCreationToken() {
+    return creationToken;
   }
 
   long getFilterBytes() {
@@ -104,6 +110,7 @@ public final class SubscriptionState {
             .setName(name)
             .setPosition(position)
             .setMaxLag(maxLag)
+            .setCreationToken(creationToken)
             .setIsExpired(isExpired)
             .setSkippedCount(getSkippedCount());
     return filter == null ? builder : builder.setFilter(filter.getMessage());

@@ -2,6 +2,7 @@ package io.ecstream.server.metadata;
 
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
@@ -38,7 +39,9 @@ public final class SubscriptionTable {
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
     for (SubscriptionState subscription : subscriptions.values()) {
-      if (subscription.getFilter() == null && subscription.getMaxLag() == 0) {
+      if (subscription.getFilter() == null
+          && subscription.getMaxLag() == 0
+          && subscription.getCreationToken() == 0) {
         snapshot.putSubscriptionPositions(subscription.getName(), subscription.getPosition());
       } else {
         snapshot.addSubscriptionsWithOptions(subscription.toBuilder());
@@ -131,7 +134,7 @@ public final class SubscriptionTable {
             .setName(request.getName())
             .setPosition(request.getStartAtEnd() ? getEndOffset() : retainedOffset);
     if (limits.getMaxFilterBytes() > 0) {
-      fields.setMaxLag(request.getMaxLag());
+      fields.setMaxLag(request.getMaxLag()).setCreationToken(request.getCreationToken());
       if (request.hasFilter()) {
         fields.setFilter(request.getFilter());
       }
@@ -162,11 +165,20 @@ public final class SubscriptionTable {
     return new Outcome.Answered(describeSubscription(requested).build());
   }
 
-  Outcome deleteSubscription(String name) {
-    SubscriptionState subscription = subscriptions.remove(name);
+  Outcome deleteSubscription(DeleteSubscriptionRequest request) {
+    String name = request.getName();
+    SubscriptionState subscription = subscriptions.get(name);
     if (subscription == null) {
       return new Outcome.Failed(createNotFoundStatus(name));
     }
+    if (request.hasExpectedCreationToken()
+        && request.getExpectedCreationToken() != subscription.getCreationToken()) {
+      return new Outcome.Failed(
+          Status.NOT_FOUND.withDescription(
+              "subscription '%s' was deleted and created again, so expected_creation_token differs"
+                  .formatted(name)));
+    }
+    subscriptions.remove(name);
     releaseConsumedResults();
     return new Outcome.Answered(describeSubscription(subscription).build());
   }

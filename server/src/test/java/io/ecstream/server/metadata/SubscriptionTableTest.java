@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.wire.MetadataLimits;
@@ -78,8 +79,23 @@ final class SubscriptionTableTest {
     createSubscription("first", large, 0);
     createSubscription("second", large, 0);
     assertThat(createSubscription("third", large, 0).toString()).contains("would exceed");
-    table.deleteSubscription("first");
+    table.deleteSubscription(DeleteSubscriptionRequest.newBuilder().setName("first").build());
     assertThat(createSubscription("third", large, 0)).isInstanceOf(Outcome.Answered.class);
+  }
+
+  @Test
+  void delayedDeletionKeepsASubscriptionThatWasCreatedAgain() {
+    var creation = CreateSubscriptionRequest.newBuilder().setName("depot");
+    var deletion =
+        DeleteSubscriptionRequest.newBuilder().setName("depot").setExpectedCreationToken(1).build();
+    table.createSubscription(creation.setCreationToken(1).build(), LIMITS, 0);
+    restoreSnapshot();
+    assertThat(table.deleteSubscription(deletion)).isInstanceOf(Outcome.Answered.class);
+    table.createSubscription(creation.setCreationToken(2).build(), LIMITS, 0);
+    table.addResults(100, 1000, 1);
+
+    assertThat(table.deleteSubscription(deletion).toString()).contains("NOT_FOUND");
+    assertThat(table.getRetainedOffset()).isZero();
   }
 
   @Test
@@ -89,6 +105,7 @@ final class SubscriptionTableTest {
             .setName("depot")
             .setFilter(FILTER)
             .setMaxLag(1)
+            .setCreationToken(1)
             .build(),
         LimitSets.FORMAT_1,
         0);
