@@ -38,6 +38,21 @@ Tombstones with full names would free little, and ones that expire would only po
 A Bloom filter never fills, but cannot remove one id and refuses more and more unused ones. A sorted
 array of 64-bit hashes takes 8 MB at its limit of 1,000,000. These alternatives were not built.
 
+## Deleting a subscription
+
+A hedged deletion can commit after its call has returned, for example when one sink repeats its proposal
+after a controller failover. It would then delete a new subscription of that name and release its results.
+This was found by reading, and reproduced by repeating the request.
+
+| Option | Result |
+| --- | --- |
+| Cancel the other attempts | Done, since gRPC had ignored the Java client's `cancel(false)`. It cannot recall a queued proposal |
+| Identify a subscription by the index of the proposal that created it | A replica that replays a log of 0.2.0 would differ from one that restores its snapshot |
+| **The client's random `creation_token`, which the deletion expects** | Chosen. It is 0 in all earlier data |
+
+A delayed creation can still restore a deleted subscription. That loses nothing, but retains results until
+it is deleted again. Preventing it would need tombstones.
+
 ## Check on a cluster
 
 One run on a shared 32-vCPU machine, code 2+1, 16,384 features, default heaps. With one sink and all
