@@ -73,7 +73,7 @@ if __name__ == "__main__":
     parser.add_argument("event_count", nargs="?", type=int, default=2_000_000)
     parser.add_argument("data", nargs="?", choices=["freight", "gaussian"], default="freight")
     arguments = parser.parse_args()
-    client_config = ClientConfig.read_file(arguments.cluster_yaml)
+    client_config = ClientConfig.read_file(arguments.cluster_yaml, identity="admin")
     with AdminClient(client_config) as admin:
         admin.create_subscription(NAME, start_at_end=True)
         try:

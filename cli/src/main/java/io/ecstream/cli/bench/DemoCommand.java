@@ -31,7 +31,10 @@ import picocli.CommandLine.Spec;
             + " print the figures and stop.")
 public final class DemoCommand implements Callable<Integer> {
   private static final int FEATURE_COUNT = 40;
-  private static final double LABEL_SHARE = 0.02;
+
+  /** High enough that the model beats the base rate within seconds at the demo's low event rate. */
+  private static final double LABEL_SHARE = 0.5;
+
   private static final int EVENTS_PER_SECOND_PER_CORE = 1000;
   private static final Duration WARM_UP = Duration.ofSeconds(8);
 

@@ -64,17 +64,29 @@ final class ClusterSpecOptions {
           "--job %s differs from the job that this cluster was created with; omit --job, then change the job with 'ecstream job update'"
               .formatted(jobFile));
     }
-    requireEqual("--processors", processorCount, config.getNodes(NodeRole.PROCESSOR).size());
-    requireEqual("--sources", sourceCount, config.getNodes(NodeRole.SOURCE).size());
     requireEqual(
-        "--code", code, new CodeParameters(config.dataPieceCount(), config.parityPieceCount()));
+        "--processors",
+        processorCount,
+        config.getNodes(NodeRole.PROCESSOR).size(),
+        "then run 'ecstream cluster resize'");
+    requireEqual(
+        "--sources",
+        sourceCount,
+        config.getNodes(NodeRole.SOURCE).size(),
+        "or use a new directory");
+    requireEqual(
+        "--code",
+        code,
+        new CodeParameters(config.dataPieceCount(), config.parityPieceCount()),
+        "or use a new directory");
   }
 
-  private static <T> void requireEqual(String option, @Nullable T given, T configured) {
+  private static <T> void requireEqual(
+      String option, @Nullable T given, T configured, String remedy) {
     if (given != null && !given.equals(configured)) {
       throw new ConfigException(
-          "%s is %s, but this cluster has %s; omit the option, or use a new directory"
-              .formatted(option, given, configured));
+          "%s is %s, but this cluster has %s; omit the option, %s"
+              .formatted(option, given, configured, remedy));
     }
   }
 }

@@ -34,15 +34,24 @@ final class RunHistory {
   @Option(
       names = "--job-update",
       paramLabel = "BATCH=FILE",
-      description = "Likewise, a job update.")
+      description = "A job update of the run, with its batch number. Repeatable.")
   Map<Long, Path> jobUpdateFiles = new HashMap<>();
 
-  @Option(names = "--rollback", paramLabel = "BATCH=VERSION", description = "Likewise, a rollback.")
+  @Option(
+      names = "--rollback",
+      paramLabel = "BATCH=VERSION",
+      description = "A rollback of the run, with its batch number. Repeatable.")
   Map<Long, Long> rollbackVersions = new HashMap<>();
 
-  @Option(names = "--freeze", paramLabel = "BATCH", description = "Likewise, a freeze.")
+  @Option(
+      names = "--freeze",
+      paramLabel = "BATCH",
+      description = "The batch number of a freeze. Repeatable.")
   List<Long> freezeBatches = new ArrayList<>();
 
-  @Option(names = "--unfreeze", paramLabel = "BATCH", description = "Likewise, an unfreeze.")
+  @Option(
+      names = "--unfreeze",
+      paramLabel = "BATCH",
+      description = "The batch number of an unfreeze. Repeatable.")
   List<Long> unfreezeBatches = new ArrayList<>();
 }

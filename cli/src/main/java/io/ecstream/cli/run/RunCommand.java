@@ -104,13 +104,20 @@ public final class RunCommand implements Callable<Integer> {
     QualityReport report = new QualityReport(labels.joinLabels(), outcomes);
     StandardOutput.writeText(report.formatReport());
     if (report.isWorseThanConstant()) {
-      errors.println(
-          BatchSizing.hasTooFewBatches(job, outcomes.getFirst().predictions().length)
-              ? "note: the file may be too short for this job, which updates the model once per micro-batch; use more events, or pass --job with a lower batch.max_events (%d) or another optimizer.learning_rate"
-                  .formatted(job.maxBatchEvents())
-              : "note: the model is worse than a constant; compare other rates, as with --learning-rate 0.001,0.01,0.1,1");
+      errors.println("note: " + explainPoorQuality(job, outcomes.getFirst().predictions().length));
     }
     return 0;
+  }
+
+  private static String explainPoorQuality(Job job, int eventCount) {
+    if (!BatchSizing.hasTooFewBatches(job, eventCount)) {
+      return "the model is worse than a constant; compare other rates, as with --learning-rate 0.001,0.01,0.1,1";
+    }
+    if (job.maxBatchEvents() == 1) {
+      return "the file may be too short to train the model; use more events";
+    }
+    return "the file may be too short for this job, which updates the model once per micro-batch; use more events, or pass --job with a lower batch.max_events (%d) or another optimizer.learning_rate"
+        .formatted(job.maxBatchEvents());
   }
 
   private boolean usesCluster() {

@@ -63,6 +63,15 @@ class RunCommandTest {
   }
 
   @Test
+  void doesNotSuggestALowerBatchSizeThanOneEvent() throws IOException {
+    Path input = Files.writeString(directory.resolve("short.csv"), "label,distance\n0,815\n,93\n");
+
+    assertThat(runSuccessfully("run", input).errors())
+        .contains("too short")
+        .doesNotContain("batch.max_events");
+  }
+
+  @Test
   void writesResultsInOneProcessThatReplayAccepts() throws IOException {
     Path input = writeSeparableEvents(100_003);
     Path job =
