@@ -113,7 +113,7 @@ class DataCommandsTest {
     assertThat(runForFailure("produce", config, second)).contains("event number 3");
     for (int runCount = 0; runCount < 2; runCount++) {
       runSuccessfully("produce", config, "--producer-id=second", second);
-      runSuccessfully("produce", config, first);
+      assertThat(runSuccessfully("produce", config, first).errors()).contains("Nothing to send");
     }
     assertThat(runForFailure("produce", config, writeFile("shorter.csv", head)))
         .contains("does not start with the 3 events", "--producer-id");

@@ -139,6 +139,8 @@ public final class CsvSender {
                     state.producerId(), producer.getCommittedSequence(), producer.getCursor()));
             sendEvents(producer, position, layout);
           }
+        } else {
+          errors.println("Nothing to send: every event of the input is already committed.");
         }
       } catch (CsvException e) {
         throw new CsvException(

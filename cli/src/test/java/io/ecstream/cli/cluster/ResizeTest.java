@@ -66,6 +66,8 @@ class ResizeTest {
       await().atMost(TIMEOUT).until(() -> !isRunning(removedPid));
       assertThat(runner.runExpectingFailure("cluster resize cluster --processors 7"))
           .contains("multiple of 3");
+      assertThat(runner.runExpectingFailure("cluster start cluster --processors 9"))
+          .contains("ecstream cluster resize");
 
       LocalCluster cluster = openCluster();
       assertInvalidFileIsIgnored(cluster);
