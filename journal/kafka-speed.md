@@ -53,3 +53,6 @@ variants. With 100 records, at a load average of about 50, in seconds; each pair
 | --- | --- | --- | --- |
 | Import | 3.1, 3.1 | 3.6, 2.8 | 3.0, 2.9 |
 | Export | 3.3, 4.0 | 3.8, 3.9 | 3.7, 4.3 |
+
+For comparison, on the machine and topics of the figures in docs/kafka.md and without the start of the JVM, one plain
+consumer that decodes nothing read 750,000 records/s, and one plain producer without transactions wrote 1.96 million.
