@@ -44,7 +44,7 @@ public final class LatencyDistribution {
     histogram.add(Histogram.decodeFromByteBuffer(samples.asReadOnlyByteBuffer(), INFINITE_MICROS));
   }
 
-  public void clear() {
+  public void clearSamples() {
     histogram.reset();
     repeatedCount = 0;
   }

@@ -75,7 +75,7 @@ public final class Timeline {
             intervalGapNanos,
             intervalRefusedCount,
             latencies.encodeSamples()));
-    latencies.clear();
+    latencies.clearSamples();
     intervalGapNanos = 0;
     intervalRefusedCount = 0;
     intervalStartNanos += INTERVAL_NANOS;

@@ -95,7 +95,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
 
   /** Ends the session; the outcome of its uncommitted events stays unknown. */
   void stopWithUnknownOutcome(String reason) {
-    stop(
+    stopSession(
         new UnknownOutcomeException(
             ("%s, so the outcome of the events of producer '%s' from sequence %d on is unknown; open"
                     + " the producer again to learn its committed sequence")
@@ -182,7 +182,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
   private void handleFencing(ProduceResponse response) {
     if (response.hasCommittedSequence()) {
       completeRequests(response.getCommittedSequence());
-      stop(new ProducerFencedException(producerId, response.getCommittedSequence()));
+      stopSession(new ProducerFencedException(producerId, response.getCommittedSequence()));
     } else {
       stopWithUnknownOutcome(
           "the producer id was deleted, or opened so often that the final sequence of this instance is no longer recorded");
@@ -195,7 +195,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
       handleRefusal(response);
       return;
     }
-    stop(
+    stopSession(
         new ClientException(
             "the request at sequence %d of producer '%s' is invalid, and nothing from there on was committed: %s"
                 .formatted(response.getFirstSequence(), producerId, response.getMessage())));
@@ -253,7 +253,7 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
   }
 
   private void restartCall() {
-    pipeline.rewind();
+    pipeline.rewindRequests();
     unansweredCount = 0;
     isRefused = false;
   }
@@ -280,13 +280,13 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
     }
   }
 
-  private void stop(ClientException failure) {
+  private void stopSession(ClientException failure) {
     if (isStopped) {
       return;
     }
     isStopped = true;
     streams.forEach(SourceStream::cancelCall);
-    pipeline.addRequests(window.fail(failure));
+    pipeline.addRequests(window.recordFailure(failure));
     pipeline.removeRequests(Long.MAX_VALUE).forEach(request -> request.failFutures(failure));
   }
 }

@@ -72,7 +72,7 @@ final class RequestPipeline {
   }
 
   /** Makes the first uncommitted request the next one to send. */
-  void rewind() {
+  void rewindRequests() {
     while (!sentRequests.isEmpty()) {
       unsentRequests.addFirst(sentRequests.removeLast());
     }

@@ -44,7 +44,7 @@ final class ResultQueue {
   }
 
   /** Makes {@link #takeBatches} throw {@code cause} once the queue is empty. */
-  synchronized void fail(RuntimeException cause) {
+  synchronized void recordFailure(RuntimeException cause) {
     failure = cause;
     notifyAll();
   }

@@ -176,7 +176,7 @@ final class SendWindow {
   }
 
   /** Rejects further events with {@code cause}, and returns the requests not yet taken. */
-  synchronized List<PendingRequest> fail(ClientException cause) {
+  synchronized List<PendingRequest> recordFailure(ClientException cause) {
     failure = cause;
     sealBatch();
     notifyAll();

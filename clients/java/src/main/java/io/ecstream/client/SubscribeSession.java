@@ -105,10 +105,10 @@ final class SubscribeSession {
     }
   }
 
-  void stop(RuntimeException failure) {
+  void stopSession(RuntimeException failure) {
     isStopped = true;
     cancelCall();
-    queue.fail(failure);
+    queue.recordFailure(failure);
     firstOffset.completeExceptionally(failure);
   }
 
@@ -236,7 +236,7 @@ final class SubscribeSession {
   /** Stops the session and returns false unless {@code offset} is the next one. */
   private boolean verifyOffset(long offset) {
     if (offset != request.getFirstOffset()) {
-      stop(
+      stopSession(
           new ClientException(
               "%s sent offset %d, expected %d"
                   .formatted(channels.describeNode(nodeIndex), offset, request.getFirstOffset())));
@@ -257,7 +257,7 @@ final class SubscribeSession {
     String message =
         "%s rejected subscription '%s': %s"
             .formatted(channels.describeNode(nodeIndex), request.getSubscription(), description);
-    stop(
+    stopSession(
         switch (status.getCode()) {
           case NOT_FOUND -> new UnknownSubscriptionException(request.getSubscription());
           case OUT_OF_RANGE -> new OffsetReleasedException(message);

@@ -46,7 +46,8 @@ public final class Subscriber implements AutoCloseable {
    */
   public static Subscriber open(ClientConfig config, String subscription)
       throws InterruptedException {
-    return connect(config, SubscribeRequest.newBuilder().setSubscription(subscription).build());
+    return openSubscriber(
+        config, SubscribeRequest.newBuilder().setSubscription(subscription).build());
   }
 
   /**
@@ -60,7 +61,7 @@ public final class Subscriber implements AutoCloseable {
     if (firstOffset < 0) {
       throw new IllegalArgumentException("firstOffset must not be negative, found " + firstOffset);
     }
-    return connect(
+    return openSubscriber(
         config,
         SubscribeRequest.newBuilder()
             .setSubscription(subscription)
@@ -127,7 +128,7 @@ public final class Subscriber implements AutoCloseable {
     if (isClosed.getAndSet(true)) {
       return;
     }
-    channels.executeAndWait(() -> session.stop(createClosedException()));
+    channels.executeAndWait(() -> session.stopSession(createClosedException()));
     committer.cancelDelay();
     committer.getLastCommit().exceptionally(failure -> null).join();
     channels.close();
@@ -137,7 +138,7 @@ public final class Subscriber implements AutoCloseable {
     return new IllegalStateException("the subscriber is closed");
   }
 
-  private static Subscriber connect(ClientConfig config, SubscribeRequest request)
+  private static Subscriber openSubscriber(ClientConfig config, SubscribeRequest request)
       throws InterruptedException {
     Subscriber subscriber = new Subscriber(config, request);
     CompletableFuture<Long> firstOffset = subscriber.session.getFirstOffset();

@@ -70,7 +70,7 @@ final class UnaryCaller {
   /** Returns a future that fails only with a {@link ClientException}. */
   <Q, R> CompletableFuture<R> callMethodAsync(MethodDescriptor<Q, R> method, Q request) {
     HedgedCall<Q, R> call = new HedgedCall<>(method, request);
-    channels.executeCall(call::start, call.result);
+    channels.executeCall(call::startCall, call.result);
     return call.result;
   }
 
@@ -89,12 +89,12 @@ final class UnaryCaller {
       this.request = request;
     }
 
-    void start() {
+    void startCall() {
       nextNodeIndex = firstNodeIndex;
-      poll();
+      pollAttempts();
     }
 
-    private void poll() {
+    private void pollAttempts() {
       if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) > 0) {
         result.completeExceptionally(createTimeoutException());
       }
@@ -108,7 +108,7 @@ final class UnaryCaller {
         }
         nextNodeIndex = (nextNodeIndex + 1) % channels.getNodeCount();
       }
-      channels.schedule(this::poll, RETRY_DELAY_MILLIS);
+      channels.schedule(this::pollAttempts, RETRY_DELAY_MILLIS);
     }
 
     private void startAttempt(int nodeIndex) {

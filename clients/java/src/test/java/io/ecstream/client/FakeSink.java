@@ -84,7 +84,7 @@ final class FakeSink extends FakeNode {
     }
   }
 
-  private <R> void respond(StreamObserver<R> observer, R response) {
+  private <R> void sendResponse(StreamObserver<R> observer, R response) {
     if (!isUnresponsive) {
       observer.onNext(response);
       observer.onCompleted();
@@ -117,13 +117,13 @@ final class FakeSink extends FakeNode {
     public void commitPosition(
         CommitPositionRequest request, StreamObserver<Subscription> response) {
       committedOffsets.add(request.getNextOffset());
-      respond(response, Subscription.getDefaultInstance());
+      sendResponse(response, Subscription.getDefaultInstance());
     }
 
     @Override
     public void listSubscriptions(
         ListSubscriptionsRequest request, StreamObserver<ListSubscriptionsResponse> response) {
-      respond(
+      sendResponse(
           response,
           ListSubscriptionsResponse.newBuilder()
               .addSubscriptions(Subscription.newBuilder().setName("default").setCreationToken(5))
@@ -153,7 +153,7 @@ final class FakeSink extends FakeNode {
         ImportModelRequest request, StreamObserver<ImportModelResponse> response) {
       importTokens.add(request.getImportToken());
       importContexts.add(Context.current());
-      respond(response, ImportModelResponse.newBuilder().setBatch(3).build());
+      sendResponse(response, ImportModelResponse.newBuilder().setBatch(3).build());
     }
   }
 }
