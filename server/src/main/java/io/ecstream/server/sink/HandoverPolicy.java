@@ -16,13 +16,16 @@ import io.ecstream.server.wire.DriverHeartbeat;
  *
  * <p>Only a trial tells a slow sink from an overloaded cluster. So each handover doubles the time
  * for which this sink drives before the next, unless it is less than half as fast as its
- * predecessor.
+ * predecessor or its results stop for the delivery timeout. That timeout is longer for a driver
+ * whose first results already exceeded it: each handover discards the work in flight.
  */
 final class HandoverPolicy {
   private static final long PERIOD_NANOS = 200_000_000;
 
   private static final int MAX_BACKOFF_DOUBLINGS = 7;
   private static final long BACKOFF_DECAY_NANOS = 30_000_000_000L;
+
+  private static final long MAX_DELIVERY_TIMEOUT_NANOS = 8 * DELIVERY_TIMEOUT_NANOS;
 
   private final CommitTimeline commits;
   private final AdaptiveTimeout handoverBackoff =
@@ -34,6 +37,7 @@ final class HandoverPolicy {
   private long periodBatchCount;
   private long predecessorBatchCount;
   private long deliveryNanos;
+  private long deliveryTimeoutNanos = DELIVERY_TIMEOUT_NANOS;
 
   HandoverPolicy(CommitTimeline commits) {
     this.commits = commits;
@@ -66,8 +70,10 @@ final class HandoverPolicy {
         commits.getAgeNanos(undeliveredBatch, nowNanos)
                 > Math.max(MAX_DRIVER_LAG_NANOS, periodStartLagNanos)
             && (periodBatchCount == 0 || periodStartLagNanos > MAX_DRIVER_LAG_NANOS);
-    deliveryNanos = periodBatchCount > 0 ? nowNanos : deliveryNanos;
     startPeriod(undeliveredBatch, nowNanos);
+    if (periodBatchCount > 0) {
+      recordDelivery(nowNanos);
+    }
     if (isLagGrowing
         && isPeerCurrent
         && canPeerDrive(status, peer, nowNanos)
@@ -80,6 +86,19 @@ final class HandoverPolicy {
     return false;
   }
 
+  private void recordDelivery(long nowNanos) {
+    long waitNanos = nowNanos - deliveryNanos;
+    if (periodStartLagNanos <= MAX_DRIVER_LAG_NANOS) {
+      deliveryTimeoutNanos = DELIVERY_TIMEOUT_NANOS;
+    } else if (deliveryNanos == drivingStartNanos) {
+      deliveryTimeoutNanos =
+          waitNanos > DELIVERY_TIMEOUT_NANOS
+              ? Math.min(2 * waitNanos, MAX_DELIVERY_TIMEOUT_NANOS)
+              : DELIVERY_TIMEOUT_NANOS;
+    }
+    deliveryNanos = nowNanos;
+  }
+
   private boolean canPeerDrive(Status status, DriverHeartbeat peer, long nowNanos) {
     long deficitNanos =
         commits.getAgeNanos(peer.getNextBatch(), nowNanos)
@@ -89,7 +108,7 @@ final class HandoverPolicy {
 
   private boolean isTrialDue(long nowNanos) {
     return nowNanos - drivingStartNanos >= handoverBackoff.getTimeout(nowNanos)
-        || (deliveryNanos > drivingStartNanos && nowNanos - deliveryNanos >= DELIVERY_TIMEOUT_NANOS)
+        || (deliveryNanos > drivingStartNanos && nowNanos - deliveryNanos >= deliveryTimeoutNanos)
         || 2 * periodBatchCount < predecessorBatchCount;
   }
 

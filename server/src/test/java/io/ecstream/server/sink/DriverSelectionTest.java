@@ -183,6 +183,27 @@ class DriverSelectionTest {
     assertThat(listDrivers()).hasSize(1);
   }
 
+  @Test
+  void handoversBecomeRareWhileEachResultTakesLongerThanTheDeliveryTimeout() {
+    first.canScore = false;
+    second.canScore = false;
+    int handoverCount = 0;
+    long workStartNanos = nowNanos;
+    for (long step = 0; step < 60 * SECOND_NANOS / STEP_NANOS; step++) {
+      List<Sink> previousDrivers = listDrivers();
+      runFor(STEP_NANOS, () -> {});
+      if (!previousDrivers.containsAll(listDrivers())) {
+        handoverCount++;
+        workStartNanos = nowNanos;
+      } else if (nowNanos - workStartNanos >= SECOND_NANOS) {
+        listDrivers().forEach(driver -> driver.nextBatch++);
+        workStartNanos = nowNanos;
+      }
+    }
+
+    assertThat(handoverCount).isLessThan(12);
+  }
+
   private List<Sink> listDrivers() {
     return Stream.of(first, second).filter(sink -> sink.selection.isDriving()).toList();
   }
