@@ -5,7 +5,6 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Job;
-import io.ecstream.server.processor.ProcessorRole;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +27,6 @@ final class JvmOptions {
   /** For a host with more processors than cores (journal/throughput.md). */
   private static final List<String> SHARED_CORE_OPTIONS =
       List.of(
-
           // Class metadata at a fixed address stays shared. Freeing private copies of it stalls
           // the whole host when many processors exit at once.
           "-XX:ArchiveRelocationMode=0");
@@ -39,11 +37,20 @@ final class JvmOptions {
   /** The heaps of a host's sources and sinks together get at most 1/4 of its memory. */
   private static final int MEMORY_PER_HEAP_RATIO = 4;
 
-  /** The young generation, the code's own objects, a message of 8 MiB and free space. */
-  private static final long PROCESSOR_BASE_HEAP_MIB = 64;
+  /**
+   * The young generation (16), the code's own objects (12), waiting pieces (24), frames that are
+   * being read or are queued (24), and the scratch space for the widest micro-batch (28).
+   */
+  private static final long PROCESSOR_BASE_HEAP_MIB = 104;
 
-  /** The heap that a parity piece needs per byte of its micro-batch, if no value is on a grid. */
-  private static final int MAX_PARITY_EXPANSION = 10;
+  /** The reply to a row whose products span every exponent, for any number of features. */
+  private static final long MAX_REPLY_BYTES_PER_ROW = 1320;
+
+  /** A product of 8 bytes of a row has up to five terms of 10 bytes. */
+  private static final long MAX_REPLY_BYTES = Job.MAX_BATCH_FEATURE_BYTES / 8 * 50;
+
+  /** A reply is serialized from arrays that grow by doubling. */
+  private static final int HEAP_PER_REPLY_RATIO = 3;
 
   private JvmOptions() {}
 
@@ -132,13 +139,13 @@ final class JvmOptions {
 
   /**
    * Returns the smallest safe maximum: the serial collector expands the heap to its maximum before
-   * it collects the old generation, so the maximum is the resident size after a long backlog.
+   * it collects the old generation, so the maximum is the resident size after a long backlog. It
+   * depends only on settings that a job update cannot change.
    */
   private static long computeProcessorHeapMib(ClusterConfig config) {
-    Job job = config.job();
-    long batchBytes = (long) job.getBatchEventLimit() * job.getFeatureCount() * Double.BYTES;
-    long variableBytes = ProcessorRole.MAX_WAITING_BYTES + MAX_PARITY_EXPANSION * batchBytes;
-    return PROCESSOR_BASE_HEAP_MIB + Math.ceilDiv(variableBytes, 1 << 20);
+    long rowCount = Math.ceilDiv(config.job().maxBatchEvents(), config.dataPieceCount());
+    long replyBytes = Math.min(MAX_REPLY_BYTES, rowCount * MAX_REPLY_BYTES_PER_ROW);
+    return PROCESSOR_BASE_HEAP_MIB + HEAP_PER_REPLY_RATIO * replyBytes / (1 << 20);
   }
 
   /**

@@ -3,9 +3,6 @@ package io.ecstream.core.coding;
 import io.ecstream.core.numeric.TermMatrix;
 import io.ecstream.packing.PackedReader;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 
 /**
  * Expands a parity piece of s stripes to float64 terms. Its wire format is:
@@ -29,12 +26,9 @@ final class ParityPiece {
   /** A column's high and low limbs. */
   static final int TERMS_PER_COLUMN = 2;
 
-  /** A value that is not on its column's grid, and that counts as zero in the terms. */
-  record OffGridValue(int stripe, int column, int coefficient, double value) {}
-
   private final PackedReader reader;
   private final int stripeCount;
-  private final List<OffGridValue> offGridValues = new ArrayList<>();
+  private final OffGridValues offGridValues;
   private final long[] coefficientSums;
   private final long[] entrySums;
   private final long[] highs;
@@ -46,6 +40,7 @@ final class ParityPiece {
     reader = new PackedReader(bytes);
     stripeCount = reader.readCount("the stripe count", Integer.MAX_VALUE);
     coefficientSums = reader.readBlock(stripeCount);
+    offGridValues = new OffGridValues(stripeCount);
     entrySums = new long[stripeCount];
     highs = new long[stripeCount];
     lows = new long[stripeCount];
@@ -53,9 +48,9 @@ final class ParityPiece {
 
   /**
    * Fills {@code matrix} with the {@link #TERMS_PER_COLUMN} terms of each column, and returns the
-   * remaining values, sorted by stripe.
+   * remaining values.
    */
-  List<OffGridValue> readTerms(double[] coefficients, TermMatrix matrix) {
+  OffGridValues readTerms(double[] coefficients, TermMatrix matrix) {
     int featureCount = coefficients.length - 1;
     matrix.resetColumns(stripeCount, featureCount * TERMS_PER_COLUMN);
     for (int column = 0; column < featureCount; column++) {
@@ -66,18 +61,16 @@ final class ParityPiece {
       matrix.addColumn(lows, grid.getLowExponent(), coefficients[column]);
     }
     reader.requireEnd();
-    offGridValues.sort(Comparator.comparingInt(OffGridValue::stripe));
     return offGridValues;
   }
 
   private void readExceptions(int column) {
-    for (int coefficient = (byte) reader.readByte();
+    for (byte coefficient = (byte) reader.readByte();
         coefficient != END_OF_EXCEPTIONS;
         coefficient = (byte) reader.readByte()) {
       int stripe = reader.readCount("a stripe", stripeCount - 1);
-      offGridValues.add(
-          new OffGridValue(
-              stripe, column, coefficient, Double.longBitsToDouble(reader.readLong())));
+      offGridValues.addValue(
+          stripe, column, coefficient, Double.longBitsToDouble(reader.readLong()));
     }
   }
 

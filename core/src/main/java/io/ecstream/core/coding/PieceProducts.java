@@ -6,7 +6,6 @@ import io.ecstream.core.numeric.TermList;
 import io.ecstream.core.numeric.TermMatrix;
 import io.ecstream.packing.ColumnReader;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -32,7 +31,7 @@ public final class PieceProducts {
     for (int column = 0; column < columns.getColumnCount(); column++) {
       matrix.addColumn(columns, coefficients[column]);
     }
-    return computeProducts(matrix, List.of());
+    return computeProducts(matrix, new OffGridValues(columns.getRowCount()));
   }
 
   /** Returns the reply for a piece of {@link ErasureCode#encodeParity}. */
@@ -41,8 +40,7 @@ public final class PieceProducts {
     return computeProducts(matrix, new ParityPiece(parityPiece).readTerms(coefficients, matrix));
   }
 
-  private static ByteBuffer computeProducts(
-      TermMatrix matrix, List<ParityPiece.OffGridValue> offGridValues) {
+  private static ByteBuffer computeProducts(TermMatrix matrix, OffGridValues offGridValues) {
     Optional<FixedPointProducts> products =
         offGridValues.isEmpty() ? FixedPointProducts.tryCompute(matrix) : Optional.empty();
     return products
@@ -50,22 +48,16 @@ public final class PieceProducts {
         .orElseGet(() -> computeTermLists(matrix, offGridValues));
   }
 
-  private static ByteBuffer computeTermLists(
-      TermMatrix matrix, List<ParityPiece.OffGridValue> offGridValues) {
+  private static ByteBuffer computeTermLists(TermMatrix matrix, OffGridValues offGridValues) {
     double[] weights = matrix.copyWeights();
     double[] values = new double[weights.length];
     byte[] termCounts = new byte[matrix.getRowCount()];
     TermList terms = new TermList(termCounts.length * FixedPointProducts.DIGIT_COUNT);
     ExactDotProduct product = new ExactDotProduct(weights, weights.length, terms);
-    int nextIndex = 0;
     for (int row = 0; row < termCounts.length; row++) {
       matrix.copyRow(row, values);
       product.addRow(values, 0);
-      while (nextIndex < offGridValues.size() && offGridValues.get(nextIndex).stripe() == row) {
-        ParityPiece.OffGridValue value = offGridValues.get(nextIndex++);
-        product.addMultiple(
-            value.coefficient(), value.value(), value.column() * ParityPiece.TERMS_PER_COLUMN);
-      }
+      offGridValues.addProducts(row, product);
       termCounts[row] = (byte) product.finishSum();
     }
     return Reply.writeTermListReply(termCounts, terms);

@@ -21,12 +21,19 @@ import io.ecstream.server.wire.Pieces;
 import io.ecstream.server.wire.Trainer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /** Turns the payloads of a dispatch into manifests and pieces, and sends them. Thread-safe. */
 final class DispatchEncoder {
+  /**
+   * The parity of a run is split into messages of this size plus one piece. Of values that fit no
+   * grid it is larger than the run, and a processor could not hold it at once.
+   */
+  private static final int TARGET_PARITY_MESSAGE_BYTES = 2 << 20;
+
   private final Network network;
   private final JobCatalog jobs;
 
@@ -104,8 +111,7 @@ final class DispatchEncoder {
     List<List<Piece>> piecesByBatch =
         batches.stream().map(batch -> createDataPieces(code, batch, includesLabels)).toList();
     for (int pieceIndex = 0; pieceIndex < packedPieceCount; pieceIndex++) {
-      int dataIndex = pieceIndex % dataPieceCount;
-      List<Piece> dataPieces = piecesByBatch.stream().map(pieces -> pieces.get(dataIndex)).toList();
+      List<Piece> dataPieces = selectPieces(piecesByBatch, pieceIndex % dataPieceCount);
       sendToProcessor(sinkId, dispatch, learner, pieceIndex, dataPieces);
     }
     if (packedPieceCount < code.getPieceCount()) {
@@ -130,22 +136,39 @@ final class DispatchEncoder {
       Learner learner,
       ErasureCode code,
       List<LoadedBatch> batches) {
-    List<List<ByteBuffer>> parityByBatch = new ArrayList<>();
-    for (LoadedBatch batch : batches) {
-      parityByBatch.add(code.encodeParity(batch.rows().readStandardizedColumns(learner)));
-    }
-    for (int parityIndex = 0; parityIndex < code.getParityPieceCount(); parityIndex++) {
-      List<Piece> pieces = new ArrayList<>();
-      for (int index = 0; index < batches.size(); index++) {
-        pieces.add(
-            Piece.newBuilder()
-                .setBatch(batches.get(index).entry().getBatch())
-                .setParity(
-                    UnsafeByteOperations.unsafeWrap(parityByBatch.get(index).get(parityIndex)))
-                .build());
+    List<List<Piece>> piecesByBatch = new ArrayList<>();
+    int messageBytes = 0;
+    for (Iterator<LoadedBatch> iterator = batches.iterator(); iterator.hasNext(); ) {
+      List<Piece> pieces = createParityPieces(code, iterator.next(), learner);
+      piecesByBatch.add(pieces);
+      messageBytes += pieces.getLast().getParity().size();
+      if (messageBytes >= TARGET_PARITY_MESSAGE_BYTES || !iterator.hasNext()) {
+        for (int index = 0; index < pieces.size(); index++) {
+          int pieceIndex = code.getDataPieceCount() + index;
+          sendToProcessor(
+              sinkId, dispatch, learner, pieceIndex, selectPieces(piecesByBatch, index));
+        }
+        piecesByBatch.clear();
+        messageBytes = 0;
       }
-      sendToProcessor(sinkId, dispatch, learner, code.getDataPieceCount() + parityIndex, pieces);
     }
+  }
+
+  private static List<Piece> createParityPieces(
+      ErasureCode code, LoadedBatch batch, Learner learner) {
+    List<Piece> pieces = new ArrayList<>();
+    for (ByteBuffer parity : code.encodeParity(batch.rows().readStandardizedColumns(learner))) {
+      pieces.add(
+          Piece.newBuilder()
+              .setBatch(batch.entry().getBatch())
+              .setParity(UnsafeByteOperations.unsafeWrap(parity))
+              .build());
+    }
+    return pieces;
+  }
+
+  private static List<Piece> selectPieces(List<List<Piece>> piecesByBatch, int index) {
+    return piecesByBatch.stream().map(pieces -> pieces.get(index)).toList();
   }
 
   private void sendToProcessor(

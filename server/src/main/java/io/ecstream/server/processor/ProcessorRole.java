@@ -4,6 +4,7 @@ import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROCESSOR_POLL_INTERVAL_NANOS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Learner;
@@ -21,10 +22,12 @@ import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.Pieces;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Multiplies coded pieces by model versions. Pieces come from a holder and versions from a sink, in
@@ -33,18 +36,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProcessorRole implements Role {
   /** The bound on the pieces and versions that wait. */
-  public static final int MAX_WAITING_BYTES = 24 << 20;
+  private static final int MAX_WAITING_BYTES = 24 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private record DispatchKey(String sinkId, long dispatchId) {}
 
-  /** What has arrived of one dispatch. */
+  /** A message of pieces, which is retained until all of them are answered. */
+  private static final class WaitingPieces {
+    final Pieces message;
+    int answeredCount;
+
+    WaitingPieces(Pieces message) {
+      this.message = message;
+    }
+  }
+
+  /** What has arrived of one dispatch and is not answered. */
   private static final class WaitingDispatch {
     final long startNanos;
     final Map<Long, double[]> coefficientsByBatch = new HashMap<>();
-    @Nullable Pieces pieces;
-    int answeredCount;
+    final List<WaitingPieces> pieces = new ArrayList<>();
     long chargedBytes;
 
     WaitingDispatch(long startNanos) {
@@ -87,14 +99,16 @@ public final class ProcessorRole implements Role {
 
   private void handlePieces(Pieces pieces) {
     DispatchKey key = new DispatchKey(pieces.getSinkId(), pieces.getDispatchId());
-    WaitingDispatch dispatch = chargeDispatch(key, pieces.getSerializedSize());
-    dispatch.pieces = pieces;
+    WaitingDispatch dispatch = getDispatch(key);
+    chargeBytes(dispatch, computeChargedBytes(pieces));
+    dispatch.pieces.add(new WaitingPieces(pieces));
     answerReadyPieces(key, dispatch);
   }
 
   private void handleModelVersions(String sinkId, ModelVersions versions) {
     DispatchKey key = new DispatchKey(sinkId, versions.getDispatchId());
-    WaitingDispatch dispatch = chargeDispatch(key, versions.getSerializedSize());
+    WaitingDispatch dispatch = getDispatch(key);
+    chargeBytes(dispatch, computeChargedBytes(versions));
     for (ModelVersion version : versions.getVersionsList()) {
       double[] coefficients =
           LittleEndian.decodeDoubles(version.getCoefficients().asReadOnlyByteBuffer());
@@ -105,38 +119,54 @@ public final class ProcessorRole implements Role {
     answerReadyPieces(key, dispatch);
   }
 
-  private WaitingDispatch chargeDispatch(DispatchKey key, int messageBytes) {
-    WaitingDispatch dispatch =
-        dispatches.computeIfAbsent(key, _ -> new WaitingDispatch(environment.getNanoTime()));
-    dispatch.chargedBytes += messageBytes + ENTRY_OVERHEAD_BYTES;
-    waitingBytes += messageBytes + ENTRY_OVERHEAD_BYTES;
-    return dispatch;
+  private WaitingDispatch getDispatch(DispatchKey key) {
+    return dispatches.computeIfAbsent(key, _ -> new WaitingDispatch(environment.getNanoTime()));
+  }
+
+  private static int computeChargedBytes(MessageLite message) {
+    return message.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
+  }
+
+  private void chargeBytes(WaitingDispatch dispatch, long byteCount) {
+    dispatch.chargedBytes += byteCount;
+    waitingBytes += byteCount;
   }
 
   private void answerReadyPieces(DispatchKey key, WaitingDispatch dispatch) {
-    Pieces pieces = dispatch.pieces;
-    if (pieces != null && !dispatch.coefficientsByBatch.isEmpty()) {
-      PieceReplies.Builder replies =
-          PieceReplies.newBuilder()
-              .setDispatchId(key.dispatchId())
-              .setPieceIndex(pieces.getPieceIndex());
-      for (Piece piece : pieces.getPiecesList()) {
-        double[] coefficients = dispatch.coefficientsByBatch.remove(piece.getBatch());
-        if (coefficients != null) {
-          replies.addReplies(computeReply(piece, pieces.getRowParameters(), coefficients));
-        }
-      }
-      environment
-          .getNetwork()
-          .send(key.sinkId(), NodeMessage.newBuilder().setPieceReplies(replies).build());
-      pieceCounter.increment(replies.getRepliesCount());
-      dispatch.answeredCount += replies.getRepliesCount();
-      if (dispatch.answeredCount >= pieces.getPiecesCount()) {
-        dispatches.remove(key);
-        waitingBytes -= dispatch.chargedBytes;
+    for (Iterator<WaitingPieces> iterator = dispatch.pieces.iterator(); iterator.hasNext(); ) {
+      WaitingPieces pieces = iterator.next();
+      pieces.answeredCount += sendReplies(pieces.message, dispatch.coefficientsByBatch);
+      if (pieces.answeredCount == pieces.message.getPiecesCount()) {
+        iterator.remove();
+        chargeBytes(dispatch, -computeChargedBytes(pieces.message));
       }
     }
+    if (dispatch.pieces.isEmpty() && dispatch.coefficientsByBatch.isEmpty()) {
+      dispatches.remove(key);
+      waitingBytes -= dispatch.chargedBytes;
+    }
     evictDispatches();
+  }
+
+  /** Answers the pieces that have coefficients, removes those, and returns their number. */
+  private int sendReplies(Pieces pieces, Map<Long, double[]> coefficientsByBatch) {
+    PieceReplies.Builder replies =
+        PieceReplies.newBuilder()
+            .setDispatchId(pieces.getDispatchId())
+            .setPieceIndex(pieces.getPieceIndex());
+    for (Piece piece : pieces.getPiecesList()) {
+      double[] coefficients = coefficientsByBatch.remove(piece.getBatch());
+      if (coefficients != null) {
+        replies.addReplies(computeReply(piece, pieces.getRowParameters(), coefficients));
+      }
+    }
+    if (replies.getRepliesCount() > 0) {
+      environment
+          .getNetwork()
+          .send(pieces.getSinkId(), NodeMessage.newBuilder().setPieceReplies(replies).build());
+      pieceCounter.increment(replies.getRepliesCount());
+    }
+    return replies.getRepliesCount();
   }
 
   private PieceReply computeReply(Piece piece, ByteString rowParameters, double[] coefficients) {

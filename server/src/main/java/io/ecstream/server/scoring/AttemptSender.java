@@ -27,7 +27,7 @@ final class AttemptSender {
   /** A run shares one message per processor, which saves wake-ups but delays its first batch. */
   private static final int MAX_RUN_BYTES_PER_PROCESSOR = 700 << 10;
 
-  /** Parity of rows that span every exponent has 1.5 times their bytes, which a processor holds. */
+  /** Limits the parity that a processor is sent for one run, which can exceed the run's bytes. */
   private static final int MAX_RUN_BYTES = 11_200 << 10;
 
   private static final int MAX_RUN_BATCHES = 32;

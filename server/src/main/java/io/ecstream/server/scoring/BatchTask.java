@@ -2,6 +2,7 @@ package io.ecstream.server.scoring;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
+import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.PackedEvents;
@@ -38,7 +39,8 @@ final class BatchTask {
 
   /**
    * The largest of payload, unpacked results and unpacked features, which bounds the manifest and
-   * the pieces.
+   * the data pieces. The features count in whole stripes of k rows, because each processor is sent
+   * the model, which is as large as a row.
    */
   final long memoryBytes;
 
@@ -59,14 +61,15 @@ final class BatchTask {
   private @Nullable Model scoringModel;
   private @Nullable Model nextModel;
 
-  BatchTask(OrderedBatch entry, int featureCount, int pieceCount) {
+  BatchTask(OrderedBatch entry, int featureCount, ErasureCode code) {
     this.entry = entry;
+    long stripeCount = Math.ceilDiv(entry.getEventCount(), code.getDataPieceCount());
     memoryBytes =
         Math.max(
             Math.max(entry.getRecord().getPayloadBytes(), entry.getResultBytes()),
-            (long) entry.getEventCount() * featureCount * Double.BYTES);
+            stripeCount * code.getDataPieceCount() * featureCount * Double.BYTES);
     holderIds = entry.getRecord().getHolderIdsList();
-    replies = new PieceReply[pieceCount];
+    replies = new PieceReply[code.getPieceCount()];
     stage = entry.hasRecord() ? Stage.UNDISPATCHED : Stage.DECODED;
   }
 
@@ -227,7 +230,7 @@ final class BatchTask {
     if (replies[pieceIndex] != null) {
       return false;
     }
-    replies[pieceIndex] = reply;
+    replies[pieceIndex] = stage == Stage.DECODED ? dropProducts(reply) : reply;
     replyCount++;
     return true;
   }
@@ -244,6 +247,19 @@ final class BatchTask {
   void finishDecoding(ResultBatch decodedResults) {
     enterStage(Stage.DECODING, Stage.DECODED);
     results = decodedResults;
+    for (int index = 0; index < replies.length; index++) {
+      PieceReply reply = replies[index];
+      replies[index] = reply == null ? null : dropProducts(reply);
+    }
+  }
+
+  /** Products can have six times {@link #memoryBytes}. The copy retains no part of the frame. */
+  private static PieceReply dropProducts(PieceReply reply) {
+    if (reply.getGradient().isEmpty()) {
+      return PieceReply.getDefaultInstance();
+    }
+    ByteString gradient = ByteString.copyFrom(reply.getGradient().asReadOnlyByteBuffer());
+    return PieceReply.newBuilder().setGradient(gradient).build();
   }
 
   void setScoringModel(Model model) {

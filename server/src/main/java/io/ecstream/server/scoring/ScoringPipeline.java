@@ -200,7 +200,7 @@ public final class ScoringPipeline {
         && windowBytes < maxWindowBytes) {
       OrderedBatch entry = order.getBatch(nextBatch);
       int featureCount = jobs.getLearner(entry.getJobEpoch()).getFeatureCount();
-      BatchTask task = new BatchTask(entry, featureCount, code.getPieceCount());
+      BatchTask task = new BatchTask(entry, featureCount, code);
       window.put(nextBatch++, task);
       windowBytes += task.memoryBytes;
       chain.submitTask(task);

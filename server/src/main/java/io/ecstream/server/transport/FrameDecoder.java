@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits the byte stream into frames, verifies each, and passes its body on as a {@code byte[]}.
@@ -35,6 +36,8 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     CHECKSUM
   }
 
+  private @Nullable PartialFrames partialFrames;
+  private boolean isDiscarding;
   private int maxBodyBytes = HandshakeHandler.MAX_HANDSHAKE_BYTES;
   private boolean expectsHandshake = true;
   private Field field = Field.LENGTH;
@@ -47,6 +50,22 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   void expectMessages(int maxBodyBytes) {
     this.maxBodyBytes = maxBodyBytes;
     expectsHandshake = false;
+  }
+
+  /** Lets {@code partialFrames} discard later messages while they are being read. */
+  void limitPartialFrames(PartialFrames partialFrames) {
+    this.partialFrames = partialFrames;
+  }
+
+  /** Frees the frame that is being read, and skips the rest of it. */
+  void discardFrame() {
+    isDiscarding = true;
+    body = NO_BODY;
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    releaseBody();
   }
 
   @Override
@@ -73,7 +92,11 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   /** Returns whether {@code body} is complete. */
   private boolean readBody(ByteBuf input) {
     int byteCount = Math.min(input.readableBytes(), length - fieldByteCount);
-    input.readBytes(body, fieldByteCount, byteCount);
+    if (isDiscarding) {
+      input.skipBytes(byteCount);
+    } else {
+      input.readBytes(body, fieldByteCount, byteCount);
+    }
     fieldByteCount += byteCount;
     return fieldByteCount == length;
   }
@@ -91,6 +114,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
       }
       case BODY -> expectsHandshake ? deliverBody(context) : Field.CHECKSUM;
       case CHECKSUM -> {
+        if (isDiscarding) {
+          isDiscarding = false;
+          yield Field.LENGTH;
+        }
         verifyField("CRC-32C", computeBodyChecksum());
         yield deliverBody(context);
       }
@@ -121,13 +148,26 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
           "a frame of %s bytes exceeds the limit of %d; check that both sides are ecstream nodes with the same tls_directory setting"
               .formatted(Integer.toUnsignedString(length), maxBodyBytes));
     }
+    if (length == 0) {
+      return Field.LENGTH;
+    }
+    if (partialFrames != null) {
+      partialFrames.addFrame(this, length);
+    }
     body = new byte[length];
-    return length == 0 ? Field.LENGTH : Field.BODY;
+    return Field.BODY;
   }
 
   private Field deliverBody(ChannelHandlerContext context) {
     context.fireChannelRead(body);
-    body = NO_BODY;
+    releaseBody();
     return Field.LENGTH;
+  }
+
+  private void releaseBody() {
+    body = NO_BODY;
+    if (partialFrames != null) {
+      partialFrames.removeFrame(this);
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.ecstream.server.transport;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.HostPort;
+import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.Identity;
 import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.runtime.Network;
@@ -46,6 +47,14 @@ final class PipelineBuilder {
   private static final int MAX_FRAME_BYTES =
       (int) Math.min(Network.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 3);
 
+  /**
+   * A processor's heap is small, and independent of the number of nodes that send to it. This holds
+   * two of the largest messages, or six full runs of rows that cannot be packed.
+   */
+  private static final ThreadLocal<PartialFrames> PROCESSOR_FRAMES =
+      ThreadLocal.withInitial(() -> new PartialFrames(12 << 20));
+
+  private final boolean isProcessor;
   private final Handshake handshake;
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
@@ -61,6 +70,7 @@ final class PipelineBuilder {
       Executor roleExecutor,
       BiConsumer<String, NodeMessage> messageHandler,
       TransportMetrics metrics) {
+    this.isProcessor = config.getNode(nodeId).role() == NodeRole.PROCESSOR;
     this.handshake =
         Handshake.newBuilder()
             .setProtocolVersion(HandshakeHandler.PROTOCOL_VERSION)
@@ -121,7 +131,11 @@ final class PipelineBuilder {
   SendQueue startMessaging(Channel channel, String peerId, LinkType type) {
     channel.attr(ConnectionErrorHandler.PEER_ID).set(peerId);
     ChannelPipeline pipeline = channel.pipeline();
-    pipeline.get(FrameDecoder.class).expectMessages(MAX_FRAME_BYTES);
+    FrameDecoder decoder = pipeline.get(FrameDecoder.class);
+    decoder.expectMessages(MAX_FRAME_BYTES);
+    if (isProcessor) {
+      decoder.limitPartialFrames(PROCESSOR_FRAMES.get());
+    }
     pipeline.addBefore(
         ERROR_HANDLER_NAME,
         null,

@@ -3,6 +3,7 @@ package io.ecstream.server.scoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Job;
@@ -34,7 +35,9 @@ class UpdateChainTest {
             _ -> {});
     BatchTask task =
         new BatchTask(
-            OrderedBatch.newBuilder().setLabelledCount(labelledCount).build(), 1, DATA_PIECE_COUNT);
+            OrderedBatch.newBuilder().setLabelledCount(labelledCount).build(),
+            1,
+            ErasureCode.of(DATA_PIECE_COUNT, 0));
     for (int index = 0; index < DATA_PIECE_COUNT; index++) {
       task.addReply(index, createReplyOfOneLabelledRow());
     }

@@ -19,6 +19,8 @@ class FrameDecoderTest {
   private final TransportMetrics metrics = new TransportMetrics(new SimpleMeterRegistry());
   private final ConnectionErrorHandler errorHandler = new ConnectionErrorHandler(metrics);
 
+  private final PartialFrames partialFrames = new PartialFrames(2L * MESSAGE.getSerializedSize());
+
   @Test
   void decodesAFrameThatArrivesByteByByte() {
     EmbeddedChannel receiver = createReceiver();
@@ -42,8 +44,24 @@ class FrameDecoderTest {
     assertThat(metrics.corruptFrames.sum()).isEqualTo(bitCount);
   }
 
+  @Test
+  void aFrameBeyondTheTotalBoundEvictsOnlyTheOldestPartialFrame() {
+    byte[] frame = encodeFrame(MESSAGE);
+    List<EmbeddedChannel> receivers = List.of(createReceiver(), createReceiver(), createReceiver());
+    receivers.forEach(receiver -> receiver.writeInbound(Unpooled.wrappedBuffer(frame, 0, 100)));
+    receivers.forEach(
+        receiver -> receiver.writeInbound(Unpooled.wrappedBuffer(frame, 100, frame.length - 100)));
+    assertThat(receivers)
+        .map(receiver -> receiver.inboundMessages().size())
+        .containsExactly(0, 1, 1);
+
+    receivers.getFirst().writeInbound(Unpooled.wrappedBuffer(frame));
+    assertThat(receivers.getFirst().<byte[]>readInbound()).isEqualTo(MESSAGE.toByteArray());
+  }
+
   private EmbeddedChannel createReceiver() {
     FrameDecoder decoder = new FrameDecoder();
+    decoder.limitPartialFrames(partialFrames);
     decoder.expectMessages(Network.MAX_MESSAGE_BYTES);
     return new EmbeddedChannel(decoder, errorHandler);
   }

@@ -1,0 +1,117 @@
+package io.ecstream.server.holder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.EventPacker;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.payload.PayloadFormat;
+import io.ecstream.server.processor.ProcessorRole;
+import io.ecstream.server.runtime.RecordingNetwork;
+import io.ecstream.server.simulation.Scheduler;
+import io.ecstream.server.simulation.SimulatedDisk;
+import io.ecstream.server.simulation.SimulatedProcess;
+import io.ecstream.server.wire.Dispatch;
+import io.ecstream.server.wire.ModelVersion;
+import io.ecstream.server.wire.ModelVersions;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.PieceReply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Encodes a full run of random bit patterns, whose parity is larger than its rows. */
+class DispatchEncoderTest {
+  private static final int FEATURE_COUNT = 40;
+  private static final int EVENT_COUNT = 500;
+  private static final List<Long> BATCHES = LongStream.range(0, 64).boxed().toList();
+  private static final String PARITY_PROCESSOR_ID = "processor-8";
+
+  private final RecordingNetwork network = new RecordingNetwork();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void splitsLargeParityIntoBoundedMessages() {
+    assertThat(encodeParity()).map(NodeMessage::getSerializedSize).allMatch(size -> size < 3 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, Integer.MAX_VALUE})
+  void processorAnswersEveryPieceWheneverTheModelArrives(int modelIndex) {
+    List<NodeMessage> messages = new ArrayList<>(encodeParity());
+    ModelVersion.Builder version =
+        ModelVersion.newBuilder()
+            .addAllBatches(BATCHES)
+            .setCoefficients(drawValues(FEATURE_COUNT + 1));
+    messages.add(
+        Math.min(modelIndex, messages.size()),
+        NodeMessage.newBuilder()
+            .setModelVersions(ModelVersions.newBuilder().addVersions(version))
+            .build());
+    ProcessorRole processor =
+        new ProcessorRole(
+            new SimulatedProcess(
+                PARITY_PROCESSOR_ID,
+                new Scheduler(),
+                random,
+                network,
+                new SimulatedDisk(random, 0)));
+
+    messages.forEach(message -> processor.handleMessage("sink-0", message));
+
+    assertThat(network.takeMessages("sink-0"))
+        .flatMap(message -> message.getPieceReplies().getRepliesList())
+        .map(PieceReply::getBatch)
+        .isEqualTo(BATCHES);
+  }
+
+  private List<NodeMessage> encodeParity() {
+    Job job =
+        Job.withDefaults(
+            IntStream.range(0, FEATURE_COUNT)
+                .mapToObj(index -> new Feature("x" + index, 0, 1))
+                .toList());
+    EventColumns events =
+        EventColumns.newBuilder()
+            .setStreamLengths(ByteString.copyFrom(new byte[EVENT_COUNT * Short.BYTES]))
+            .setEventIds(ByteString.copyFrom(new byte[EVENT_COUNT * Long.BYTES]))
+            .setLabels(ByteString.copyFrom(new byte[EVENT_COUNT * Double.BYTES]))
+            .setFeatures(drawValues(EVENT_COUNT * FEATURE_COUNT))
+            .build();
+    ByteString payload = PayloadFormat.writePayload(EventPacker.packEvents(events), 0);
+    Dispatch.Builder dispatch = Dispatch.newBuilder().setDataPieceCount(8);
+    IntStream.range(0, 9).forEach(index -> dispatch.addProcessorIds("processor-" + index));
+    Map<Long, ByteString> payloadsByBatch = new HashMap<>();
+    for (long batch : BATCHES) {
+      dispatch.addBatchesBuilder().setBatch(batch).setEventCount(EVENT_COUNT);
+      payloadsByBatch.put(batch, payload);
+    }
+    JobCatalog jobs = new JobCatalog(job, MetadataState::new);
+    new DispatchEncoder(network, jobs, _ -> {})
+        .sendDispatch("sink-0", dispatch.build(), jobs.getLearner(0), payloadsByBatch);
+    return network.takeMessages(PARITY_PROCESSOR_ID);
+  }
+
+  private ByteString drawValues(int count) {
+    return ByteString.copyFrom(
+        LittleEndian.encodeDoubles(
+            random
+                .longs()
+                .mapToDouble(Double::longBitsToDouble)
+                .filter(Double::isFinite)
+                .limit(count)
+                .toArray()));
+  }
+}
