@@ -33,7 +33,7 @@ abstract class ExportCases extends KafkaFixture {
       load.scheduleWithFixedDelay(
           () -> {
             long id = recordCount.getAndIncrement();
-            sendEvent((int) (id % 3), id);
+            producer.send(createRecord((int) (id % 3), id));
           },
           0,
           500,
@@ -81,7 +81,6 @@ abstract class ExportCases extends KafkaFixture {
     for (long round = 0; round < 2; round++) {
       for (int partition = 0; partition < 3; partition++) {
         sendEvent(partition, 3 * round + partition);
-        producer.flush();
         runSuccessfully(listImportArguments("--until-end"));
       }
       assertThat(listEventIds(exportRemainingResults()))
@@ -97,7 +96,6 @@ abstract class ExportCases extends KafkaFixture {
     sendEvent(0, 1);
     sendEvent(0, 2);
     sendEvent(0, 3);
-    producer.flush();
     runSuccessfully(listImportArguments("--until-end"));
     runSuccessfully(listExportArguments("--count=" + (firstOffset + 1)));
     String config = cluster.getConfigOption();
@@ -113,7 +111,6 @@ abstract class ExportCases extends KafkaFixture {
     assertThat(listEventIds(exportRemainingResults())).containsExactly(1L, 2L, 3L);
 
     sendEvent(0, 4);
-    producer.flush();
     runSuccessfully(listImportArguments("--until-end"));
     runSuccessfully("consume", config, "--subscription", outputTopic, "--count", firstOffset + 4);
     assertThat(runForFailure(listExportArguments())).contains("another consumer has advanced");

@@ -21,15 +21,16 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 /** Imports of a topic that has lost no record. */
-@SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
 abstract class ImportCases extends KafkaFixture {
   @Test
   void namesAnInvalidRecordAndSkipsItOnlyOnRequest() throws Exception {
     sendEvent(1, 10);
-    producer.send(
-        new ProducerRecord<>(inputTopic, 1, "a", "{\"event_id\":11,\"label\":2,\"x\":0,\"y\":0}"));
+    producer
+        .send(
+            new ProducerRecord<>(
+                inputTopic, 1, "a", "{\"event_id\":11,\"label\":2,\"x\":0,\"y\":0}"))
+        .get();
     sendEvent(1, 12);
-    producer.flush();
 
     assertThat(runForFailure(listImportArguments("--until-end")))
         .contains("partition 1, offset 1: label is 2.0", "--skip-invalid");
@@ -43,12 +44,11 @@ abstract class ImportCases extends KafkaFixture {
   void importsOnlyCommittedTransactions() throws Exception {
     try (KafkaProducer<String, String> transactional = createTransactionalProducer()) {
       transactional.beginTransaction();
-      transactional.send(createRecord(0, 1));
+      transactional.send(createRecord(0, 1)).get();
       transactional.commitTransaction();
       transactional.beginTransaction();
-      transactional.send(createRecord(0, 2));
-      transactional.send(createRecord(1, 3));
-      transactional.flush();
+      transactional.send(createRecord(0, 2)).get();
+      transactional.send(createRecord(1, 3)).get();
       transactional.abortTransaction();
       // A further transaction starts only after the markers of the previous one are written.
       transactional.beginTransaction();
@@ -80,11 +80,9 @@ abstract class ImportCases extends KafkaFixture {
     Path log = directory.resolve("open-transaction.log");
     try (KafkaProducer<String, String> transactional = createTransactionalProducer()) {
       sendEvent(0, 1);
-      producer.flush();
       transactional.beginTransaction();
       transactional.send(createRecord(0, 2)).get();
       sendEvent(0, 3);
-      producer.flush();
       try (var importer = JavaProcess.startCommand(log, listImportArguments("--until-end"))) {
         await().atMost(TIMEOUT).until(() -> cluster.countEvents() == firstOffset + 1);
         transactional.abortTransaction();
@@ -99,7 +97,6 @@ abstract class ImportCases extends KafkaFixture {
   @Test
   void reportsNoLossAfterTheDeletionOfAnAbortedTransaction() throws Exception {
     sendEvent(0, 1);
-    producer.flush();
     runSuccessfully(listImportArguments("--until-end"));
     try (KafkaProducer<String, String> transactional = createTransactionalProducer()) {
       transactional.beginTransaction();
@@ -111,7 +108,6 @@ abstract class ImportCases extends KafkaFixture {
     runSuccessfully(listImportArguments("--until-end"));
     deleteRecords(inputTopic, 0, -1);
     sendEvent(0, 3);
-    producer.flush();
 
     runSuccessfully(listImportArguments("--until-end"));
 
@@ -122,7 +118,6 @@ abstract class ImportCases extends KafkaFixture {
   void continuesAtACursorOfFormat2() throws Exception {
     sendEvent(0, 0);
     sendEvent(0, 1);
-    producer.flush();
     Uuid topicId =
         admin
             .describeTopics(List.of(inputTopic))
@@ -138,7 +133,6 @@ abstract class ImportCases extends KafkaFixture {
 
     runSuccessfully(listImportArguments("--until-end"));
     sendEvent(0, 2);
-    producer.flush();
     runSuccessfully(listImportArguments("--until-end"));
 
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L, 2L);

@@ -18,16 +18,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** Imports and joins of a topic from which Kafka has removed records. */
-@SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
 abstract class ImportLossCases extends KafkaFixture {
   @Test
   void reportsDeletedRecordsAndAnotherTopic() throws Exception {
     sendEvent(0, 1);
-    producer.flush();
     runSuccessfully(listImportArguments("--until-end"));
     sendEvent(0, 2);
     sendEvent(0, 3);
-    producer.flush();
     deleteRecords(inputTopic, 0, 2);
 
     assertThat(runForFailure(listImportArguments("--until-end")))
@@ -45,13 +42,11 @@ abstract class ImportLossCases extends KafkaFixture {
   void startsAtTheEarliestRecordsButReportsDeletionsInALaterPartition() throws Exception {
     sendEvent(0, 0);
     sendEvent(0, 1);
-    producer.flush();
     deleteRecords(inputTopic, 0, 1);
     runSuccessfully(listImportArguments("--until-end"));
     admin.createPartitions(Map.of(inputTopic, NewPartitions.increaseTo(4))).all().get();
     sendEvent(3, 2);
     sendEvent(3, 3);
-    producer.flush();
     deleteRecords(inputTopic, 3, 1);
 
     assertThat(runForFailure(listImportArguments("--until-end")))
@@ -66,11 +61,9 @@ abstract class ImportLossCases extends KafkaFixture {
         inputTopic,
         Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0.0"));
     sendEvent(0, 0);
-    producer.flush();
     runSuccessfully(listImportArguments("--until-end"));
     sendEvent(0, 1);
     sendEvent(0, 2);
-    producer.flush();
     // A later timestamp rolls the active segment, which Kafka does not compact.
     long timestamp = System.currentTimeMillis() + 1000;
     producer
@@ -100,17 +93,14 @@ abstract class ImportLossCases extends KafkaFixture {
   /** As after an unclean leader election, a new leader epoch reuses imported offsets. */
   @Test
   void reportsATruncatedLogAndContinuesAtTheDivergence() throws Exception {
-
     producer.send(createRecord(0, 0)).get();
     byte[] survivingBytes = Files.readAllBytes(findSegmentFile("log"));
     sendEvent(0, 1);
     sendEvent(0, 2);
-    producer.flush();
     runSuccessfully(listImportArguments("--until-end"));
     restartWithLog(survivingBytes);
     sendEvent(0, 3);
     sendEvent(0, 4);
-    producer.flush();
 
     assertThat(runForFailure(listImportArguments("--until-end")))
         .contains("partition 0: Kafka truncated the log to offset 1", "--skip-deleted");
@@ -126,7 +116,6 @@ abstract class ImportLossCases extends KafkaFixture {
     byte[] survivingBytes = Files.readAllBytes(findSegmentFile("log"));
     sendEvent(0, 1);
     sendEvent(0, 2);
-    producer.flush();
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-invalid");
     restartWithLog(Files.readAllBytes(findSegmentFile("log")));
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-invalid");
@@ -136,7 +125,6 @@ abstract class ImportLossCases extends KafkaFixture {
     restartWithLog(survivingBytes);
     sendEvent(0, 3);
     sendEvent(0, 4);
-    producer.flush();
 
     assertThat(runForFailure(listImportArguments("--until-end", "--skip-invalid")))
         .contains("truncated the log to offset 2", "through at least offset 3", "--skip-deleted");
@@ -158,7 +146,7 @@ abstract class ImportLossCases extends KafkaFixture {
       sendSignal(importer, "STOP");
       admin.deleteTopics(List.of(inputTopic)).all().get();
       createTopic(inputTopic);
-      newProducer.send(createRecord(0, 2));
+      newProducer.send(createRecord(0, 2)).get();
       newProducer.send(createRecord(0, 3)).get();
       sendSignal(importer, "CONT");
       assertThat(importer.process().waitFor()).isEqualTo(1);
@@ -191,5 +179,8 @@ abstract class ImportLossCases extends KafkaFixture {
     // The broker recovers a segment that has no index.
     Files.delete(findSegmentFile("index"));
     broker = broker.restart();
+    // Waits until the broker serves the partitions, so that its start counts toward no timeout of
+    // a command.
+    readValues(listPartitions(inputTopic));
   }
 }

@@ -36,8 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInfo;
 
 /** The servers that {@link KafkaCommandTest} starts, and the topics of one test. */
-// A lost record fails the assertions, and startServers sets the static fields.
-@SuppressWarnings({"FutureReturnValueIgnored", "NullAway.Init"})
+@SuppressWarnings("NullAway.Init") // startServers sets the static fields.
 abstract class KafkaFixture {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -145,8 +144,12 @@ abstract class KafkaFixture {
     }
   }
 
-  void sendEvent(int partition, long eventId) {
-    producer.send(createRecord(partition, eventId));
+  /**
+   * Waits for the acknowledgement. Of two concurrent requests, a broker that starts to serve the
+   * partition can refuse the first and accept the second.
+   */
+  void sendEvent(int partition, long eventId) throws Exception {
+    producer.send(createRecord(partition, eventId)).get();
   }
 
   ProducerRecord<String, String> createRecord(int partition, long eventId) {
