@@ -21,6 +21,7 @@ import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.MonitoringClient;
 import io.ecstream.launcher.TemporaryCluster;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -190,6 +191,11 @@ class DashboardTest {
   @Test
   @Order(7)
   void showsFailuresAndTheirRepair() throws Exception {
+    // Without subscriptions, an empty backlog means that the checkpoint covers all earlier events.
+    // The restarted sink would count any others as results.
+    try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(cluster.getConfig()))) {
+      waitUntilAsserted(() -> assertThat(admin.listSubscriptions().getBacklogBytes()).isZero());
+    }
     cluster.pauseNodes(List.of("processor-0"));
     cluster.killNodes(List.of("processor-1"));
     browser.waitForText(
@@ -279,6 +285,9 @@ class DashboardTest {
   }
 
   private static void waitUntilAsserted(ThrowingRunnable assertion) {
-    await().atMost(Duration.ofMinutes(1)).untilAsserted(assertion);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(SocketTimeoutException.class)
+        .untilAsserted(assertion);
   }
 }
