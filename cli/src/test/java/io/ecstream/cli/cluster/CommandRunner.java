@@ -32,7 +32,9 @@ record CommandRunner(Path workingDirectory) {
 
   ProcessBuilder createProcessBuilder(String commandLine) {
     return JavaProcess.createProcessBuilder(
-            List.of(), Main.class.getName(), List.of(commandLine.split(" ")))
+            List.of("-XX:TieredStopAtLevel=1"),
+            Main.class.getName(),
+            List.of(commandLine.split(" ")))
         .directory(workingDirectory.toFile());
   }
 
