@@ -179,8 +179,6 @@ abstract class ImportLossCases extends KafkaFixture {
     // The broker recovers a segment that has no index.
     Files.delete(findSegmentFile("index"));
     broker = broker.restart();
-    // Waits until the broker serves the partitions, so that its start counts toward no timeout of
-    // a command.
-    readValues(listPartitions(inputTopic));
+    waitForPartitions(inputTopic);
   }
 }

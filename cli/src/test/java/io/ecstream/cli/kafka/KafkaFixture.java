@@ -90,8 +90,15 @@ abstract class KafkaFixture {
 
   static void createTopic(String name) throws Exception {
     admin.createTopics(List.of(new NewTopic(name, 3, (short) 1))).all().get();
-    // The controller answers before the broker serves the partitions. Reading them waits for that.
-    readValues(listPartitions(name));
+    // The controller answers before the broker serves the partitions.
+    waitForPartitions(name);
+  }
+
+  /** Returns when the broker answers for every partition of {@code topic}. */
+  static void waitForPartitions(String topic) {
+    try (KafkaConsumer<String, String> consumer = createConsumer("read_uncommitted")) {
+      consumer.endOffsets(listPartitions(topic), TIMEOUT);
+    }
   }
 
   static List<TopicPartition> listPartitions(String topic) {
