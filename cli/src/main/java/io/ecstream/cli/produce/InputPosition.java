@@ -9,6 +9,7 @@ import io.ecstream.protocol.v1.EventColumns;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.ForkJoinTask;
 import org.jspecify.annotations.Nullable;
 
 /** Takes events from a CSV, and compares those taken so far with an {@link InputCursor}. */
@@ -88,9 +89,13 @@ final class InputPosition {
     if (getEventCount() == 0) {
       firstEventHash = PrefixDigest.hashEvents(Columns.sliceEvents(hashedEvents, 0, 1));
     }
-    checksums = checksums.addEvents(hashedEvents, getEventCount());
+    // The serial SHA-256 limits the rate of produce, so the checksums run on another thread.
+    long firstIndex = getEventCount();
+    ForkJoinTask<EventChecksums> checksumTask =
+        ForkJoinTask.adapt(() -> checksums.addEvents(hashedEvents, firstIndex)).fork();
     digest.addEvents(hashedEvents);
     addedDigest.addEvents(events);
+    checksums = checksumTask.join();
     return events;
   }
 
