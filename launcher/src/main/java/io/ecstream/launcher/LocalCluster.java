@@ -231,7 +231,9 @@ public final class LocalCluster {
   }
 
   private static List<NodeStatus> queryStatuses(List<LocalNode> nodes) {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    // Not virtual threads: their socket poller stays in native code, which delays the JVM's exit by
+    // 300 ms.
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
       List<CompletableFuture<NodeStatus>> queries =
           nodes.stream().map(n -> CompletableFuture.supplyAsync(n::queryStatus, executor)).toList();
       return queries.stream().map(CompletableFuture::join).toList();

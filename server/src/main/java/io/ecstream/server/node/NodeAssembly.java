@@ -8,6 +8,7 @@ import io.ecstream.server.api.ResultsService;
 import io.ecstream.server.consensus.RatisConsensus;
 import io.ecstream.server.controller.ControllerRole;
 import io.ecstream.server.monitoring.Dashboard;
+import io.ecstream.server.monitoring.Endpoint;
 import io.ecstream.server.processor.ProcessorRole;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.sink.SinkRole;
@@ -21,6 +22,7 @@ import io.ecstream.server.transport.EventLoops;
 import io.grpc.BindableService;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -76,8 +78,9 @@ final class NodeAssembly {
     SinkRole sink = new SinkRole(environment, config, openStorage());
     startApi(List.of(new ResultsService(environment, sink), new AdminService(environment, sink)));
     ObservedSink observedSink = new ObservedSink(environment, config, sink);
+    Map<String, Endpoint> endpoints = Dashboard.createEndpoints(observedSink::getStatus);
     preparation.join();
-    process.startRole(observedSink, Dashboard.createEndpoints(observedSink::getStatus));
+    process.startRole(observedSink, endpoints);
     process.watchProcessors(configFile, observedSink::replaceProcessors);
   }
 
