@@ -24,6 +24,18 @@ final class JvmOptions {
           // The performance counters are a mapped file, and a write to it stalls on a busy disk.
           "-XX:-UsePerfData");
 
+  /** For the roles that commit an event (journal/idle-latency.md). */
+  private static final List<String> LOW_LATENCY_OPTIONS =
+      List.of(
+          "-XX:+UseZGC",
+          "-XX:+AlwaysPreTouch",
+          // Compiles a method after 16 calls instead of 256, which a low rate reaches late.
+          "-XX:Tier0InvokeNotifyFreqLog=3",
+          "-XX:Tier3InvocationThreshold=10",
+          // For the compiled code. The JVM would warn where ZGC's heap cannot have huge pages.
+          "-XX:+UseTransparentHugePages",
+          "-Xlog:pagesize=off");
+
   /** For a host with more processors than cores (journal/throughput.md). */
   private static final List<String> SHARED_CORE_OPTIONS =
       List.of(
@@ -57,12 +69,13 @@ final class JvmOptions {
   /** Returns the options for {@code node}, then those of {@code ECSTREAM_<ROLE>_JAVA_OPTIONS}. */
   static List<String> createOptions(ClusterConfig config, NodeConfig node) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    if (node.role() != NodeRole.PROCESSOR) {
+      options.addAll(LOW_LATENCY_OPTIONS);
+    }
     options.addAll(
         switch (node.role()) {
           case CONTROLLER ->
               List.of(
-                  "-XX:+UseZGC",
-                  "-XX:+AlwaysPreTouch",
                   "-Xms512m",
                   "-Xmx512m",
                   // Ratis's long, rarely run paths would keep the optimizing compiler busy for
@@ -98,8 +111,6 @@ final class JvmOptions {
         // The start waits for the compilation of these kernels.
         "-XX:CompileCommand=quiet",
         "-XX:CompileCommand=CompileThresholdScaling,*.VectorKernels::*,0.1",
-        "-XX:+UseZGC",
-        "-XX:+AlwaysPreTouch",
         // HeapWarmUp expands the heap.
         "-Xms128m",
         "-XX:-ZUncommit",
