@@ -70,8 +70,18 @@ the complete file fail and name that event, so nothing is duplicated.
 ## Output
 
 Each write of whole rows is preceded by a `stat` of the path, and followed by a read of the first byte,
-which detects a truncation between the two. Rows that arrive between another program's copy and its
-truncation cannot be saved; a rename has no such interval.
+which detects a truncation between the two.
+
+Rows that arrived between another program's copy and its truncation were lost, with exit code 0.
+
+| Option | Assessment |
+| --- | --- |
+| Pause while another process has the file open | `/proc` hides the descriptors of root's logrotate, and `cp` has exited before the truncation |
+| Delay the commits | The interval includes the copy's sync, so no delay is always enough |
+| Exit 1 at a truncation | Reports the loss, but does not prevent it |
+| Keep the recent rows, and restore those beyond the copy's size (chosen) | 64 MiB of heap. The copy must be found, and the process must survive the rotation |
+
+A copy must have the file's name as a prefix, because the output of another subscription has the same content.
 
 For a pipe, `FIONREAD` gives the unread bytes. That alone is insufficient: `head` reads a block and
 discards most of it. So a row counts only if the reader has the pipe open 100 ms after reading it.

@@ -112,9 +112,10 @@ public final class ConsumeCommand implements Callable<Integer> {
     ResultOutput output = pipe == null ? new StreamOutput(stream) : new PipeOutput(stream, pipe);
     output.tryWriteRows(
         getFormat().getHeaderLine().getBytes(StandardCharsets.UTF_8), subscription.getPosition());
-    try (Subscriber subscriber = openSubscriber(config, subscription)) {
+    try (Subscriber subscriber = openSubscriber(config, subscription);
+        StopSignal stopSignal = new StopSignal()) {
       new ResultCopier(subscriber, output, getFormat())
-          .copyResults(getEndOffset(subscription), progress);
+          .copyResults(getEndOffset(subscription), stopSignal, progress);
     }
   }
 
@@ -126,9 +127,11 @@ public final class ConsumeCommand implements Callable<Integer> {
     Subscription subscription = initialSubscription;
     while (true) {
       try (Subscriber subscriber = openSubscriber(config, subscription);
+          StopSignal stopSignal = new StopSignal();
           ResultFile file = ResultFile.open(path, subscription, getFormat())) {
-        if (new ResultCopier(subscriber, file, getFormat()).copyResults(endOffset, progress)
-            >= endOffset) {
+        ResultCopier copier = new ResultCopier(subscriber, file, getFormat());
+        if (copier.copyResults(endOffset, stopSignal, progress) >= endOffset
+            || stopSignal.isReceived()) {
           return;
         }
       }

@@ -44,20 +44,22 @@ final class ResultCopier {
 
   /**
    * Copies the results below {@code endOffset}, and returns the first unwritten offset. That is
-   * below {@code endOffset} only if the output was rotated.
+   * below {@code endOffset} only if the output was rotated or {@code stopSignal} was received.
    */
-  long copyResults(long endOffset, ProgressReporter progress)
+  long copyResults(long endOffset, StopSignal stopSignal, ProgressReporter progress)
       throws IOException, InterruptedException, ExecutionException {
     Future<?> commit = startCommit();
     long commitNanos = System.nanoTime();
     long nextOffset = writtenOffset;
-    while (nextOffset < endOffset) {
+    while (nextOffset < endOffset && !stopSignal.isReceived()) {
       int rowCount = fillBuffer(endOffset);
       if (rowCount > 0) {
         if (!output.tryWriteRows(buffer.toByteArray(), bufferedOffset)) {
           break;
         }
         writtenOffset = bufferedOffset;
+      } else if (output.isRotated()) {
+        break;
       }
       nextOffset =
           polledBatches.isEmpty()

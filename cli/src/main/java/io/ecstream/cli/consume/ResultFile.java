@@ -12,6 +12,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -24,24 +27,31 @@ import java.util.Arrays;
  * another cluster. Nothing is modified until they have all matched.
  *
  * <p>The file is rotated once its path names another file or none, or another process has changed
- * its size. It then accepts no more rows.
+ * its size. It then accepts no more rows. If it was truncated or deleted, {@link #close} restores
+ * the rows that its copy lacks.
  */
 final class ResultFile implements ResultOutput, Closeable {
   private final Path file;
   private final String subscriptionName;
   private final FileChannel channel;
   private final FileIdentity identity;
+  private final Path realPath;
+  private final ErasedRowRestorer restorer;
   private long completeBytes;
   private long expectedFileBytes;
   private volatile long writtenOffset;
 
-  private ResultFile(Path file, Subscription subscription, FileChannel channel) throws IOException {
+  private ResultFile(Path file, Subscription subscription, ResultFormat format, FileChannel channel)
+      throws IOException {
     this.file = file;
     this.subscriptionName = subscription.getName();
     this.channel = channel;
     this.identity = new FileIdentity(file);
     this.expectedFileBytes = channel.size();
     this.writtenOffset = subscription.getPosition();
+    this.realPath = file.toRealPath();
+    seekPosition(subscription, format);
+    this.restorer = new ErasedRowRestorer(realPath, format, readHead());
   }
 
   /** Opens or creates {@code file}, and locks it. */
@@ -59,9 +69,8 @@ final class ResultFile implements ResultOutput, Closeable {
       if (channel.tryLock() == null) {
         throw new IOException("another process is writing to %s; stop it first".formatted(file));
       }
-      ResultFile resultFile = new ResultFile(file, subscription, channel);
-      resultFile.seekPosition(subscription, format);
-      FileSync.syncPath(file.toRealPath().resolveSibling("."));
+      ResultFile resultFile = new ResultFile(file, subscription, format, channel);
+      FileSync.syncPath(resultFile.realPath.resolveSibling("."));
       return resultFile;
     } catch (IOException | RuntimeException e) {
       channel.close();
@@ -102,6 +111,15 @@ final class ResultFile implements ResultOutput, Closeable {
     }
   }
 
+  /** Returns the first bytes of the header and the complete rows. */
+  private byte[] readHead() throws IOException {
+    long headBytes = Math.max(completeBytes, channel.position());
+    ByteBuffer head =
+        ByteBuffer.allocate(Math.clamp(headBytes, 0, ErasedRowRestorer.MAX_HEAD_BYTES));
+    int byteCount = channel.read(head, 0);
+    return Arrays.copyOf(head.array(), Math.max(0, byteCount));
+  }
+
   @Override
   public boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException {
     if (isRotated()) {
@@ -113,6 +131,11 @@ final class ResultFile implements ResultOutput, Closeable {
       // A truncation raced with this write, which left at most a hole followed by these rows.
       channel.truncate(0);
       return false;
+    }
+    if (matchedBytes < rows.length) {
+      restorer.recordRows(
+          matchedBytes == 0 ? rows : Arrays.copyOfRange(rows, matchedBytes, rows.length),
+          expectedFileBytes);
     }
     writtenOffset = nextOffset;
     return true;
@@ -127,10 +150,41 @@ final class ResultFile implements ResultOutput, Closeable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (channel) {
+      if (isErased()) {
+        restorer.restoreRows();
+      }
+    }
   }
 
-  private boolean isRotated() throws IOException {
+  /** Returns whether the file was truncated, or deleted and not replaced by other content. */
+  private boolean isErased() throws IOException {
+    try {
+      return identity.verifyPath().size() == 0;
+    } catch (FileLostException _) {
+      return isDeleted() && (!Files.exists(realPath) || Files.size(realPath) == 0);
+    }
+  }
+
+  /** The link of an open descriptor follows a rename, and has this suffix after an unlink. */
+  private boolean isDeleted() throws IOException {
+    Path deletedPath = Path.of(realPath + " (deleted)");
+    try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          if (Files.readSymbolicLink(descriptor).equals(deletedPath)) {
+            return true;
+          }
+        } catch (NoSuchFileException _) {
+          // Another thread closed the descriptor.
+        }
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean isRotated() throws IOException {
     try {
       return identity.verifyPath().size() != expectedFileBytes;
     } catch (FileLostException _) {

@@ -11,6 +11,11 @@ interface ResultOutput {
    */
   boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException;
 
+  /** Returns whether the output must be reopened. */
+  default boolean isRotated() throws IOException {
+    return false;
+  }
+
   /** Returns the offset below which every row is delivered, and may be committed. May block. */
   long confirmDelivery() throws IOException;
 }

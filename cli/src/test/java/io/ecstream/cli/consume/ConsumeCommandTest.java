@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,42 @@ class ConsumeCommandTest {
 
     assertRows(Files.readString(archive), firstOffset);
     assertRows(Files.readString(file), firstOffset + ROW_COUNT);
+  }
+
+  @Test
+  void restoresTheRowsWrittenBetweenACopyAndTheTruncation() throws Exception {
+    Path file = directory.resolve("results.csv");
+    Path archive = directory.resolve("results.csv.1");
+    try (var _ =
+        JavaProcess.startCommand(directory.resolve("log"), "consume", config, "--output", file)) {
+      produceEvents();
+      awaitCommit();
+      Files.copy(file, archive);
+      produceEvents();
+      awaitCommit();
+      Files.writeString(file, "");
+      await().atMost(TIMEOUT).until(() -> Files.readString(file).lines().count() > ROW_COUNT);
+    }
+    runSuccessfully("consume", config, "--output", file, "--until-end");
+
+    assertRows(Files.readString(archive), firstOffset);
+    assertRows(Files.readString(file), firstOffset + ROW_COUNT);
+  }
+
+  @Test
+  void commitsTheWrittenRowsAfterSigterm() throws Exception {
+    Path file = directory.resolve("results.csv");
+    produceEvents();
+    try (JavaProcess consume =
+        JavaProcess.startCommand(directory.resolve("log"), "consume", config, "--output", file)) {
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> Files.exists(file) && Files.readString(file).lines().count() > ROW_COUNT);
+      consume.process().destroy();
+      consume.process().waitFor();
+    }
+    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset + ROW_COUNT);
   }
 
   @ParameterizedTest
