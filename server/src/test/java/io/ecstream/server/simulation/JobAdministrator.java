@@ -35,6 +35,7 @@ final class JobAdministrator implements Administrator {
 
   private final SimulatedCluster cluster;
   private final List<ModelProducer> producers;
+  private final boolean keepsFeatureNames;
   private final ExpectedResults expected;
   private final List<Long> keptVersions = new ArrayList<>(List.of(0L));
   private @Nullable BiConsumer<ChangeRequests, Responder<ChangeResponse>> unansweredChange;
@@ -42,7 +43,9 @@ final class JobAdministrator implements Administrator {
   private int appliedCount;
   private boolean isStopped;
 
-  JobAdministrator(SimulatedCluster cluster, List<ModelProducer> producers) {
+  JobAdministrator(
+      SimulatedCluster cluster, List<ModelProducer> producers, boolean keepsFeatureNames) {
+    this.keepsFeatureNames = keepsFeatureNames;
     this.cluster = cluster;
     this.producers = producers;
     expected = cluster.history.getExpectedResults();
@@ -119,7 +122,14 @@ final class JobAdministrator implements Administrator {
     Job drawn = Scenario.drawJob(cluster.random);
     List<Feature> features =
         new ArrayList<>(cluster.random.nextInt(4) == 0 ? previous.features() : drawn.features());
-    if (cluster.random.nextBoolean()) {
+    if (keepsFeatureNames) {
+      features =
+          previous.features().stream()
+              .map(
+                  feature ->
+                      new Feature(feature.name(), cluster.random.nextGaussian(), feature.scale()))
+              .toList();
+    } else if (cluster.random.nextBoolean()) {
       Collections.shuffle(features, cluster.random);
     }
     return new Job(

@@ -47,6 +47,16 @@ final class Simulation {
     return new Simulation(seed, Scenario::drawScenario, Workload.Variant.JOB_UPDATES);
   }
 
+  /**
+   * Keeps the feature count, so that no size check detects rows that are scaled for another job.
+   */
+  static Simulation createWithScalingUpdates(long seed) {
+    return new Simulation(
+        seed,
+        random -> Scenario.drawScenario(random, Kind.CHAOS),
+        Workload.Variant.SCALING_UPDATES);
+  }
+
   /** Returns a run with a {@link PackableEventGenerator} under any faults. */
   static Simulation createWithPackableEvents(long seed) {
     return new Simulation(

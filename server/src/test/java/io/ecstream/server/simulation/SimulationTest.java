@@ -39,6 +39,11 @@ final class SimulationTest {
   }
 
   @Test
+  void keepsEveryPromiseAcrossScalingUpdates() throws InterruptedException {
+    runSeeds("0..39", Simulation::createWithScalingUpdates);
+  }
+
+  @Test
   void keepsEveryPromiseWithTextIdsAndServedPredictions() throws InterruptedException {
     runSeeds("0..19", Simulation::createWithPackableEvents);
   }

@@ -13,6 +13,7 @@ final class Workload {
   enum Variant {
     BASIC,
     JOB_UPDATES,
+    SCALING_UPDATES,
     STREAM_FILTERS,
     PACKABLE_EVENTS
   }
@@ -51,8 +52,8 @@ final class Workload {
       addFilteredSubscribers(cluster);
     }
     administrator =
-        variant == Variant.JOB_UPDATES
-            ? new JobAdministrator(cluster, producers)
+        variant == Variant.JOB_UPDATES || variant == Variant.SCALING_UPDATES
+            ? new JobAdministrator(cluster, producers, variant == Variant.SCALING_UPDATES)
             : new ModelAdministrator(cluster);
   }
 
