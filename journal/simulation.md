@@ -73,6 +73,8 @@ None lost data or gave a wrong result. All cost time or progress.
 | Output paused 50.7 ms under an overloaded `coded` plan (1 of 2,000 with processor faults) | A micro-batch was hedged twice while it waited for its model, so its own first timeout had the backoff of a third attempt | Such attempts do not count toward the backoff |
 | A flooding producer's answers took 52 to 128 ms (1 of 10,000) | After a refusal it resent requests that were still throttled. The duplicates filled the flood window, which caused further refusals | Answer a committed duplicate without a share of the window |
 | A quiet producer's results took up to 4.4 s beside a flood (5 of 10 seeds of `FloodTest`) | Congestion stopped output for 500 ms, which ended the throttling | End it after 2 s. Up to 1.2 s of latency remain |
+| A new flood's answers took up to 64 ms on an idle cluster (4 of 10,000) | The flood window is the scoring rate times the target latency, and the estimate of that rate starts at 0 with a time constant of 200 ms | The window is at least what was scored within the target latency. Of 2,015 backpressure seeds cut off at 700 ms, those above 40 ms fell from 81 to 13, and those above 50 ms from 5 to 2 |
+| In those 2, a commit took 43 ms | In the one that was traced, a witness report overtook the previous one, and the controller kept the older. It released the entry only at a later request | Ignore an overtaken report. The longest answer of 3,057 seeds was then 43 ms, most of it the batching of three sources |
 
 ## Wrong guesses, and faults of the simulation itself
 
@@ -88,8 +90,11 @@ None lost data or gave a wrong result. All cost time or progress.
   that holds a single request, that timed out in 2 of 4,000 seeds, apparently because one producer always
   lost the race for it. Admission has no fairness among producers that all flood, and none is promised. Chaos
   now starts after a random time, and every request must still be answered at the end.
-- Open: the filtered subscriber with a lag limit also pauses during convergence. In stream-filter seed 1962 at
+- The filtered subscriber with a lag limit also paused during convergence. In stream-filter seed 1962 at
   ea6541f it did so for 6.8 of the 10 s, with a backlog bound of 16 KB, so correct refusals exceeded the timeout.
+  It now stops pausing when the input stops.
+- Only 1 or 2 of 40 seeds with job updates detected a dispatch across an update, because few updates changed the
+  scaling and kept the feature count. A scenario in which all do detects it in 10 of 40.
 
 ## Planted bugs
 

@@ -22,6 +22,22 @@ On 2 cores, the peak proportional set size of Maven, the test JVM and all their 
 3 s, was 4.9 GiB in `ChaosCommandTest`, 4.8 in `ResizeTest`, 4.5 in `KafkaCommandTest`, 4.0 in
 `DashboardTest` and 1.2 in `SimulationTest`.
 
+## The start of a cluster on 2 cores
+
+The command tests start about 28 clusters, and at first those starts alone would have taken over half an hour. One
+start of 10 nodes for each row, on a 2-vCPU AMD EPYC virtual machine with 8 GiB:
+
+| JVM options of the nodes | Seconds |
+| --- | --- |
+| The defaults, with the heaps above | 72 |
+| The quick compiler only | 44 |
+| That, without bytecode verification | 45 |
+| That, with the serial collector and no pre-touched heap | 30 |
+
+`bin/test` uses the quick compiler and the serial collector on fewer than 4 cores. Larger machines and the Python
+tests keep the default compiler and collector. Class-data archives were not tried, because the test class path starts
+with directories.
+
 ## Failures
 
 Stress found no race. The tests of the client, the transport and consensus passed 279 runs of a class on
@@ -33,3 +49,11 @@ one of which is in [monitoring.md](monitoring.md):
 - `ChaosCommandTest` deadlocked after a slow restart. At 500 events/s, the audit subscription fills a
   backlog of 16 MiB in 13 s, and the run waited for new events before it read that subscription. It now
   reads first if a quarter of the backlog is used.
+
+Three more races were found by reading the tests, and were not reproduced:
+
+- `DashboardTest` bounded the results that a restarted sink counts, but had not waited for the checkpoint of earlier events.
+- The Kafka tests sent two records at once to a partition that a new or restarted broker did not serve yet, and checked
+  neither send. Each now waits for its acknowledgement.
+- `BenchCommandTest` expected a second failure, for which a slow rejoin leaves no time. `FaultScheduleTest` now checks the
+  times without a real clock.
