@@ -89,7 +89,8 @@ Without a backlog, 10 processors at 75,000 events/s had 101 MB resident (at most
 The maximum follows from the first job, although a job update can add features. We expected that to
 exhaust the heap, and it did not: with the 77 MiB of a job of one feature, processors of 2+1 scored 15
 labelled micro-batches of 4 MiB (1,048 and 16,384 features, exponents from -1000 to 1000), as did
-those of 1+1 with 16,384 features.
+those of 1+1 with 16,384 features. With a backlog it did, so the maximum no longer depends on the
+features ([library-review.md](library-review.md#a-processors-memory)).
 
 ## The whole cluster
 

@@ -78,3 +78,46 @@ was affected.
 
 `RewindingLogAppender` now limits the commit index of such a request to its last entry.
 `ConflictingFirstEntryTest` failed in 1 of 6 repetitions before that.
+
+## A processor's memory
+
+Random bit patterns were replayed on real processes. The processors were paused until the input was
+committed, and the sink used the runs and the window of 40 groups. All but the first row started with
+a job of one feature, which a job update widened. Single runs on 4 cores that other work shared, at a
+load average of 60 to 170, so the times are rough.
+
+| Features, events per micro-batch, code, sources | Before | After |
+| --- | --- | --- |
+| 40, 500, 8+2, 3 | Finished | Not run |
+| 40, 13,000, 8+2, 4 | 40% of the results in 30 s | Finished in 18 s |
+| 16,384, 32, 8+2, 2 | **Two processors ran out of heap** | None did. With twice the input, 87% of the results in 60 s |
+| 16,384, 1, 8+2, 2 | Finished | Finished |
+| 5, 100,000, 2+1 before and 1+1 after, 2 | Finished | Finished |
+
+A further run of 16,384 features, with two processors killed, agreed with `replay` bit for bit. A processor's
+peak resident size was 180 to 190 MB under 8+2, and 270 MB under 1+1. Only the crash was observed; the
+shares of its causes were calculated, not measured:
+
+| Cause | Remedy |
+| --- | --- |
+| The parity of a run was one message of up to 17 MB | Messages of 2 MiB plus one piece. The send queue then drops what a processor cannot take |
+| Each connection could be reading one such frame | 12 MiB for all of them (`PartialFrames`). The oldest is discarded, which is an erasure. Making the newest wait was not built: a paused sender would block the others |
+| A value off the grid was an object of 36 bytes, and they were sorted | 15 bytes in arrays, linked by stripe |
+| A micro-batch of one wide row was charged one row, but each processor is sent a model of that size | It is charged k rows |
+| The sink kept the products, up to six times the rows, until the micro-batch left the window | It drops them once they are decoded |
+| The heap followed the features of the first job | It follows `batch.max_events` and k, which cannot change: 104 MiB instead of 90 by default |
+
+## Sinks that alternate
+
+A driver handed over 600 ms after its latest result, even during its backoff, and its work in flight was
+lost. So where results were further apart, as on starved cores, the sinks alternated without end: 34
+handovers in 60 s in `DriverSelectionTest`. A driver whose first result takes longer than 600 ms now gets twice
+that time, up to 4.8 s, until its lag recovers. That leaves fewer than 12. Whether this was the cause of the
+one observation at a load average of 337 is not known.
+
+Left: a starved sink's heartbeats can be later than 280 ms, and the standby then drives too. While neither
+makes progress, neither yields. In the wide run with two killed processors both drove for 12 s.
+
+`OverloadTest.lagStaysBoundedUnderALastingOverload` had failed for one of 12 other seeds. The final lag of 16
+seeds was now 1.6 to 2.4 s, against its limit of 2.5 s. In six runs of 40 s it stayed between 1.6 and 2.51 s
+with no trend. So the lag is bounded, and the test's limit lies at the edge of its range.
