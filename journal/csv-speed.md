@@ -82,6 +82,23 @@ per `freight` row, so they would be next.
 Tried and removed: parsing decimals of up to 15 digits by one division, and reusing the column builders.
 The parsers took 17.3 and 17.6 CPU seconds for 4 million rows, against 16.5 and 18.7 before.
 
+## The hashing thread
+
+In a profile of `produce`, the hashing thread was the slowest serial stage, at 0.6 µs per `freight` row on a busy
+machine: about half SHA-256, and a fifth the checksums that locate a changed event. That stage alone, in
+wall ns per row; medians of 15 alternating passes in each of three runs:
+
+| Variant | ns |
+| --- | --- |
+| Before | 546, 502, 468 |
+| The checksums run on another thread meanwhile (kept) | 370, 344, 356 |
+| SHA-256 reads the columns in place, through a `CodedOutputStream` | 428, 464, 456 |
+| Both | 309, 316, 336 |
+
+The splitting thread takes about 300 ns, so the second change would gain little more. The whole command was not
+timed, since it needs more than the 6 cores that were free. `MaxNewSize=512m` was to save first writes to the heap,
+but in one run it tripled the pauses and raised the resident size from 1.9 to 2.9 GB.
+
 ## `run` in one process
 
 Wall seconds on the idle machine, with the JVM's start and both passes over the file:

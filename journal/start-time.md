@@ -90,3 +90,31 @@ All together, in three alternating runs with 20 processors:
 
 A source or sink listens after 3.4 s, in which it commits 3 GiB, and the controllers have a leader after 3.6 s.
 No clear gain came from `-AlwaysPreTouch` for nodes, or from `-AOTReplayTraining` and an unrelocated cache for commands.
+
+## The exit of the JVM
+
+`cluster start` returned 330 ms after its last message. A JVM waits up to 300 ms at exit for threads in native code,
+and the socket poller of the health queries' virtual threads never leaves it. With platform threads,
+`cluster status` took 0.62 to 0.77 s instead of 1.05 to 1.22, in five alternating runs on a busy machine, with
+the same 1.3 CPU seconds. A sink also loads its dashboard before it waits for its heap, which took 80 ms in one trace.
+
+The heap remains the longest step: 2.3 of a sink's 3.0 s. ZGC commits it with `fallocate` on one file, whose lock
+admits one thread at a time. Starting that before the configuration is read would gain 0.16 s, and was not built.
+
+## The remaining time of a short command
+
+In `subscription list`, the JVM's start takes about 0.13 s, building the argument parser 0.25 s, and the call 0.09 s.
+picocli's class files have the version of Java 5, so the cache omits them, and about 170 are loaded and verified at every start.
+Medians of 7 to 11 alternating runs on 6 cores of a busy machine, without the script's 0.04 s. None was kept:
+
+| Variant | Without, s | With, s |
+| --- | --- | --- |
+| picocli rewritten to the class version of Java 8, so that it is cached | 0.59, 0.53 | 0.48, 0.44 |
+| picocli first on the class path | 0.59 | 0.57 |
+| No bytecode verification | 0.77 | 0.69 |
+| The preloader also makes a call | 0.51 | 0.47 |
+| That, and picocli's classes are linked in parallel | 0.47 | 0.49 |
+| A cache without class linking; a CDS archive | 0.77 | 0.88; 0.77 |
+| The rewrite, the call, an earlier start of gRPC, and fewer optional parts of picocli and Netty | 0.55 | 0.44 |
+
+Even the last misses 0.4 s, and it would ship a modified library and add a commit to every command.
