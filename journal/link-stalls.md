@@ -66,7 +66,7 @@ of 0.1, against 0.6 and 0.9 in the row before, so that step is not the code's al
   version ignored the rate: the burst of a resend then drove the other source's producer onto the stalled link.
 - **Subscribers.** A response has the sink's clock, so the client measures queueing without a common clock
   (`ResultDelayDetector`). Preferring the driving sink was not built: it would put every subscriber on the
-  busiest link. The Python client has neither detector.
+  busiest link. The Python client has neither of these two detectors.
 - **The heap** takes about 0.5 s longer to commit. `SoftMaxHeapSize` was not tried; it would add collections.
 
 Against 4f7202e, alternating runs of 60 s on fleet B. The new build has all other work of that time too:
@@ -78,6 +78,26 @@ Against 4f7202e, alternating runs of 60 s on fleet B. The new build has all othe
 | 0.02 | 356 | **213** | 64 | 70 | 2.1, 1.8 |
 
 On quiet VMs the median acknowledgement rose from about 31 to 38-44 ms when bundles and record groups were added.
+
+## A client's link that is slightly too slow
+
+A proxy limited one node's link to the client, under 10,000 events/s of 3 features on a local 2+1 cluster on 4 shared
+cores. The results need about 85 KB/s, and the requests about 250. Highest latency within 7.5 s of the fault (4.5 s for a
+stalled link), in seconds; one run each:
+
+| Client | Link | Before | With `SlowLinkDetector` |
+| --- | --- | --- | --- |
+| Python subscriber | stalled | 0.17 | |
+| Python subscriber | 60 KB/s | 3.61, no failover | 0.49 |
+| Python subscriber | 75 KB/s | 1.47, no failover | 0.46 |
+| Java subscriber | 80 KB/s | 1.05, 0.09 | 0.09, 0.46, 0.09 |
+| Python producer | stalled | 0.19 | |
+| Python producer | 150 KB/s; 220 KB/s | 1.07; 1.04, with two failovers each | |
+
+Responses queued in the network's buffers, and their `end_offset` is as old as they are, so the subscriber saw no lag.
+Java's detector of sudden delays compares with a moving mean, which can follow a gradual increase. Both clients now
+also leave a sink whose responses have queued for 400 ms and still increasingly so, unless it is sending a backlog.
+A subscription with a filter has no sink clock in its responses, and is not covered.
 
 ## Packet loss
 

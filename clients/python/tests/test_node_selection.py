@@ -5,9 +5,11 @@ from collections.abc import Iterator
 from unittest.mock import Mock
 
 import grpc
+import pytest
 from fake_node import start_fake_node
 
 from ecstream import ClientConfig, Subscriber
+from ecstream._slow_link import SlowLinkDetector
 from ecstream._source_selector import SourceSelector
 from ecstream._source_stream import SourceStream
 from ecstream._streaming import Clock
@@ -48,6 +50,37 @@ def test_producer_leaves_a_slow_source_and_returns_ever_later() -> None:
         clock.seconds += 1
         assert selector.find_move_target() is slow_stream
         selector.select_stream(slow_stream)
+
+
+@pytest.mark.parametrize(
+    ("link_events_per_milli", "backlog_count", "pause_millis", "expected"),
+    [
+        (2, 0, 0, False),
+        (0.7, 0, 0, True),
+        (0.95, 0, 0, True),
+        (2, 3000, 0, False),
+        (2, 0, 3000, False),
+    ],
+)
+def test_subscriber_leaves_only_a_link_that_is_slower_than_the_results(
+    link_events_per_milli: float, backlog_count: int, pause_millis: int, expected: bool
+) -> None:
+    """One event commits per millisecond, and the sink sends each result at once."""
+    detector = SlowLinkDetector()
+    leaves_sink = False
+    arrival_millis = 0.0
+    for offset in range(10, 20_000, 10):
+        send_millis = max(0, offset - backlog_count)
+        arrival_millis = max(arrival_millis, send_millis) + 10 / link_events_per_milli
+        arrival_millis += pause_millis if offset == 5000 else 0
+        response = SubscribeResponse(
+            send_time_millis=send_millis - 1_000_000,
+            next_offset=offset,
+            end_offset=send_millis + backlog_count,
+        )
+        leaves_sink |= detector.record_response(response, arrival_millis / 1000, 0.4)
+
+    assert leaves_sink == expected
 
 
 class SinkHandler:

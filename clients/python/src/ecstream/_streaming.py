@@ -51,6 +51,8 @@ class ResponseReader(Generic[ResponseT]):
         self.call = call
         self.heartbeat: ResponseT | None = None
         self.has_ended = False
+        # The time.monotonic() at which the last queued response was read.
+        self.arrival_seconds = 0.0
         self._clock = clock
         self._is_heartbeat = is_heartbeat
         self._opened_seconds = self._activity_seconds = clock.seconds
@@ -92,5 +94,6 @@ class ResponseReader(Generic[ResponseT]):
                 if self._is_heartbeat(response):
                     self.heartbeat = response
                 else:
+                    self.arrival_seconds = time.monotonic()
                     self._responses.put(response)
         self.has_ended = True

@@ -5,6 +5,7 @@ import logging
 import grpc
 
 from ecstream._nodes import RETRY_DELAY_SECONDS, Nodes, describe_status
+from ecstream._slow_link import SlowLinkDetector
 from ecstream._streaming import INACTIVITY_TIMEOUT_SECONDS, Clock, ResponseReader
 from ecstream._timeouts import AdaptiveTimeout, LagMeter
 from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
@@ -34,6 +35,7 @@ class SubscribeSession:
         self._inactivity_doubling_count = 0
         self._lag_timeout = AdaptiveTimeout(_MIN_LAG_TIMEOUT_SECONDS, 3, decay_seconds=10)
         self._lag_meter = LagMeter()
+        self._link_detector = SlowLinkDetector()
         self._end_offset = 0
         self._start_backlog_count = 0
         self._reader = self._open_call()
@@ -48,6 +50,8 @@ class SubscribeSession:
             parts = [part for response in responses for part in self._accept_response(response)]
             if len(responses) >= _MAX_QUEUED_RESPONSES:  # The application causes the lag.
                 self._lag_meter.clear_target()
+                self._link_detector.clear_overdue_state()
+            self._check_link(responses[-1])
             self._check_lag(responses[-1].end_offset)
             return parts
         if heartbeat is not None and heartbeat.is_healthy:
@@ -84,6 +88,15 @@ class SubscribeSession:
                 f"expected {self.request.first_offset}"
             )
         self.request.first_offset = end_offset
+
+    def _check_link(self, response: SubscribeResponse) -> None:
+        now = self._clock.seconds
+        is_slow = self._link_detector.record_response(
+            response, self._reader.arrival_seconds, self._lag_timeout.get_seconds(now)
+        )
+        if is_slow and len(self._nodes) > 1:
+            self._lag_timeout.record_expiry(now)
+            self._switch_sink("its link is slower than the results")
 
     def _check_lag(self, end_offset: int) -> None:
         """Leaves a sink that lags, unless it is reducing the backlog."""
@@ -146,6 +159,7 @@ class SubscribeSession:
             )
         self._reader.cancel()
         self._lag_meter.clear_target()
+        self._link_detector = SlowLinkDetector()
         self._index = (self._index + 1) % len(self._nodes)
         self._reader = self._open_call()
 

@@ -35,6 +35,7 @@ final class SubscribeSession {
   private final CompletableFuture<Long> firstOffset = new CompletableFuture<>();
   private final SinkLagDetector lagDetector = new SinkLagDetector();
   private final ResultDelayDetector delayDetector = new ResultDelayDetector();
+  private final SlowLinkDetector linkDetector = new SlowLinkDetector();
   private @Nullable ClientCall<SubscribeRequest, SubscribeResponse> call;
   private int nodeIndex;
   private boolean isAwaitingResponse;
@@ -154,6 +155,7 @@ final class SubscribeSession {
     call = newCall;
     lagDetector.restartMeasurement();
     delayDetector.restartMeasurement();
+    linkDetector.restartMeasurement();
     openedMillis = channels.getClockMillis();
     newCall.start(new CallListener(newCall), new Metadata());
     newCall.sendMessage(request.build());
@@ -191,12 +193,15 @@ final class SubscribeSession {
     if (queue.isFull() || isStopped) {
       lagDetector.restartMeasurement();
       delayDetector.restartMeasurement();
+      linkDetector.restartMeasurement();
     } else if (lagDetector.recordResponse(
             request.getFirstOffset(), response.getEndOffset(), nowMillis)
         && hasAlternative()) {
       switchSink("results lag behind the commits");
     } else if (delayDetector.recordResponse(response, nowMillis) && hasAlternative()) {
       switchSink("results are suddenly delayed");
+    } else if (linkDetector.recordResponse(response, nowMillis) && hasAlternative()) {
+      switchSink("its link is slower than the results");
     }
   }
 
