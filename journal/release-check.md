@@ -81,7 +81,7 @@ Faults lasted 3 to 5 s, plus a node's start of up to 10 s. Each sink and control
 | A source and a sink cut off together, at 800,000 events/s | 890 | 619 |
 | A source and the standby, at 1.2 million: the [documented exception](../docs/guarantees.md#p8-failover) | 511 | 4,590 |
 | Both sources, both sinks or two controllers without power | 10,934 | 12,459 |
-| Every node without power, seven times | 13,637 | 15,855 |
+| Every node without power, six times | 13,637 | 15,855 |
 | Every disk full for 18 s | 16,193 | 16,188 |
 
 Run 2 also had an output gap of 1,170 ms at a sink's power loss. That was an error of the fault plan: the other sink
