@@ -77,6 +77,7 @@ final class FloodThrottle {
         hasReleased |= tryReleaseRequest(producerId, order.getNextOffset(), nowNanos);
       }
     }
+    window.setHasDelayedRequests(!queuesByProducer.isEmpty());
   }
 
   private boolean tryReleaseRequest(String producerId, long endOffset, long nowNanos) {

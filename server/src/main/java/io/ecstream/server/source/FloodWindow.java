@@ -9,12 +9,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The number of unscored events up to which a producer may send. For a flood, that is as many as
  * the cluster scores within the {@link LatencyTarget}, which by Little's law is then every event's
- * latency. For producers of similar rates it is the {@link OverloadLimit}. While scoring has
- * stopped there is no limit, since none would produce a result earlier.
+ * latency; the {@link SustainedLoad} may exceed it. For producers of similar rates it is the {@link
+ * OverloadLimit}. While scoring has stopped there is no limit, since none would produce a result
+ * earlier.
  */
 final class FloodWindow {
   private static final double RATE_TIME_CONSTANT_NANOS = 200e6;
   private static final int MIN_BATCH_COUNT = 4;
+
+  /** Unthrottled events count as congestion above this multiple of the limit for a flood. */
+  private static final int CONGESTION_FACTOR = 2;
 
   /** A probe or a short stall lowers the scoring rate, but not what the cluster can score. */
   private static final double PEAK_TIME_CONSTANT_NANOS = 2e9;
@@ -25,6 +29,7 @@ final class FloodWindow {
   private final double minEventCount;
   private final int sourceCount;
   private final LatencyTarget target;
+  private final SustainedLoad sustainedLoad;
   private final OverloadLimit overloadLimit = new OverloadLimit();
   private double scoredEventsPerNano;
   private double peakEventsPerNano;
@@ -37,16 +42,19 @@ final class FloodWindow {
   private double recentScoredCount;
 
   private long scoredOffset;
+  private long polledEndOffset;
   private long localUncommittedCount;
   private long localAnsweredCount;
   private long lastPollNanos;
   private long lastProgressNanos;
+  private boolean hasDelayedRequests;
   private @Nullable Sample sample;
 
   FloodWindow(int batchEventLimit, int sourceCount, long nowNanos) {
     minEventCount = (double) MIN_BATCH_COUNT * batchEventLimit;
     this.sourceCount = sourceCount;
     target = new LatencyTarget(nowNanos);
+    sustainedLoad = new SustainedLoad(minEventCount);
     lastPollNanos = nowNanos;
     lastProgressNanos = nowNanos;
   }
@@ -55,8 +63,13 @@ final class FloodWindow {
     target.recordDriverClock(driverNanos, nowNanos);
   }
 
+  void setHasDelayedRequests(boolean hasDelayedRequests) {
+    this.hasDelayedRequests = hasDelayedRequests;
+  }
+
   void recordRelease(PendingRequest request, long nowNanos) {
     localUncommittedCount += request.range().getEventCount();
+    sustainedLoad.consumeTokens(request.range().getEventCount());
     if (sample == null) {
       sample = new Sample(request, nowNanos, OptionalLong.empty());
     }
@@ -74,6 +87,7 @@ final class FloodWindow {
   void poll(long newScoredOffset, long endOffset, long nowNanos) {
     // The first offset after a start covers the cluster's whole history.
     long scoredCount = scoredOffset == 0 ? 0 : newScoredOffset - scoredOffset;
+    pollSustainedLoad(scoredCount, endOffset, nowNanos - lastPollNanos);
     scoredOffset = newScoredOffset;
     double decayFactor =
         StrictMath.exp((double) (lastPollNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
@@ -88,8 +102,7 @@ final class FloodWindow {
                 * StrictMath.exp((double) (lastPollNanos - nowNanos) / PEAK_TIME_CONSTANT_NANOS));
     recentScoredCount =
         recentScoredCount
-                * StrictMath.exp(
-                    (double) (lastPollNanos - nowNanos) / (double) target.getTargetNanos())
+                * StrictMath.exp((double) (lastPollNanos - nowNanos) / (double) getTargetNanos())
             + (double) scoredCount;
     localAnsweredCount = 0;
     lastPollNanos = nowNanos;
@@ -98,6 +111,7 @@ final class FloodWindow {
     }
     if (sample != null && scoredOffset >= sample.endOffset().orElse(Long.MAX_VALUE)) {
       target.recordResults(sample.releaseNanos(), nowNanos);
+      sustainedLoad.recordLatency(nowNanos - sample.releaseNanos());
       sample = null;
     }
     overloadLimit.poll(
@@ -111,6 +125,26 @@ final class FloodWindow {
         nowNanos);
   }
 
+  private void pollSustainedLoad(long scoredCount, long endOffset, long elapsedNanos) {
+    // A source with a small share of the load cannot tell whether the others are throttling it.
+    double confirmedFraction =
+        Math.min(
+            1,
+            2
+                * sourceCount
+                * localEventsPerNano
+                / Math.max(Double.MIN_NORMAL, scoredEventsPerNano));
+    sustainedLoad.poll(
+        confirmedFraction * (double) scoredCount,
+        hasDelayedRequests
+            || estimateUnscoredCount(endOffset)
+                >= CONGESTION_FACTOR * computeFloodLimit(target.getFullTargetNanos()),
+        elapsedNanos);
+    // Local events have consumed their tokens at their release.
+    sustainedLoad.consumeTokens(Math.max(0, endOffset - polledEndOffset - localAnsweredCount));
+    polledEndOffset = endOffset;
+  }
+
   /** Returns whether a producer of {@code rateClass} may send another request. */
   boolean hasCapacity(RateClass rateClass, long endOffset, long nowNanos) {
     double unscoredCount = estimateUnscoredCount(endOffset);
@@ -119,11 +153,20 @@ final class FloodWindow {
           case QUIET -> true;
           case BUSY -> !overloadLimit.isReached(unscoredCount);
           case FLOODING ->
-              unscoredCount
-                      < Math.max(
-                          recentScoredCount, peakEventsPerNano * (double) target.getTargetNanos())
+              unscoredCount < computeFloodLimit(getTargetNanos())
+                  || (sustainedLoad.hasTokens() && !overloadLimit.isReached(unscoredCount))
                   || nowNanos - lastProgressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
         };
+  }
+
+  /** A probe applies only under saturation, since other queues empty by themselves. */
+  private long getTargetNanos() {
+    return sustainedLoad.isSaturated() ? target.getTargetNanos() : target.getFullTargetNanos();
+  }
+
+  private double computeFloodLimit(long targetNanos) {
+    return Math.max(
+        minEventCount, Math.max(recentScoredCount, peakEventsPerNano * (double) targetNanos));
   }
 
   /** The other sources' uncommitted events are estimated in proportion to their rate. */

@@ -41,16 +41,17 @@ final class LatencyTarget {
   /** Notes that a request that was released at {@code releaseNanos} now has its results. */
   void recordResults(long releaseNanos, long nowNanos) {
     latencies.accept(nowNanos - releaseNanos);
-    if (releaseNanos - periodStartNanos > computeFullTargetNanos()) {
+    if (releaseNanos - periodStartNanos > getFullTargetNanos()) {
       isProbing = false;
     }
   }
 
   long getTargetNanos() {
-    return computeFullTargetNanos() / (isProbing ? PROBE_DIVISOR : 1);
+    return getFullTargetNanos() / (isProbing ? PROBE_DIVISOR : 1);
   }
 
-  private long computeFullTargetNanos() {
+  /** Returns the target outside a probe. */
+  long getFullTargetNanos() {
     long minLatencyNanos = Math.min(latencies.getMin(), previousMinLatencyNanos);
     return 2 * Math.clamp(minLatencyNanos, MIN_TARGET_NANOS / 2, MAX_TARGET_NANOS / 2);
   }

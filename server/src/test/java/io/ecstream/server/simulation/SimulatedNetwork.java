@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
 
   private static final long MIN_LATENCY_NANOS = 30_000;
   private static final long MAX_LATENCY_NANOS = 400_000;
+  private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
 
   /** The kinds that are large in production; the simulation's micro-batches are small. */
   private static final Set<NodeMessage.KindCase> BULK_KINDS =
@@ -60,6 +61,9 @@ public final class SimulatedNetwork {
   private final List<NodeMessage.KindCase> lostKinds = new ArrayList<>();
 
   private final List<Bottleneck> bottlenecks = new ArrayList<>();
+  private final Map<List<String>, Long> stallEndNanosByLink = new HashMap<>();
+  private BiPredicate<String, String> stallingRoute = (_, _) -> false;
+  private double stallProbability;
   private Conditions conditions = Conditions.HEALTHY;
 
   public SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
@@ -128,6 +132,14 @@ public final class SimulatedNetwork {
     bytesPerSecondByKind.put(kind, bytesPerSecond);
   }
 
+  /**
+   * With {@code probability}, a message on {@code route} blocks its link until a retransmission.
+   */
+  void setRetransmissionStalls(BiPredicate<String, String> route, double probability) {
+    stallingRoute = route;
+    stallProbability = probability;
+  }
+
   /** Returns the undo action. A message passes only the first bottleneck on its route. */
   Runnable addBottleneck(Bottleneck bottleneck) {
     bottlenecks.add(bottleneck);
@@ -171,7 +183,9 @@ public final class SimulatedNetwork {
       return;
     }
     scheduler.schedule(
-        drawLatencyNanos() + drawQueueingNanos(senderId, message),
+        drawLatencyNanos()
+            + drawQueueingNanos(senderId, message)
+            + drawStallNanos(senderId, receiverId),
         () -> {
           BiConsumer<String, NodeMessage> receiver = receivers.get(receiverId);
           if (receiver != null) {
@@ -192,6 +206,18 @@ public final class SimulatedNetwork {
             + message.getSerializedSize() * 1_000_000_000L / bytesPerSecond;
     idleNanosBySender.put(senderId, nowNanos + queueingNanos);
     return (long) (queueingNanos * random.nextDouble(0.8, 1.2));
+  }
+
+  private long drawStallNanos(String senderId, String receiverId) {
+    if (!stallingRoute.test(senderId, receiverId) || senderId.equals(receiverId)) {
+      return 0;
+    }
+    List<String> link = List.of(senderId, receiverId);
+    long nowNanos = scheduler.getNowNanos();
+    if (stallEndNanosByLink.getOrDefault(link, 0L) <= nowNanos && drawEvent(stallProbability)) {
+      stallEndNanosByLink.put(link, nowNanos + RETRANSMISSION_TIMEOUT_NANOS);
+    }
+    return Math.max(0, stallEndNanosByLink.getOrDefault(link, 0L) - nowNanos);
   }
 
   private boolean drawEvent(double probability) {
