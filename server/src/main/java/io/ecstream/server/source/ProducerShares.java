@@ -52,12 +52,19 @@ final class ProducerShares {
     long uncommittedBytes;
     long lastCommitNanos;
     boolean isFlooding;
+
+    /** The {@code busyEventsPerProducer} that balances the last released request. */
+    double balancingEventCount = Double.POSITIVE_INFINITY;
   }
 
   private final Map<String, Share> sharesByProducer = new LinkedHashMap<>();
   private final Interval decayInterval = Interval.ofNanos(DECAY_INTERVAL_NANOS);
   private DoubleSummaryStatistics recentCounts = new DoubleSummaryStatistics();
   private double minPeakEventCount = Double.POSITIVE_INFINITY;
+
+  /** The total of the events that busy producers have committed, per active producer. */
+  private double busyEventsPerProducer;
+
   private long releasedOffset;
   private long uncommittedBytes;
 
@@ -79,6 +86,10 @@ final class ProducerShares {
     share.retainedEventCount += range.getEventCount();
     share.recentEventCount += range.getEventCount();
     share.lastCommitNanos = nowNanos;
+    if (computeRateClass(share) == RateClass.BUSY) {
+      busyEventsPerProducer +=
+          (double) range.getEventCount() / (double) Math.max(1, recentCounts.getCount());
+    }
   }
 
   /** Counts a request that this source has accepted, until {@link #removeRequest}. */
@@ -94,7 +105,11 @@ final class ProducerShares {
    * Counts events that have passed the throttle; {@code eventCount} is negative at their answer.
    */
   void addReleasedEvents(String producerId, long eventCount) {
-    getShare(producerId).releasedEventCount += eventCount;
+    Share share = getShare(producerId);
+    share.releasedEventCount += eventCount;
+    if (eventCount > 0) {
+      share.balancingEventCount = busyEventsPerProducer + (double) eventCount;
+    }
   }
 
   private void addUncommittedBytes(String producerId, long byteCount) {
@@ -116,16 +131,29 @@ final class ProducerShares {
     return Math.min(1, getShare(producerId).retainedEventCount / totalCount);
   }
 
+  /**
+   * A flood counts as busy for one request once busy producers have committed as many events as its
+   * last request had. They ignore its window, so they could otherwise keep that full and starve it.
+   */
   RateClass classifyRate(String producerId) {
     Share share = getShare(producerId);
+    RateClass rateClass = computeRateClass(share);
+    if (rateClass == RateClass.QUIET) {
+      return rateClass;
+    }
+    share.isFlooding = rateClass == RateClass.FLOODING;
+    return busyEventsPerProducer >= share.balancingEventCount ? RateClass.BUSY : rateClass;
+  }
+
+  private RateClass computeRateClass(Share share) {
     double eventCount = share.recentEventCount + (double) share.releasedEventCount;
     if (eventCount < recentCounts.getAverage() / 2) {
       return RateClass.QUIET;
     }
-    share.isFlooding =
+    boolean isFlooding =
         Math.max(eventCount, share.peakEventCount)
             > (share.isFlooding ? FLOOD_END_RATIO : FLOOD_START_RATIO) * minPeakEventCount;
-    return share.isFlooding ? RateClass.FLOODING : RateClass.BUSY;
+    return isFlooding ? RateClass.FLOODING : RateClass.BUSY;
   }
 
   /** The backlog holds the events from {@code startOffset} to {@code endOffset}. */

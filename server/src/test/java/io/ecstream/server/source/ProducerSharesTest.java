@@ -45,6 +45,22 @@ class ProducerSharesTest {
     assertThat(shares.classifyRate("first")).isEqualTo(RateClass.BUSY);
   }
 
+  @Test
+  void floodCountsAsBusyForOneRequestAfterAsManyEventsOfBusyProducers() {
+    Map<String, Integer> eventCounts = Map.of("flood", 90, "busy", 60, "quiet", 20);
+    commitEvents(2000, eventCounts);
+    shares.addReleasedEvents("flood", 30);
+
+    commitEvents(1000, Map.of("flood", 90, "quiet", 10));
+    assertThat(shares.classifyRate("flood")).isEqualTo(RateClass.FLOODING);
+
+    commitEvents(1000, eventCounts);
+    assertThat(shares.classifyRate("flood")).isEqualTo(RateClass.BUSY);
+
+    shares.addReleasedEvents("flood", 30);
+    assertThat(shares.classifyRate("flood")).isEqualTo(RateClass.FLOODING);
+  }
+
   private void commitEvents(int durationMillis, Map<String, Integer> eventCountsPerStep) {
     for (int millis = 0; millis < durationMillis; millis += STEP_MILLIS) {
       nowNanos += STEP_MILLIS * 1_000_000L;
