@@ -75,6 +75,7 @@ None lost data or gave a wrong result. All cost time or progress.
 | A quiet producer's results took up to 4.4 s beside a flood (5 of 10 seeds of `FloodTest`) | Congestion stopped output for 500 ms, which ended the throttling | End it after 2 s. Up to 1.2 s of latency remain |
 | A new flood's answers took up to 64 ms on an idle cluster (4 of 10,000) | The flood window is the scoring rate times the target latency, and the estimate of that rate starts at 0 with a time constant of 200 ms | The window is at least what was scored within the target latency. Of 2,015 backpressure seeds cut off at 700 ms, those above 40 ms fell from 81 to 13, and those above 50 ms from 5 to 2 |
 | In those 2, a commit took 43 ms | In the one that was traced, a witness report overtook the previous one, and the controller kept the older. It released the entry only at a later request | Ignore an overtaken report. The longest answer of 3,057 seeds was then 43 ms, most of it the batching of three sources |
+| One producer got no acknowledgement for 110 ms under an overloaded `coded` plan (1 of 10,000) | It counted as a flood, and another producer, which only counted as busy, kept the flood window full | A flood may send as much as the busy producers commit per active producer |
 
 ## Wrong guesses, and faults of the simulation itself
 
