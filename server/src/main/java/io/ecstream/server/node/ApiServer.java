@@ -18,11 +18,14 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** The public gRPC server of a source or sink. Services run on its I/O threads. */
@@ -34,6 +37,17 @@ final class ApiServer {
 
   /** A dead client is disconnected after twice this time. gRPC allows no shorter interval. */
   private static final int KEEPALIVE_SECONDS = 10;
+
+  /** A field, because java.util.logging discards an unreferenced logger and its filter. */
+  private static final Logger GRPC_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
+  static {
+    // gRPC logs a stack trace whenever a client disconnects while responses are queued.
+    GRPC_LOGGER.setFilter(
+        record ->
+            !(record.getThrown() instanceof Http2Exception.StreamException exception
+                && exception.error() == Http2Error.STREAM_CLOSED));
+  }
 
   private ApiServer() {}
 
