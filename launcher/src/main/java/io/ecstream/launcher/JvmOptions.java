@@ -43,6 +43,13 @@ final class JvmOptions {
           // the whole host when many processors exit at once.
           "-XX:ArchiveRelocationMode=0");
 
+  private static final Set<NodeRole> DATA_ROLES = Set.of(NodeRole.SOURCE, NodeRole.SINK);
+
+  /** With this many cores, a source or sink has all of its transport and worker threads. */
+  private static final int FULL_SHARE_CORE_COUNT = 8;
+
+  private static final int MIN_SHARE_CORE_COUNT = 2;
+
   private static final long MIN_HEAP_MIB = 768;
   private static final long MAX_HEAP_MIB = 3072;
 
@@ -71,6 +78,10 @@ final class JvmOptions {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     if (node.role() != NodeRole.PROCESSOR) {
       options.addAll(LOW_LATENCY_OPTIONS);
+      options.addAll(
+          createThreadPoolOptions(
+              Runtime.getRuntime().availableProcessors(),
+              countNodesOnHost(config, node, DATA_ROLES)));
     }
     options.addAll(
         switch (node.role()) {
@@ -100,10 +111,23 @@ final class JvmOptions {
     return text.isEmpty() ? List.of() : List.of(text.split("\\s+"));
   }
 
+  /**
+   * Sizes the thread pools of a node by one source's or sink's share of a small host. Otherwise the
+   * compiler and I/O threads of all its nodes queue for the cores (journal/shared-host.md).
+   *
+   * @param dataNodeCount the number of sources and sinks on the host
+   */
+  static List<String> createThreadPoolOptions(int hostCoreCount, long dataNodeCount) {
+    long coreCount = Math.max(MIN_SHARE_CORE_COUNT, hostCoreCount / Math.max(1, dataNodeCount));
+    return coreCount < Math.min(hostCoreCount, FULL_SHARE_CORE_COUNT)
+        ? List.of("-XX:ActiveProcessorCount=" + coreCount)
+        : List.of();
+  }
+
   private static List<String> createDataNodeOptions(ClusterConfig config, NodeConfig node) {
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    long nodeCount = countNodesOnHost(config, node, Set.of(NodeRole.SOURCE, NodeRole.SINK));
+    long nodeCount = countNodesOnHost(config, node, DATA_ROLES);
     long heapMib =
         Math.clamp(memoryMib / (MEMORY_PER_HEAP_RATIO * nodeCount), MIN_HEAP_MIB, MAX_HEAP_MIB);
     return List.of(
