@@ -20,6 +20,11 @@ final class FloodWindow {
   /** Unthrottled events count as congestion above this multiple of the limit for a flood. */
   private static final int CONGESTION_FACTOR = 2;
 
+  /** A scoring queue that stays congested this long, excluding stalls, shows a lack of capacity. */
+  private static final long MIN_STANDING_QUEUE_NANOS = 200_000_000;
+
+  private static final long MIN_STALL_NANOS = 100_000_000;
+
   /** A probe or a short stall lowers the scoring rate, but not what the cluster can score. */
   private static final double PEAK_TIME_CONSTANT_NANOS = 2e9;
 
@@ -47,6 +52,7 @@ final class FloodWindow {
   private long localAnsweredCount;
   private long lastPollNanos;
   private long lastProgressNanos;
+  private long standingQueueNanos;
   private boolean hasDelayedRequests;
   private @Nullable Sample sample;
 
@@ -87,7 +93,7 @@ final class FloodWindow {
   void poll(long newScoredOffset, long endOffset, long nowNanos) {
     // The first offset after a start covers the cluster's whole history.
     long scoredCount = scoredOffset == 0 ? 0 : newScoredOffset - scoredOffset;
-    pollSustainedLoad(scoredCount, endOffset, nowNanos - lastPollNanos);
+    pollSustainedLoad(scoredCount, endOffset, nowNanos);
     scoredOffset = newScoredOffset;
     double decayFactor =
         StrictMath.exp((double) (lastPollNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
@@ -125,7 +131,7 @@ final class FloodWindow {
         nowNanos);
   }
 
-  private void pollSustainedLoad(long scoredCount, long endOffset, long elapsedNanos) {
+  private void pollSustainedLoad(long scoredCount, long endOffset, long nowNanos) {
     // A source with a small share of the load cannot tell whether the others are throttling it.
     double confirmedFraction =
         Math.min(
@@ -134,12 +140,23 @@ final class FloodWindow {
                 * sourceCount
                 * localEventsPerNano
                 / Math.max(Double.MIN_NORMAL, scoredEventsPerNano));
+    double congestionCount = CONGESTION_FACTOR * computeFloodLimit(target.getFullTargetNanos());
     sustainedLoad.poll(
         confirmedFraction * (double) scoredCount,
-        hasDelayedRequests
-            || estimateUnscoredCount(endOffset)
-                >= CONGESTION_FACTOR * computeFloodLimit(target.getFullTargetNanos()),
-        elapsedNanos);
+        hasDelayedRequests || estimateUnscoredCount(endOffset) >= congestionCount,
+        nowNanos - lastPollNanos);
+    if ((double) (endOffset - scoredOffset) < congestionCount) {
+      standingQueueNanos = 0;
+    } else if (nowNanos - lastProgressNanos < MIN_STALL_NANOS) {
+      standingQueueNanos += nowNanos - lastPollNanos;
+    }
+    if (standingQueueNanos > MIN_STANDING_QUEUE_NANOS) {
+      // The mean rate shows the capacity only once an earlier stall no longer lowers it.
+      sustainedLoad.limitToCapacity(
+          standingQueueNanos > 2 * MIN_STANDING_QUEUE_NANOS
+              ? scoredEventsPerNano
+              : peakEventsPerNano);
+    }
     // Local events have consumed their tokens at their release.
     sustainedLoad.consumeTokens(Math.max(0, endOffset - polledEndOffset - localAnsweredCount));
     polledEndOffset = endOffset;

@@ -17,7 +17,7 @@ final class SustainedLoad {
 
   private static final double MAX_BURST_NANOS = 250e6;
   private static final double MAX_DEBT_NANOS = 50e6;
-  private static final double OVERLOAD_DECREASE_FACTOR = 0.75;
+  private static final double MAX_CAPACITY_FRACTION = 0.75;
 
   private final double minDebtCount;
   private double meanEventsPerNano;
@@ -60,9 +60,15 @@ final class SustainedLoad {
   /** A latency that no failover explains shows that the cluster no longer sustains the rate. */
   void recordLatency(long latencyNanos) {
     if (latencyNanos > MAX_SCORING_LAG_NANOS) {
-      eventsPerNano *= OVERLOAD_DECREASE_FACTOR;
-      meanEventsPerNano = Math.min(meanEventsPerNano, eventsPerNano);
+      limitToCapacity(eventsPerNano);
     }
+  }
+
+  /** Discards the tokens, and keeps their refill rate below {@code capacityPerNano}. */
+  void limitToCapacity(double capacityPerNano) {
+    eventsPerNano = Math.min(eventsPerNano, MAX_CAPACITY_FRACTION * capacityPerNano);
+    meanEventsPerNano = Math.min(meanEventsPerNano, eventsPerNano);
+    tokenCount = Math.min(tokenCount, 0);
   }
 
   void consumeTokens(long eventCount) {

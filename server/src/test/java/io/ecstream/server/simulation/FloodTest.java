@@ -60,6 +60,26 @@ final class FloodTest {
     assertThat(throttledCount).isGreaterThan(run.countUnthrottledResults() * 7 / 10);
   }
 
+  /** The cluster first sustains the flood's whole rate, which then no longer exempts it. */
+  @ParameterizedTest
+  @CsvSource({"1200000, 1", "600000, 1"})
+  void quietProducerRegainsItsLatencyAfterTheCapacityFalls(long bytesPerSecond, long seed) {
+    FloodedCluster run = new FloodedCluster(seed, UNREACHED_BACKLOG_BYTES);
+    run.cluster.scheduler.runFor(INTERVAL.multipliedBy(2));
+    var _ =
+        new GrayFaults(run.cluster)
+            .limitLink(
+                (senderId, receiverId) ->
+                    senderId.startsWith("processor") && receiverId.startsWith("sink"),
+                bytesPerSecond);
+    run.cluster.scheduler.runFor(INTERVAL);
+    run.maxResultNanos = 0;
+
+    run.cluster.scheduler.runFor(INTERVAL.multipliedBy(2));
+
+    assertThat(run.maxResultNanos).isBetween(1L, 200_000_000L);
+  }
+
   @Test
   void floodKeepsItsRateWhereSlowDisksCauseTheLatency() {
     FloodedCluster run = new FloodedCluster(1, UNREACHED_BACKLOG_BYTES);
