@@ -58,8 +58,45 @@ first 3 and 7 s, it was up to 264 and 344 ms. The flood got 0.2 to 0.5 million e
 producer. At a backlog bound of 256 MiB, on a busy machine, the flood was refused throughout 24 s, the quiet
 producer never, and its results took at most 189 ms.
 
+## A steady load beside a quiet producer
+
+On separate machines, four producers of 75,000 events/s counted as flooding beside two of 500. With 20% packet loss on
+the leading controller or on one source, as little as a quarter of the load was acknowledged, and its latency grew for as long as the
+fault lasted. The window assumes the lowest latency, so any other latency lowered the rate, and with it the window.
+Without a fault, each probe paused the acknowledgements for 40 to 80 ms.
+
+| Option | Outcome |
+| --- | --- |
+| Do not count uncommitted events | Not built. A flood that saturates the link of the second copies queues only there |
+| A target that follows the mean latency | Not built. A flood would raise its own target, as above |
+| A token bucket at 1.25 times the rate scored while the window was not full; probes only under saturation | 50,700 results in the first row below. Another source's commits arrive in a burst after a stall, and the bucket was too small |
+| A burst of 1 s during congestion, and the peak of the rate | Passed the simulation. A real cluster with jitter filled the window without a flood, learned no rate, and delayed the load for 6 s |
+| Congestion means delayed requests, or twice the window | A real flood near the capacity delayed the quiet producer by 899 ms. In the simulation, a lower capacity delayed it by 1 to 3 s for all 12 s measured |
+| A scoring queue that stands for 200 ms discards the tokens and lowers their rate | On a saturated link, stalls restarted that time: up to 6.8 s |
+| **Stalls only suspend that time** | Chosen |
+
+`SteadyLoadTest`, seed 1, with about 60,000 events offered in 6 s. A stall blocks one link for 200 ms.
+
+| Results, and mean and worst acknowledgement in ms | No quiet producer | Before | Now |
+| --- | --- | --- | --- |
+| 20% of the messages from sources to controllers stall | 58,000, 139, 404 | 32,000, 492, 1,193 | 56,000, 164, 487 |
+| 2% of one source's messages stall | 60,000, 42, 400 | 55,000, 47, 1,133 | 61,000, 26, 261 |
+| No fault, disks of 40 ms | 61,000, 64, 86 | 61,000, 78, 279 | 60,000, 64, 86 |
+
+In 8 seeds, the first row delivers 54,000 to 59,000. `FloodTest`'s case of 300 kB/s passes in 90 of 90 seeds, and
+those of the second copies and of the backlog bound in 30 of 30.
+
+Real processes, one run: 10 processors on 5 cores that other work shared, and four producers. At 200,000 events/s, their worst
+acknowledgement per second was 87 to 154 ms alone and 69 to 158 ms beside a quiet producer, without a period. During two floods
+of 6 million events/s, the quiet producer's results took 323 and 372 ms in the first second, and at most 190 ms in the other 33.
+The faults were not repeated on separate machines.
+
 ## Limits
 
+- A load that starts or rises by over a quarter during a fault is still throttled. So is one that moves to a source
+  that had almost none of it, until that source has seen about a second without congestion.
+- When the capacity falls suddenly below a sustained load, the quiet producer waits longer than without the exemption.
+  In 8 seeds, a fall to 43% cost up to 1.2 s instead of 0.5 s, within the first 3 s. A fall to 21% cost up to 3.3 s instead of 1.2 s, within 6 s.
 - A subscriber that reads more slowly than the flood is scored still sees the quiet producer's results late.
 - A producer's first event, or its first after 5 s, waits behind what a flood has already committed.
 - A flood that suddenly saturates a link shared by both sinks can cause handovers. In 9 of 40 seeds, the quiet
