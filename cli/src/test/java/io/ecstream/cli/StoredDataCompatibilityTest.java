@@ -116,6 +116,7 @@ class StoredDataCompatibilityTest {
         .isEqualTo(Files.readString(directory.resolve("expected-filtered.csv")));
     assertThat(runForFailure("consume", config, "--subscription=expired", "--until-end"))
         .contains("lag");
+    assertThat(runSuccessfully("subscription", "list", config).output()).doesNotContain("deleted");
     assertThat(
             runForFailure(
                 "produce",
