@@ -122,3 +122,18 @@ the step-down, after the entry has been applied.
 ids, imports, lag limits, extreme values, damaged files, clock skew, the replacement of a source's machine, resizing, upgrades,
 Kafka and the Python client. Bit equality with `replay` was checked only in run 8, without job changes. A single full disk lasted only
 9 s, during which a node can reuse its segments.
+
+## The upgrade from 0.2.0
+
+Checked at commit 274c6a8, against a build of 0.2.0 (1f107bb), on one machine with the code 2+1.
+
+- **Stored data.** 0.2.0 stored three clusters (`sgd`, `adagrad` with TLS, `ftrl`) with retained results, unscored input, a
+  pending model import, a partly sent file of 200,000 flights and a partly written `--output` file, and was killed. The new
+  release continued each with the same results and model as 0.2.0 did on a copy, and sent the rest of the file once.
+  Both releases' `replay` agreed bit for bit. Up to the import, the extended-precision checker agreed within 2.6e-15; it has no `ftrl`.
+- **Programs.** 0.2.0's client commands and its Java and Python examples ran against the new nodes, with the old and the new
+  CLI and libraries. Each release deleted the other's subscriptions. A Kafka import and export continued across the upgrade
+  with no gap or repeat. `run`, `demo`, `bench`, `node` and the commands for several hosts ran at 437722e, before a last change of the flood window.
+- **One failure, not fixed.** After the new `produce` had resumed a file, 0.2.0's took the new cursor for that of another
+  file and sent all 200,000 events again. Keeping the old cursor would not protect new inputs, whose default ids differ.
+  The changelog has the upgrade step, and the repeated check omits this order. In the same order, 0.2.0's `kafka import` exits 1.
