@@ -99,6 +99,45 @@ Java's detector of sudden delays compares with a moving mean, which can follow a
 also leave a sink whose responses have queued for 400 ms and still increasingly so, unless it is sending a backlog.
 A subscription with a filter has no sink clock in its responses, and is not covered.
 
+### The Python producer
+
+It had Java's rule: a source is slow after a lag of 250 ms, and has another 250 ms to drain. There were two causes:
+
+1. **`send` blocks, so the backlog is in the caller.** Java's lag includes every queued event. Python's restarted with each
+   send, and again at its first commit, although the events had already waited for the whole previous send.
+   `BacklogEstimator` now adds that wait if a send is larger than the previous one and follows it at once.
+2. **Leaving doubles the timeout for 10 s,** but the minimum applied for only 3 s after the return. It now applies for
+   10 s. Java keeps the 3 s, and was not measured in this case.
+
+The same load and cluster on ext4, without labels, at a load average of 35 to 75. Each send has all events that are due.
+Both versions ran at the same time; three runs each:
+
+| Link to the producer's source | Highest latency in 12 s, before | After |
+| --- | --- | --- |
+| 150 KB/s | 1.09, 1.14, 1.17 | 0.58, 0.58, 0.56 |
+| 220 KB/s | 1.02, 0.73, 0.72 | 0.50, 0.42, 0.59 |
+| 60 KB/s for 1.5 s, and again 6 s later | 1.49, 1.76, 1.72 | 0.57, 0.40, 0.35 |
+
+| Both sources alike | Changes of source in 20 to 25 s, before | After |
+| --- | --- | --- |
+| Healthy | 0, 0, 0 | 0, 0, 0 |
+| A delay of 80 ms; of 150 ms | 0, 2, 0; 2, 2, 0 | 0, 0, 2; 0, 0, 0 |
+| 150 KB/s, sends of 1,200 events; of 2,000 | 7, 0, 7; 9, 4, 7 | 0, 7, 7; 4, 9, 9 |
+| Saturated by sends of 50,000 events; of 400,000 | 5, 0, 0; 3, 3, 4 | 2, 4, 0; 4, 2, 2 |
+
+The last two rows predate the last option below, which does not affect sends of a constant size.
+
+| Option, one run per link unless stated | Outcome |
+| --- | --- |
+| The second change alone | 0.76 to 1.14 s |
+| The first change alone | 0.43 to 0.55 s, but 1.01 s when the link slowed again |
+| The second, and no restart of the lag at any send's first commit | 0.66 to 0.78 s. It lowers the threshold for every producer with several requests per send |
+| That, and no drain while requests are in transit | 0.42 to 0.55 s, but 6 and 7 resends on two equally slow links, against 0 |
+| Subtracting the shortest send's duration from the wait once, not twice | 0, 4 and 4 changes of source at a delay of 150 ms |
+
+A caller that keeps its sends at a constant size hides its backlog. If both links are slower than the input, the
+producer changes its source about every 2 s, with or without these changes; the cause was not examined.
+
 ## Packet loss
 
 Both sources lost 1% of what they sent, which does cause retransmission timeouts. Runs of 45 s on fleet A;

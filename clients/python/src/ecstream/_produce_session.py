@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from ecstream._backlog import BacklogEstimator
 from ecstream._bundles import RequestFactory
 from ecstream._nodes import Nodes
 from ecstream._source_selector import SourceSelector
@@ -50,6 +51,7 @@ class ProduceSession:
         self._clock = Clock()
         self._streams = [SourceStream(nodes, index, self._clock) for index in range(len(nodes))]
         self._selector = SourceSelector(self._streams, source_index, self._clock)
+        self._backlog_estimator = BacklogEstimator(self._clock)
         self._requests: deque[PendingRequest] = deque()
         self._sent_count = 0
         self._sent_limit = _MAX_SENT_REQUESTS
@@ -64,6 +66,9 @@ class ProduceSession:
     def commit_requests(self, requests: Iterable[PendingRequest], timeout_seconds: float) -> None:
         """Returns when all are committed. The timeout restarts at each commit."""
         self._requests.extend(requests)
+        if not self._requests:
+            return
+        self._record_backlog()
         self._progress_seconds = self._clock.seconds
         commit_time = warning_time = time.monotonic()
         while self._requests:
@@ -87,6 +92,7 @@ class ProduceSession:
                 _LOGGER.warning(
                     "producer %r waits: %s", self._producer_id, self._describe_problem()
                 )
+        self._backlog_estimator.end_send(time.monotonic())
 
     def close(self) -> None:
         for stream in self._streams:
@@ -95,6 +101,13 @@ class ProduceSession:
     @property
     def _stream(self) -> SourceStream:
         return self._selector.active_stream
+
+    def _record_backlog(self) -> None:
+        event_count = self._requests[-1].end_sequence - self.committed_sequence
+        wait_seconds = self._backlog_estimator.start_send(event_count, time.monotonic())
+        if wait_seconds > 0:
+            last_request = self._requests[min(self._sent_limit, len(self._requests)) - 1]
+            self._selector.record_backlog(last_request.end_sequence, wait_seconds)
 
     def _describe_problem(self) -> str:
         return self._refusal or self._stream.describe_problem()

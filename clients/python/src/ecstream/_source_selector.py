@@ -8,6 +8,7 @@ from ecstream._streaming import INACTIVITY_TIMEOUT_SECONDS, Clock
 from ecstream._timeouts import AdaptiveTimeout, LagMeter
 
 _MIN_LAG_TIMEOUT_SECONDS = 0.25
+_LAG_TIMEOUT_DECAY_SECONDS = 10
 _MIN_RETURN_DELAY_SECONDS = 3
 
 
@@ -23,9 +24,10 @@ class SourceSelector:
         self._candidates = random.SystemRandom().sample(streams, len(streams))
         self._clock = clock
         self._inactivity_timeout = AdaptiveTimeout(INACTIVITY_TIMEOUT_SECONDS, 2, decay_seconds=5)
-        self._lag_timeout = AdaptiveTimeout(_MIN_LAG_TIMEOUT_SECONDS, 7, decay_seconds=10)
+        self._lag_timeout = AdaptiveTimeout(_MIN_LAG_TIMEOUT_SECONDS, 7, _LAG_TIMEOUT_DECAY_SECONDS)
         self._return_delay = AdaptiveTimeout(_MIN_RETURN_DELAY_SECONDS, 4, decay_seconds=60)
         self._lag_meter = LagMeter()
+        self._lag_cleared_seconds = 0.0
         self._slow_since_seconds: float | None = None
         self._returned_seconds = -math.inf
         self._return_delay_start_seconds = 0.0
@@ -41,9 +43,15 @@ class SourceSelector:
         if self._slow_since_seconds is not None and self._find_alternative() is None:
             self.clear_lag()
 
+    def record_backlog(self, end_sequence: int, wait_seconds: float) -> None:
+        """Counts as lag the time that the events below `end_sequence` waited in the caller."""
+        start_seconds = max(self._lag_cleared_seconds, self._clock.seconds - wait_seconds)
+        self._lag_meter.set_target(end_sequence, start_seconds)
+
     def clear_lag(self) -> None:
         """Forgets a lag that the active source has not caused."""
         self._lag_meter.clear_target()
+        self._lag_cleared_seconds = self._clock.seconds
         self._slow_since_seconds = None
 
     def find_failover_target(self, is_stalled: bool) -> SourceStream | None:
@@ -92,9 +100,10 @@ class SourceSelector:
         return self._lag_timeout.get_seconds(self._clock.seconds)
 
     def _is_return_recent(self) -> bool:
+        """Stays true until the doubling from leaving the preferred source has decayed."""
         return (
             self.active_stream is self._preferred_stream
-            and self._clock.seconds - self._returned_seconds < _MIN_RETURN_DELAY_SECONDS
+            and self._clock.seconds - self._returned_seconds < _LAG_TIMEOUT_DECAY_SECONDS
         )
 
     def _find_alternative(self) -> SourceStream | None:

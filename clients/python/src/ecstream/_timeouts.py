@@ -33,9 +33,12 @@ class LagMeter:
     def measure_lag_seconds(self, position: int, end_position: int, now_seconds: float) -> float:
         """Returns the time since the target was set; `end_position` replaces a reached target."""
         if position >= self._target_position:
-            self._target_position = end_position
-            self._start_seconds = now_seconds
+            self.set_target(end_position, now_seconds)
         return now_seconds - self._start_seconds
+
+    def set_target(self, position: int, start_seconds: float) -> None:
+        self._target_position = position
+        self._start_seconds = start_seconds
 
     def clear_target(self) -> None:
         self._target_position = 0
