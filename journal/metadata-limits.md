@@ -60,3 +60,17 @@ processors killed, the 64th import and the 57,457th id were refused; the cluster
 state and served. In another run `producer list` took 7 s for those ids, and
 `producer delete --prefix` 30 s. Killing only a sink refused none of 300 imports: a source then
 holds the results' second copy, so checkpoints advance.
+
+## Repeated changes
+
+The [release check](release-check.md) saw a freeze apply twice. Its first attempt waited 7 s in a partitioned
+connection, while the hedged attempt succeeded and 20 other changes evicted its receipt, one of 16.
+
+| Option | Verdict |
+| --- | --- |
+| Keep 1,024 receipts | Done, at about 25 bytes each, but it only narrows the window. The count is in the proposal's limits, so that stored proposals apply as they did |
+| An expiry time in the request | Rejected: clocks need not agree |
+| The client reads the order's length first, and sends it as `min_batch` | Done, for one more call. An unknown token whose `min_batch` precedes the oldest receipt is refused, since it may have been applied |
+
+A job update was already safe through its expected epoch. A client of 0.2.0 sends no `min_batch`, and has only the
+1,024 receipts. A refused change is still remembered for only 1,024 further refusals.

@@ -59,7 +59,7 @@ class AdminClient:
         self._nodes = Nodes("sink", config.sink_addresses, config)
 
     def list_subscriptions(self) -> list[Subscription]:
-        return [_convert_subscription(message) for message in self._fetch_subscriptions()]
+        return list(map(_convert_subscription, self._fetch_subscriptions().subscriptions))
 
     def describe_subscription(self, name: str) -> SubscriptionOptions:
         message = self._fetch_subscription(name)
@@ -185,6 +185,7 @@ class AdminClient:
             ),
             import_token=create_token(),
             job_epoch=job_epoch,
+            min_batch=self._fetch_subscriptions().next_batch,
         )
         return self._nodes.call_method(
             "Admin/ImportModel", request, messages.ImportModelResponse
@@ -200,17 +201,17 @@ class AdminClient:
         self.close()
 
     def _fetch_subscription(self, name: str) -> messages.Subscription:
-        for message in self._fetch_subscriptions():
+        for message in self._fetch_subscriptions().subscriptions:
             if message.name == name:
                 return message
         raise UnknownSubscriptionError(name)
 
-    def _fetch_subscriptions(self) -> Iterable[messages.Subscription]:
+    def _fetch_subscriptions(self) -> messages.ListSubscriptionsResponse:
         return self._nodes.call_method(
             "Results/ListSubscriptions",
             messages.ListSubscriptionsRequest(),
             messages.ListSubscriptionsResponse,
-        ).subscriptions
+        )
 
 
 def _list_names(names: str | Iterable[str] | None) -> list[str]:

@@ -208,14 +208,19 @@ public final class AdminClient implements AutoCloseable {
     return importModel(ImportModelRequest.newBuilder().setCoefficients(coefficients).build());
   }
 
-  /** Imports a model of any job epoch. This method sets the {@code import_token}. */
+  /**
+   * Imports a model of any job epoch. This method sets {@code import_token} and {@code min_batch}.
+   */
   public ImportModelResponse importModel(ImportModelRequest request) throws InterruptedException {
     if (request.getOptimizerStateCount() > 0 || request.getJobEpoch() != 0) {
       requireCurrentRelease();
     }
     return caller.callMethod(
         AdminGrpc.getImportModelMethod(),
-        request.toBuilder().setImportToken(UnaryCaller.createToken()).build());
+        request.toBuilder()
+            .setImportToken(UnaryCaller.createToken())
+            .setMinBatch(fetchNextBatch())
+            .build());
   }
 
   /** Makes a kept version, with its optimizer state, the next version. */
@@ -224,6 +229,7 @@ public final class AdminClient implements AutoCloseable {
         AdminGrpc.getRollBackModelMethod(),
         RollBackModelRequest.newBuilder()
             .setModelVersion(modelVersion)
+            .setMinBatch(fetchNextBatch())
             .setChangeToken(UnaryCaller.createToken())
             .build());
   }
@@ -234,6 +240,7 @@ public final class AdminClient implements AutoCloseable {
         AdminGrpc.getFreezeModelMethod(),
         FreezeModelRequest.newBuilder()
             .setIsFrozen(isFrozen)
+            .setMinBatch(fetchNextBatch())
             .setChangeToken(UnaryCaller.createToken())
             .build());
   }
@@ -241,6 +248,10 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     channels.close();
+  }
+
+  private long fetchNextBatch() throws InterruptedException {
+    return listSubscriptions().getNextBatch();
   }
 
   /** Calls a method that release 0.2.0 lacks, since its nodes ignore newer fields of a request. */

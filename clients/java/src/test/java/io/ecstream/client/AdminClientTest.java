@@ -37,7 +37,7 @@ class AdminClientTest {
 
   @Test
   void repeatsAnUnansweredImportWithTheSameToken() throws Exception {
-    first.isUnresponsive = true;
+    first.ignoresImports = true;
 
     assertThat(admin.importModel(Coefficients.getDefaultInstance()).getBatch()).isEqualTo(3);
     assertThat(second.importTokens).hasSize(1).doesNotContain(0L).containsAll(first.importTokens);
@@ -45,9 +45,8 @@ class AdminClientTest {
 
   @Test
   void cancelsTheUnansweredAttemptOfACompletedCall() throws Exception {
-    first.isUnresponsive = true;
+    first.ignoresImports = true;
     admin.importModel(Coefficients.getDefaultInstance());
-    first.isUnresponsive = false;
     second.isUnresponsive = true;
     // This call follows the cancellation on the connection to the first sink.
     admin.listSubscriptions();
@@ -57,11 +56,11 @@ class AdminClientTest {
 
   @Test
   void closeFailsTheCallsOfOtherThreads() {
-    first.isUnresponsive = true;
-    second.isUnresponsive = true;
+    first.ignoresImports = true;
+    second.ignoresImports = true;
     var result = new FutureTask<>(() -> admin.importModel(Coefficients.getDefaultInstance()));
     new Thread(result).start();
-    await().until(() -> !first.importTokens.isEmpty());
+    await().until(() -> !first.importTokens.isEmpty() && !second.importTokens.isEmpty());
     admin.close();
 
     assertThatThrownBy(result::get).hasCauseInstanceOf(UnknownOutcomeException.class);

@@ -33,6 +33,7 @@ final class FakeSink extends FakeNode {
   final List<SubscribeRequest> subscribeRequests = new CopyOnWriteArrayList<>();
   final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
   final List<Long> creationTokens = new CopyOnWriteArrayList<>();
+  volatile boolean ignoresImports;
   final List<Long> importTokens = new CopyOnWriteArrayList<>();
   final List<Context> importContexts = new CopyOnWriteArrayList<>();
   final AtomicLong sentEventCount = new AtomicLong();
@@ -127,6 +128,7 @@ final class FakeSink extends FakeNode {
           response,
           ListSubscriptionsResponse.newBuilder()
               .addSubscriptions(Subscription.newBuilder().setName("default").setCreationToken(5))
+              .setNextBatch(3)
               .build());
     }
   }
@@ -153,7 +155,10 @@ final class FakeSink extends FakeNode {
         ImportModelRequest request, StreamObserver<ImportModelResponse> response) {
       importTokens.add(request.getImportToken());
       importContexts.add(Context.current());
-      sendResponse(response, ImportModelResponse.newBuilder().setBatch(3).build());
+      if (!ignoresImports) {
+        sendResponse(
+            response, ImportModelResponse.newBuilder().setBatch(request.getMinBatch()).build());
+      }
     }
   }
 }

@@ -69,7 +69,16 @@ public final class ChangeRequests {
                     .build());
     long token = request.getImportToken();
     runUnlessRepeated(
-        token, responder, () -> submitChange(token, responder, () -> createImport(request)));
+        token,
+        responder,
+        () ->
+            submitChange(
+                token,
+                responder,
+                () ->
+                    createImport(request)
+                        .setMinBatch(
+                            selectMinBatch(request.hasMinBatch(), request.getMinBatch()))));
   }
 
   public void rollBackModel(RollBackModelRequest request, Responder<ChangeResponse> responder) {
@@ -83,7 +92,15 @@ public final class ChangeRequests {
             history.selectModel(
                 selection,
                 responder::fail,
-                saved -> submitChange(token, responder, () -> createRollback(saved))));
+                saved ->
+                    submitChange(
+                        token,
+                        responder,
+                        () ->
+                            createRollback(saved)
+                                .setMinBatch(
+                                    selectMinBatch(
+                                        request.hasMinBatch(), request.getMinBatch())))));
   }
 
   public void freezeModel(FreezeModelRequest request, Responder<ChangeResponse> responder) {
@@ -91,7 +108,16 @@ public final class ChangeRequests {
     ChangeKind kind =
         request.getIsFrozen() ? ChangeKind.CHANGE_KIND_FREEZE : ChangeKind.CHANGE_KIND_UNFREEZE;
     runUnlessRepeated(
-        token, responder, () -> submitChange(token, responder, () -> createCommand(kind)));
+        token,
+        responder,
+        () ->
+            submitChange(
+                token,
+                responder,
+                () ->
+                    createCommand(kind)
+                        .setMinBatch(
+                            selectMinBatch(request.hasMinBatch(), request.getMinBatch()))));
   }
 
   /** A repeated call must get its first outcome even if it is invalid under a later job. */
@@ -193,6 +219,11 @@ public final class ChangeRequests {
     Model converted = getLatestLearner().convertModel(model, origin.getJob(), model.getVersion());
     command.getChangeBuilder().setRestoredModel(ByteString.copyFrom(converted.toBytes()));
     return command;
+  }
+
+  /** Without the client's bound, this sink's own still covers a delayed proposal. */
+  private long selectMinBatch(boolean hasMinBatch, long minBatch) {
+    return hasMinBatch ? minBatch : replica.getState().getOrder().getNextBatch();
   }
 
   private Learner getLatestLearner() {

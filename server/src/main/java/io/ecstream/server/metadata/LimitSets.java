@@ -19,6 +19,7 @@ final class LimitSets {
   private static final int MAX_SUBSCRIPTIONS = 1024;
   private static final long MAX_FILTER_BYTES = 2 << 20;
   private static final long MAX_IMPORT_BYTES = 8 << 20;
+  private static final int MAX_CHANGE_RECEIPTS = 1024;
   private static final long MAX_JOB_BYTES = 8 << 20;
   private static final long MAX_HISTORY_BYTES = 2 << 20;
   private static final int MAX_ROW_RANGES = 250_000;
@@ -52,6 +53,7 @@ final class LimitSets {
         .setMaxBatchesAtImport(BatchOrder.MAX_RETAINED_BATCHES)
         .setMaxBacklogBytesAtImport(maxBacklogBytes)
         .setMaxRowRanges(MAX_ROW_RANGES)
+        .setMaxChangeReceipts(MAX_CHANGE_RECEIPTS)
         .setMaxJobBytes(MAX_JOB_BYTES)
         .setMaxHistoryBytes(MAX_HISTORY_BYTES)
         .addHistoryTiers(createTier(Duration.ofSeconds(10), Duration.ofHours(1)))

@@ -18,11 +18,17 @@ import java.util.Optional;
  * outcome of the first one.
  */
 public final class ModelChanges {
-  private static final int RECEIPT_COUNT = 16;
+  /** Applies to a proposal without max_change_receipts. Part of the stored format. */
+  private static final int MIN_RECEIPT_COUNT = 16;
+
   private static final int REFUSED_TOKEN_COUNT = 1024;
   private static final Outcome STALE_VALIDATION =
       new Outcome.Failed(
           Status.UNAVAILABLE.withDescription("the job changed during the call; repeat the call"));
+  private static final Outcome LATE_ATTEMPT =
+      new Outcome.Failed(
+          Status.FAILED_PRECONDITION.withDescription(
+              "too many other changes followed min_batch to tell whether this one was applied; check 'ecstream model list' before repeating it"));
 
   private final BatchOrder order;
   private final JobTable jobs;
@@ -70,6 +76,13 @@ public final class ModelChanges {
     if (earlierOutcome.isPresent()) {
       return earlierOutcome.get();
     }
+    int maxReceiptCount = Math.max(MIN_RECEIPT_COUNT, limits.getMaxChangeReceipts());
+    // The receipt of an earlier attempt may have been evicted.
+    if (command.hasMinBatch()
+        && receipts.size() >= maxReceiptCount
+        && command.getMinBatch() < receipts.getFirst().getResponse().getBatch()) {
+      return LATE_ATTEMPT;
+    }
     if (command.getValidatedJobEpoch() != jobs.getLatestEpoch()) {
       return STALE_VALIDATION;
     }
@@ -90,7 +103,7 @@ public final class ModelChanges {
     appendEvictingOldest(
         receipts,
         ChangeReceipt.newBuilder().setToken(token).setResponse(response).build(),
-        RECEIPT_COUNT);
+        maxReceiptCount);
     return new Outcome.Answered(response);
   }
 

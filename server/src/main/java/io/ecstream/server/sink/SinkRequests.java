@@ -83,6 +83,7 @@ public final class SinkRequests {
                     .addAllSubscriptions(state.getSubscriptions().listSubscriptions())
                     .setRetainedOffset(state.getSubscriptions().getRetainedOffset())
                     .setNextOffset(state.getOrder().getNextOffset())
+                    .setNextBatch(state.getOrder().getNextBatch())
                     .setBacklogBytes(state.getBacklogBytes())
                     .build()));
   }

@@ -5,10 +5,12 @@ import static io.ecstream.protocol.v1.ProduceResponse.Status.STATUS_REFUSED;
 import static io.ecstream.server.metadata.MetadataDriver.assertFailure;
 import static io.ecstream.server.metadata.MetadataDriver.createRange;
 import static io.ecstream.server.metadata.MetadataDriver.getResponse;
+import static io.grpc.Status.Code.FAILED_PRECONDITION;
 import static io.grpc.Status.Code.OUT_OF_RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.protocol.v1.ChangeKind;
 import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.Coefficients;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
@@ -17,6 +19,7 @@ import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.Command;
@@ -48,6 +51,29 @@ class MetadataLimitsTest {
     releaseAllBatches();
     assertThat(importModel(WIDE_MODEL, 102)).isInstanceOf(Outcome.Answered.class);
     assertFailure(importModel(WIDE_MODEL, 100), OUT_OF_RANGE, "earlier attempt");
+  }
+
+  @Test
+  void neverAppliesADelayedAttemptOfAChangeAgain() {
+    Outcome firstOutcome = freezeModel(1, 0);
+    LongStream.rangeClosed(2, 1024).forEach(token -> freezeModel(token, token - 1));
+    driver.restoreFromSnapshot();
+    assertThat(freezeModel(1, 0)).isEqualTo(firstOutcome);
+
+    assertThat(freezeModel(1025, 1024)).isInstanceOf(Outcome.Answered.class);
+    assertFailure(freezeModel(1, 0), FAILED_PRECONDITION, "model list");
+    assertThat(driver.state.getOrder().getNextBatch()).isEqualTo(1025);
+    assertThat(freezeModel(1026, 1)).isInstanceOf(Outcome.Answered.class);
+  }
+
+  @Test
+  void keepsSixteenReceiptsForProposalsWithoutLimits() {
+    driver.limits = null;
+    LongStream.rangeClosed(1, 17)
+        .forEach(token -> importModel(Coefficients.getDefaultInstance(), token));
+
+    assertThat(driver.state.getChanges().findOutcome(1)).isEmpty();
+    assertThat(driver.state.getChanges().findOutcome(2)).isPresent();
   }
 
   @Test
@@ -177,6 +203,12 @@ class MetadataLimitsTest {
       driver.openProducer("id-" + index, 0);
       driver.commitRanges(createRange("id-" + index, 1, 0, 4096));
     }
+  }
+
+  private Outcome freezeModel(long token, long minBatch) {
+    ChangeModel.Builder change = ChangeModel.newBuilder().setToken(token).setMinBatch(minBatch);
+    change.getChangeBuilder().setChangeKind(ChangeKind.CHANGE_KIND_FREEZE);
+    return driver.applyCommand(Command.newBuilder().setChangeModel(change));
   }
 
   private Outcome importModel(Coefficients coefficients, long token) {
