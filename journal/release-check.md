@@ -137,3 +137,99 @@ Checked at commit 274c6a8, against a build of 0.2.0 (1f107bb), on one machine wi
 - **One failure, not fixed.** After the new `produce` had resumed a file, 0.2.0's took the new cursor for that of another
   file and sent all 200,000 events again. Keeping the old cursor would not protect new inputs, whose default ids differ.
   The changelog has the upgrade step, and the repeated check omits this order. In the same order, 0.2.0's `kafka import` exits 1.
+
+## The second pass: commit 0063438
+
+Another model that did not write the code repeated the nine runs with the same checker, on new machines of the same sizes.
+Each ran once, and no start failed. Three planted errors were repeated, and detected.
+
+**Result.** Of 767 million acknowledged events, none was lost, repeated or reordered, and the cluster always recovered by itself.
+**Run 2 failed: one acknowledged freeze was applied twice.** The other eight runs had no violation.
+
+| Run | Results | Violations | Difference from the first pass |
+| --- | --- | --- | --- |
+| 1 | 128,446,550 | 0 | |
+| 2 | 100,148,785 | **A repeated freeze** | 22 s after the power loss of a source or sink, as in run 3 |
+| 3 | 183,568,649 | 0 | |
+| 4 | 102,402,402 | 0 | |
+| 5 | 136,683,447 | 0 | |
+| 6 | 49,515,946 | 0 | |
+| 7 | 1,473,485 | 0 | A label share of 0.003, which does not overload `coded` |
+| 8 | 336,776 | 0 | |
+| 9 | 64,235,751 | 0 | All three machines are replaced |
+
+| Promise | Outcome |
+| --- | --- |
+| P1, P2, P3 and fencing, for events | Held |
+| Job updates and model history | **Violated** once in 3,232 changes |
+| P4, P6 | Held; worst error 4.3e-14. Unchecked in the last 26 s of run 2, after the repeated freeze |
+| Stream filters, repair | Held |
+| Commands | `replay` agrees bit for bit, and the extended-precision checker within 5.6e-15 |
+| P5 | **Not shown**; see below |
+| P7 | Held. The backlog peaked at 959 of 1,024 MiB. The quiet producers were never refused, and were acknowledged within 543 ms |
+| P8 | Held: at most 824 ms after a single fault. The goal of 200 ms was often missed |
+
+| Fault | Acknowledgements, ms | Output, ms |
+| --- | --- | --- |
+| None, after the warm-up | 126 | 193 |
+| r processors of each group, 19 faults | 112 | **94** |
+| r+1 of each group cut off | 80 | 60 |
+| Source paused, without power, erased, destroyed or cut off | 184 | 198 |
+| Source with a slow disk, delay, loss or 20 Mbit/s | 613 | 401 |
+| Source cut off from one role | 259 | 92 |
+| Sink paused, without power, erased, destroyed or cut off | 171 | 365 |
+| Sink with a slow disk, delay, loss or 20 Mbit/s | 283 | 608 |
+| Sink cut off from one role | 137 | 824 |
+| Controller paused, without power, with an old disk or cut off | 540 | 460 |
+| Controller with a slow disk, delay or loss | 548 | 504 |
+| One full disk | 331 | 325 |
+| A source and a sink cut off together, at 800,000 events/s | 698 | 386 |
+| A source and the standby, at 1.2 million | 671 | 4,974 |
+| Both sources, both sinks or two controllers without power | 12,620 | 14,629 |
+| Every node without power, six times | 13,373 | 24,086 |
+| Every disk full for 18 s | 14,920 | 14,911 |
+
+In the gap of 24 s, the source that had kept its disk took about 17 s to start.
+
+### A change was applied twice
+
+During a one-way partition of a sink, the client hedged a freeze to the other sink, which committed it. The same
+`change_token` entered the controllers' log again 7.4 s later, after 20 other changes. `ModelChanges` kept only 16 receipts, so
+that entry undid an acknowledged unfreeze, and training stopped without an error. The first attempt had presumably waited for a TCP
+retransmission. By reading the code, rollbacks and imports can repeat likewise; `expected_job_epoch` protects job updates.
+Commit ce81a15 addresses this defect. **This pass did not check that commit, or any other after 0063438.**
+
+### The flood throttle
+
+The first pass's collapse is mostly gone. The busy producers' worst acknowledgement latency beside quiet ones, in ms:
+
+| Fault | First pass, runs 6 and 4 | Now, runs 6 and 4 |
+| --- | --- | --- |
+| Source: 20% loss | 535; 4,111 | 277; 148 |
+| Source: 20 Mbit/s | 2,007; 2,318 | 1,079; 83 |
+| Leader: 20% loss | 4,448; 2,914 | 522; 1,059 |
+| Driving sink: 20% loss, run 4 only | 942 | 1,322, and 115,000 events/s in the worst second |
+
+In the case of 1,079 ms, all producers failed over repeatedly, and the quiet ones waited as long. In that of 1,059 ms, the lossy leader
+kept the leadership for 3.9 s. In that of 1,322 ms, the lossy sink became the driver again during its fault, and the quiet producers waited only 109 ms.
+
+### P5
+
+*Waiting* is the part of an output gap during which an acknowledged event had no result. Times are in ms.
+
+| Run | Faults above 50 ms | Longest gap, and waiting | The same without a fault |
+| --- | --- | --- | --- |
+| 6, busy producers only | 2 of 3 | 54, 47 | 26, 20 |
+| 1, without model changes | 1 of 6 | 52, 38 | 52, 49 |
+| 1, with model changes | 5 of 6 | 94, 60 | 60, 50 |
+| 7, `coded` | 0 of 4 | 38, 21 | 43, 21 |
+
+No gap above 50 ms could be attributed to the processors. None began at a fault's onset, and each overlapped a pause of the
+acknowledgements, which need no processor. The gap of 94 ms was at one subscriber only, during a stall of the clients' machine. Of six
+waits above 50 ms, five began after the fault had been lifted, and the other overlapped a stall of the checker. But six gaps began 0.6 to 1 s after
+a fault or its end, which is unexplained, and run 6 exceeded its control.
+
+### Not checked
+
+The first pass's list, except the replacement of a source's machine. The checker does not use `produce` and `consume` beyond run 8, deletes
+only one subscription, before any fault, and has no limit on latency or throughput.
