@@ -197,7 +197,7 @@ During a one-way partition of a sink, the client hedged a freeze to the other si
 `change_token` entered the controllers' log again 7.4 s later, after 20 other changes. `ModelChanges` kept only 16 receipts, so
 that entry undid an acknowledged unfreeze, and training stopped without an error. The first attempt had presumably waited for a TCP
 retransmission. By reading the code, rollbacks and imports can repeat likewise; `expected_job_epoch` protects job updates.
-Commit ce81a15 addresses this defect. **This pass did not check that commit, or any other after 0063438.**
+Commit ce81a15 [fixes it](metadata-limits.md#repeated-changes). **This pass did not check that commit, or any other after 0063438.**
 
 ### The flood throttle
 

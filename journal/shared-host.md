@@ -59,7 +59,13 @@ The launcher now gives them the host's cores divided by its sources and sinks, a
 machine of 32 cores, or a host with one source or sink, is unchanged. The first fault of each run comes seconds after the
 cluster's start, while every JVM compiles, and still exceeds 50 ms.
 
+With later changes to the JVM options, three alternating pairs on the second machine missed 50 ms in 1 of 18 kills
+(60 ms), against 7 of 19 (up to 69 ms) with the full pools. [releases.md](releases.md) has the runs of the whole suite.
+
 ## On 32 cores
+
+Smaller pools gained nothing there: at 6 million events/s, the p99.9 was 88, 74 and 77 ms with them, and 5,960
+(steal 0.4), 78 and 74 without, at the same CPU time.
 
 With 400 processors at 1.5 million events/s, a trace in the sink split the longest gaps, 26 to 33 ms, into 7 to 18 ms
 until the next commit, 6 to 8 until the holder's manifest, and 6 to 8 until the k-th reply. That is the proposal
