@@ -7,16 +7,19 @@ import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.numeric.LittleEndian;
-import io.ecstream.packing.FloatMatrixCodec;
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.EventColumns;
-import java.nio.ByteBuffer;
+import io.ecstream.protocol.v1.PackedEvents;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadTest {
   private static final Job JOB = Workload.createJob(4);
@@ -76,18 +79,39 @@ class WorkloadTest {
     }
   }
 
-  @Test
-  void freightFeaturesPackTo70To75BytesPerRow() {
-    EventColumns rows =
-        EventGenerator.generateEvents(
-            new Workload(SyntheticData.FREIGHT.createJob(40), SyntheticData.FREIGHT, 1, 0),
-            0,
-            50_000);
+  @ParameterizedTest
+  @CsvSource({"1, 0.02", "2, 1.0"})
+  void freightFeaturesPackTo70To75BytesAndWholeEventsToAbout83(long seed, double labelShare) {
+    Workload workload =
+        new Workload(SyntheticData.FREIGHT.createJob(40), SyntheticData.FREIGHT, seed, labelShare);
+    EventColumns rows = EventGenerator.generateEvents(workload, 0, 50_000);
     for (EventColumns batch : Columns.splitEvents(rows, 500)) {
-      ByteBuffer packed =
-          FloatMatrixCodec.packMatrix(Columns.viewColumn(batch.getFeatures()), 500, 40);
-      assertThat(packed.remaining() / 500.0).isBetween(70.0, 75.0);
+      PackedEvents packed = EventPacker.packEvents(batch);
+      assertThat(packed.getFeatures().size() / 500.0).isBetween(70.0, 75.0);
+      assertThat(packed.getSerializedSize() / 500.0).isBetween(80.0, 86.0);
     }
+  }
+
+  @Test
+  void freightRowsHaveAtMost15FlagsAndAtLeast4FullPrecisionColumns() {
+    Job job = SyntheticData.FREIGHT.createJob(40);
+    double[] values = decodeColumn(SyntheticData.FREIGHT.createRows(job, 1, 2000).getFeatures());
+    int flagCount = 0;
+    int fullPrecisionCount = 0;
+    for (int column = 0; column < 40; column++) {
+      int columnIndex = column;
+      double[] present =
+          IntStream.range(0, 2000)
+              .mapToDouble(row -> values[row * 40 + columnIndex])
+              .filter(Double::isFinite)
+              .toArray();
+      long decimalCount =
+          Arrays.stream(present).filter(value -> BigDecimal.valueOf(value).scale() <= 4).count();
+      flagCount += Arrays.stream(present).distinct().count() <= 2 ? 1 : 0;
+      fullPrecisionCount += decimalCount < present.length / 100 ? 1 : 0;
+    }
+    assertThat(flagCount).isBetween(1, 15);
+    assertThat(fullPrecisionCount).isGreaterThanOrEqualTo(4);
   }
 
   @Test
