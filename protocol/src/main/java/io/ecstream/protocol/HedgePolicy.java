@@ -1,0 +1,172 @@
+package io.ecstream.protocol;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Decides which of several equivalent peers gets an item, and when a late item is repeated at
+ * another: a hedge. Producers use it for their requests, and sources for their copies. Nothing is
+ * cancelled, so every attempt that completes is also a measurement of its peer
+ * (journal/hedging.md).
+ *
+ * <p>Peers are numbered from 0. Does no I/O, and is not thread-safe.
+ */
+public final class HedgePolicy {
+  /** A difference in latency below this justifies neither a hedge nor another peer. */
+  public static final long MARGIN_NANOS = 25_000_000;
+
+  /** A peer without progress has failed after at most this long, which leaves time for P8. */
+  public static final long MAX_FAILURE_TIMEOUT_NANOS = 16 * MARGIN_NANOS;
+
+  private static final double SLOWDOWN_FACTOR = 2;
+  private static final double SAMPLE_GAIN = 1.0 / 8;
+
+  /** An unused peer's latency returns to the baseline at this rate, so it is tried again. */
+  private static final double IDLE_TIME_CONSTANT_NANOS = 1e9;
+
+  /** The baseline rises this slowly, so that one peer's growing queue does not become the norm. */
+  private static final double BASELINE_TIME_CONSTANT_NANOS = 5e9;
+
+  private static final double MAX_BUDGET_ITEMS = 64;
+  private static final double BUDGET_PER_ITEM = 0.1;
+
+  private static final class Peer {
+    double latencyNanos;
+    long sampleNanos;
+
+    /** Whether an item was sent after the last progress, and when the first one was. */
+    boolean isAwaited;
+
+    long awaitedSinceNanos;
+  }
+
+  private final List<Peer> peers;
+
+  /** The latency of a healthy peer. */
+  private double baselineNanos = MARGIN_NANOS;
+
+  private long baselineSampleNanos;
+  private double budgetItems = MAX_BUDGET_ITEMS;
+
+  public HedgePolicy(int peerCount, long nowNanos) {
+    peers = Stream.generate(Peer::new).limit(peerCount).toList();
+    baselineSampleNanos = nowNanos;
+    for (Peer peer : peers) {
+      peer.latencyNanos = baselineNanos;
+      peer.sampleNanos = nowNanos;
+    }
+  }
+
+  public void recordSend(int peerIndex, long nowNanos) {
+    Peer peer = getPeer(peerIndex, nowNanos);
+    if (!peer.isAwaited) {
+      peer.isAwaited = true;
+      peer.awaitedSinceNanos = nowNanos;
+    }
+  }
+
+  /** Records that an attempt completed after {@code latencyNanos}, whether or not it was first. */
+  public void recordProgress(int peerIndex, long latencyNanos, long nowNanos) {
+    Peer peer = getPeer(peerIndex, nowNanos);
+    double previousNanos = getSmoothedLatencyNanos(peer, nowNanos);
+    peer.latencyNanos = previousNanos + SAMPLE_GAIN * ((double) latencyNanos - previousNanos);
+    peer.sampleNanos = nowNanos;
+    peer.isAwaited = false;
+    double gain =
+        (double) latencyNanos < baselineNanos
+            ? SAMPLE_GAIN
+            : Math.min(
+                SAMPLE_GAIN,
+                (double) (nowNanos - baselineSampleNanos) / BASELINE_TIME_CONSTANT_NANOS);
+    baselineNanos += gain * ((double) latencyNanos - baselineNanos);
+    baselineSampleNanos = nowNanos;
+  }
+
+  /** Records that a peer has refused an item or lost its connection, so that it is avoided. */
+  public void recordFailure(int peerIndex, long nowNanos) {
+    Peer peer = peers.get(peerIndex);
+    peer.latencyNanos = Math.max(peer.latencyNanos, (double) MAX_FAILURE_TIMEOUT_NANOS);
+    peer.sampleNanos = nowNanos;
+    peer.isAwaited = false;
+  }
+
+  /** Adds to the budget of hedges for {@code itemCount} items that are complete. */
+  public void recordCompletedItems(int itemCount) {
+    budgetItems = Math.min(MAX_BUDGET_ITEMS, budgetItems + BUDGET_PER_ITEM * itemCount);
+  }
+
+  /**
+   * Returns the first of {@code candidates}, which must not be empty, than which no other one is
+   * clearly faster.
+   */
+  public int selectPeer(List<Integer> candidates, long nowNanos) {
+    double lowestNanos = Double.POSITIVE_INFINITY;
+    for (int candidate : candidates) {
+      lowestNanos = Math.min(lowestNanos, getExpectedLatencyNanos(candidate, nowNanos));
+    }
+    double limitNanos = computeLimitNanos(lowestNanos);
+    return candidates.stream()
+        .filter(candidate -> getExpectedLatencyNanos(candidate, nowNanos) <= limitNanos)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * Returns whether to repeat, at {@code alternativeIndex}, {@code itemCount} items of which the
+   * oldest has waited {@code ageNanos} for {@code peerIndex}. That is so if the alternative is
+   * clearly faster than this wait, and either the budget allows it or the peer has failed.
+   */
+  public boolean tryHedge(
+      int peerIndex, int alternativeIndex, long ageNanos, int itemCount, long nowNanos) {
+    if ((double) ageNanos <= computeLimitNanos(getExpectedLatencyNanos(alternativeIndex, nowNanos))
+        && !(ageNanos > MAX_FAILURE_TIMEOUT_NANOS && hasFailed(peerIndex, ageNanos, nowNanos))) {
+      return false;
+    }
+    if (hasFailed(peerIndex, ageNanos, nowNanos)) {
+      return true;
+    }
+    if (budgetItems <= 0) {
+      return false;
+    }
+    budgetItems -= itemCount;
+    return true;
+  }
+
+  /** Returns whether an item of {@code ageNanos} has seen no progress for the peer's timeout. */
+  private boolean hasFailed(int peerIndex, long ageNanos, long nowNanos) {
+    Peer peer = peers.get(peerIndex);
+    double timeoutNanos =
+        Math.min((double) MAX_FAILURE_TIMEOUT_NANOS, computeLimitNanos(peer.latencyNanos));
+    return (double) Math.min(ageNanos, nowNanos - peer.sampleNanos) > timeoutNanos;
+  }
+
+  private static double computeLimitNanos(double latencyNanos) {
+    return (double) MARGIN_NANOS + SLOWDOWN_FACTOR * latencyNanos;
+  }
+
+  private double getExpectedLatencyNanos(int peerIndex, long nowNanos) {
+    Peer peer = getPeer(peerIndex, nowNanos);
+    return Math.max(
+        getSmoothedLatencyNanos(peer, nowNanos),
+        peer.isAwaited ? (double) (nowNanos - peer.awaitedSinceNanos) : 0);
+  }
+
+  /** Ends a wait that has become too long with a failure, because its items may be lost. */
+  private Peer getPeer(int peerIndex, long nowNanos) {
+    Peer peer = peers.get(peerIndex);
+    long waitNanos = nowNanos - peer.awaitedSinceNanos;
+    if (peer.isAwaited && waitNanos > 4 * MAX_FAILURE_TIMEOUT_NANOS) {
+      peer.latencyNanos = (double) (4 * MAX_FAILURE_TIMEOUT_NANOS);
+      peer.sampleNanos = peer.awaitedSinceNanos + 4 * MAX_FAILURE_TIMEOUT_NANOS;
+      peer.isAwaited = false;
+    }
+    return peer;
+  }
+
+  private double getSmoothedLatencyNanos(Peer peer, long nowNanos) {
+    long idleEndNanos = peer.isAwaited ? peer.awaitedSinceNanos : nowNanos;
+    double weight =
+        StrictMath.exp((double) (peer.sampleNanos - idleEndNanos) / IDLE_TIME_CONSTANT_NANOS);
+    return baselineNanos + weight * (peer.latencyNanos - baselineNanos);
+  }
+}
