@@ -26,18 +26,28 @@ public record MetricsSnapshot(Map<String, Double> samples) {
         .forEach(
             line -> {
               int separator = line.lastIndexOf(' ');
-              String value = line.substring(separator + 1).replace("Inf", "Infinity");
-              samples.put(line.substring(0, separator), Double.parseDouble(value));
+              samples.put(line.substring(0, separator), parseValue(line.substring(separator + 1)));
             });
     return new MetricsSnapshot(samples);
   }
 
-  /** Returns the increase of each counter since {@code earlier}, allowing for a restart. */
+  static double parseValue(String text) {
+    return Double.parseDouble(text.replace("Inf", "Infinity"));
+  }
+
+  public static boolean isCounter(String series) {
+    return series.endsWith("_total") || series.contains("_total{");
+  }
+
+  /**
+   * Returns the increase of each counter and stage histogram since {@code earlier}, allowing for a
+   * restart.
+   */
   public Map<String, Double> computeCounterIncreases(MetricsSnapshot earlier) {
     Map<String, Double> increases = new TreeMap<>();
     samples.forEach(
         (series, value) -> {
-          if (series.endsWith("_total") || series.contains("_total{")) {
+          if (isCounter(series) || StageLatency.isStageSeries(series)) {
             double earlierValue = earlier.samples.getOrDefault(series, 0.0);
             increases.put(series, value >= earlierValue ? value - earlierValue : value);
           }

@@ -39,14 +39,24 @@ public final class NodeCounters {
     return new TreeMap<>(increases);
   }
 
+  /** Returns the increases within the period of {@link #getRate}. */
+  public synchronized Map<String, Double> getPeriodIncreases() {
+    if (firstSample == null || lastSample == null) {
+      return Map.of();
+    }
+    Map<String, Double> periodIncreases = new TreeMap<>(lastSample.increases());
+    firstSample
+        .increases()
+        .forEach((series, earlier) -> periodIncreases.merge(series, -earlier, Double::sum));
+    return periodIncreases;
+  }
+
   /** Returns the mean increase per second; NaN if the period has fewer than two snapshots. */
   public synchronized double getRate(String series) {
     if (firstSample == null || lastSample == null) {
       return Double.NaN;
     }
-    double increase =
-        lastSample.increases().getOrDefault(series, 0.0)
-            - firstSample.increases().getOrDefault(series, 0.0);
+    double increase = getPeriodIncreases().getOrDefault(series, 0.0);
     return increase * 1e9 / (lastSample.timeNanos() - firstSample.timeNanos());
   }
 }

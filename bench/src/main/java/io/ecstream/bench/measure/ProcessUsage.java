@@ -20,13 +20,16 @@ public final class ProcessUsage {
   private final Map<String, ResidentMemory> memoryByRole = new TreeMap<>();
   private boolean hasBaseline;
 
-  public synchronized void sampleProcesses(Map<Long, String> roleByPid) {
+  public synchronized void sampleCpuTime(Map<Long, String> roleByPid) {
+    roleByPid.forEach(
+        (pid, role) -> readCpuNanos(pid).ifPresent(cpuNanos -> addCpuTime(pid, role, cpuNanos)));
+    hasBaseline = true;
+  }
+
+  public synchronized void sampleMemory(Map<Long, String> roleByPid) {
     Map<String, Double> megabytesByRole = new HashMap<>();
     roleByPid.forEach(
-        (pid, role) -> {
-          readCpuNanos(pid).ifPresent(cpuNanos -> addCpuTime(pid, role, cpuNanos));
-          megabytesByRole.merge(role, readResidentMegabytes(pid), Math::max);
-        });
+        (pid, role) -> megabytesByRole.merge(role, readResidentMegabytes(pid), Math::max));
     megabytesByRole.forEach(
         (role, megabytes) ->
             memoryByRole.merge(
@@ -35,7 +38,6 @@ public final class ProcessUsage {
                 (earlier, _) ->
                     new ResidentMemory(
                         earlier.start(), megabytes, Math.max(earlier.max(), megabytes))));
-    hasBaseline = true;
   }
 
   public synchronized Map<String, Double> getCpuSecondsByRole() {

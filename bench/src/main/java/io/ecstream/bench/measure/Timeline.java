@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public final class Timeline {
   private static final long INTERVAL_NANOS = 100_000_000;
 
-  private record Interval(
+  record Interval(
       long startNanos,
       long eventCount,
       double medianMillis,
@@ -102,6 +102,12 @@ public final class Timeline {
     return selected;
   }
 
+  /** Returns the arrivals a second in the whole intervals of a time range; 0 if it has none. */
+  public synchronized double getEventsPerSecond(long startNanos, long endNanos) {
+    long eventCount = selectIntervals(startNanos, endNanos).mapToLong(Interval::eventCount).sum();
+    return eventCount * 1e9 / Math.max(1, roundDown(endNanos) - roundDown(startNanos));
+  }
+
   public synchronized long getRefusedCount(long startNanos, long endNanos) {
     return selectIntervals(startNanos, endNanos).mapToLong(Interval::refusedCount).sum();
   }
@@ -132,7 +138,8 @@ public final class Timeline {
     intervalGapNanos = Math.max(intervalGapNanos, endNanos - startNanos);
   }
 
-  private Stream<Interval> selectIntervals(long startNanos, long endNanos) {
+  /** The caller must hold the lock of this timeline while it reads the stream. */
+  Stream<Interval> selectIntervals(long startNanos, long endNanos) {
     return intervals.stream()
         .filter(interval -> interval.startNanos() >= roundDown(startNanos))
         .filter(interval -> interval.startNanos() < roundDown(endNanos));

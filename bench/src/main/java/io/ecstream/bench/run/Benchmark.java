@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,20 +37,22 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
   private static final int EVENT_OVERHEAD_BYTES = 34;
 
   public BenchReport measureSingleProcess(Job job) throws ExecutionException, InterruptedException {
-    ResourceMonitor resources = new ResourceMonitor();
+    ResourceMonitor resources = new ResourceMonitor(/* expectsOutage= */ false);
     try (LoadTarget target = new SingleProcessTarget(job)) {
       LoadOutcome outcome = runLoad(job, target, resources);
-      resources.takeSample();
-      return createReport(outcome, job, resources, List.of());
+      resources.takeLastSample();
+      BenchReport report = createReport(outcome, job, List.of());
+      resources.addFigures(report, Map.of());
+      return report;
     }
   }
 
-  /** Measures a cluster whose nodes this machine does not manage: no faults, no CPU figures. */
+  /** Measures a cluster whose nodes this machine does not manage: no faults. */
   public BenchReport measureRemoteCluster(ClusterConfig config, String subscription)
       throws ExecutionException, InterruptedException {
     ClusterMonitor monitor = new ClusterMonitor(config, _ -> true);
     monitor.scrapeAllNodes();
-    ResourceMonitor resources = new ResourceMonitor();
+    ResourceMonitor resources = new ResourceMonitor(/* expectsOutage= */ false);
     try (LoadTarget target = ClusterTarget.connect(config, subscription, load.producerCount())) {
       LoadOutcome outcome =
           runLoad(
@@ -57,8 +60,12 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
               target,
               resources,
               clock -> monitor.scrapeRepeatedly(clock, load.duration()));
-      resources.takeSample();
-      BenchReport report = createReport(outcome, config.job(), resources, List.of());
+      resources.takeLastSample();
+      BenchReport report = createReport(outcome, config.job(), List.of());
+      resources.addFigures(
+          report,
+          new ClusterFigures(monitor.getCountersByNode())
+              .computeCpuSecondsPerMillion(outcome.getOutputEventsPerSecond()));
       addClusterFigures(report, config, monitor, outcome);
       return report;
     }
@@ -72,7 +79,7 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
     faults.warmUpSignals();
     ClusterMonitor monitor = new ClusterMonitor(config, faults::killsNode);
     monitor.scrapeAllNodes();
-    ResourceMonitor resources = new ResourceMonitor();
+    ResourceMonitor resources = new ResourceMonitor(fault.stopsOutput(config));
     resources.addNodes(cluster.getStatus());
     LoadOutcome outcome;
     try (LoadTarget target = ClusterTarget.connect(config, subscription, load.producerCount())) {
@@ -84,12 +91,13 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
               clock -> faults.injectFaults(clock, load.duration()),
               clock -> monitor.scrapeRepeatedly(clock, load.duration()));
       resources.addNodes(cluster.getStatus());
-      resources.takeSample();
+      resources.takeLastSample();
     } finally {
       faults.restoreNodes();
     }
-    BenchReport report = createReport(outcome, config.job(), resources, faults.getMarks());
-    faults.addFigures(report);
+    BenchReport report = createReport(outcome, config.job(), faults.getMarks());
+    resources.addFigures(report, Map.of());
+    faults.addFigures(report, load.duration(), resources);
     Path dataDirectory = config.getNodes(NodeRole.SOURCE).getFirst().dataDirectory();
     report.putFigure("file_system", Files.getFileStore(dataDirectory).type());
     addClusterFigures(report, config, monitor, outcome);
@@ -119,7 +127,8 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
     RunClock clock = run.startClock();
     try (TaskGroup tasks = new TaskGroup();
         TaskGroup sampling = new TaskGroup()) {
-      sampling.startTask("resource-monitor", () -> resources.sampleRepeatedly(clock));
+      sampling.startTask(
+          "resource-monitor", () -> resources.sampleRepeatedly(clock, run::getReceivedCount));
       for (TimedTask task : timedTasks) {
         tasks.startTask("timed-task", () -> task.run(clock));
       }
@@ -129,8 +138,7 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
     }
   }
 
-  private BenchReport createReport(
-      LoadOutcome outcome, Job job, ResourceMonitor resources, List<Mark> faultMarks) {
+  private BenchReport createReport(LoadOutcome outcome, Job job, List<Mark> faultMarks) {
     BenchReport report = outcome.createReport();
     report.putFigure("feature_count", job.getFeatureCount());
     List<Mark> marks = new ArrayList<>(faultMarks);
@@ -140,7 +148,6 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
     if (!marks.isEmpty()) {
       report.putFigure("phases", outcome.createPhaseFigures().describePhases(marks));
     }
-    resources.addFigures(report, outcome.getMeasuredCount());
     return report;
   }
 

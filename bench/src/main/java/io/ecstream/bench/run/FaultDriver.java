@@ -1,6 +1,7 @@
 package io.ecstream.bench.run;
 
 import io.ecstream.bench.measure.Mark;
+import io.ecstream.bench.measure.Recovery;
 import io.ecstream.bench.measure.RunClock;
 import io.ecstream.bench.measure.Timeline;
 import io.ecstream.config.EnumNames;
@@ -8,7 +9,9 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.launcher.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
@@ -47,7 +50,7 @@ final class FaultDriver {
   }
 
   /** Reports the fault, and the longest output gap before it, during it and from the rejoin on. */
-  void addFigures(BenchReport report) {
+  void addFigures(BenchReport report, Duration duration, ResourceMonitor resources) {
     report.putFigure("fault", EnumNames.format(spec.kind()));
     if (nodeIds.isEmpty()) {
       return;
@@ -62,7 +65,32 @@ final class FaultDriver {
     if (spec.rejoinTime() != null) {
       report.putFigure("max_gap_at_rejoin_ms", computeMaxGapMillis(timeline, REJOIN));
       report.putFigure("rejoin_seconds", BenchReport.roundFigure(rejoinSeconds));
+      addRecoveryFigures(report, duration, resources);
     }
+  }
+
+  /** Describes the first rejoin, which is observed until the next failure. */
+  private void addRecoveryFigures(
+      BenchReport report, Duration duration, ResourceMonitor resources) {
+    long failureNanos = marks.get(0).timeNanos();
+    long rejoinNanos = marks.get(1).timeNanos();
+    long endNanos = marks.size() > 2 ? marks.get(2).timeNanos() : duration.toNanos();
+    Recovery recovery = Recovery.measureRecovery(report.getTimeline(), rejoinNanos, endNanos);
+    report.putFigure("recovery_seconds", BenchReport.roundFigure(recovery.recoverySeconds()));
+    report.putFigure("catch_up_seconds", BenchReport.roundFigure(recovery.catchUpSeconds()));
+    if (!spec.stopsOutput(cluster.getConfig())) {
+      return;
+    }
+    long caughtUpNanos =
+        (long) Math.min((double) endNanos, rejoinNanos + recovery.catchUpSeconds() * 1e9);
+    report.putFigure(
+        "catch_up_events_per_second",
+        Math.round(report.getTimeline().getEventsPerSecond(rejoinNanos, caughtUpNanos)));
+    Map<String, Map<String, Double>> cpuByPhase = new LinkedHashMap<>();
+    cpuByPhase.put("before_outage", resources.describeCpuTime(0, failureNanos));
+    cpuByPhase.put("catch_up", resources.describeCpuTime(rejoinNanos, caughtUpNanos));
+    cpuByPhase.put("outage_and_catch_up", resources.describeCpuTime(failureNanos, caughtUpNanos));
+    report.putFigure("node_cpu_seconds_per_million_events_by_phase", cpuByPhase);
   }
 
   /**

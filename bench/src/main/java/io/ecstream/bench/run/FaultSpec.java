@@ -44,6 +44,11 @@ public record FaultSpec(
     nodeIds.stream().filter(id -> ElectedNode.findByName(id).isEmpty()).forEach(config::getNode);
   }
 
+  /** Returns whether more processors of a group fail than its parity replaces. */
+  boolean stopsOutput(ClusterConfig config) {
+    return kind != Kind.NONE && processorsPerGroup > config.parityPieceCount();
+  }
+
   /** Returns the ids of the nodes that fail; {@code seed} chooses the processors. */
   public List<String> selectNodes(ClusterConfig config, long seed)
       throws IOException, InterruptedException {

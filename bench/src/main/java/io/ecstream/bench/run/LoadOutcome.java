@@ -29,6 +29,11 @@ record LoadOutcome(
     return getMeasuredCount() / output.getElapsedSeconds();
   }
 
+  /** Returns the rate of the results that arrived within the duration, whenever they were due. */
+  double getOutputEventsPerSecond() {
+    return output.getTimeline().getEventsPerSecond(0, spec.duration().toNanos());
+  }
+
   private long getMissingCount() {
     return Math.max(0, spec.createSchedule().countMeasuredEvents() - getMeasuredCount());
   }
@@ -50,6 +55,7 @@ record LoadOutcome(
     double seconds = output.getElapsedSeconds();
     BenchReport report = new BenchReport(output.getTimeline(), violations.describeViolations());
     report.putFigure("events_per_second", Math.round(getEventsPerSecond()));
+    report.putFigure("output_events_per_second", Math.round(getOutputEventsPerSecond()));
     report.putFigure("updates_per_second", roundFigure(output.getUpdateCount() / seconds));
     report.putFigure("batches_per_second", roundFigure(output.getBatchCount() / seconds));
     report.putFigure("latency_p50_ms", latencies.getPercentileMillis(50));

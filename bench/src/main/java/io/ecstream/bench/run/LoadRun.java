@@ -60,6 +60,10 @@ final class LoadRun {
     return RunClock.startAfter(schedule.getWarmUpNanos() + 100_000_000);
   }
 
+  long getReceivedCount() {
+    return receiver.getReceivedCount();
+  }
+
   LoadOutcome runLoad(RunClock clock, Duration stallTimeout)
       throws ExecutionException, InterruptedException {
     long endNanos;

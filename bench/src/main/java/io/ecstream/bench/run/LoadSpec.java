@@ -16,6 +16,7 @@ public record LoadSpec(
     Dataset data,
     ReferenceKind reference,
     double eventsPerSecond,
+    double warmUpEventsPerSecond,
     Duration warmUp,
     Duration duration,
     double labelShare,
@@ -28,9 +29,17 @@ public record LoadSpec(
   /** At this rate a producer fills a request of 500 events within the default send interval. */
   private static final double FULL_REQUEST_RATE = 600_000;
 
+  /** More producers would only add threads and send windows to an overload. */
+  private static final int MAX_PRODUCERS_PER_SOURCE = 8;
+
   public LoadSpec {
     requireArgument(
         eventsPerSecond > 0 && eventsPerSecond <= 1e9, "rate", eventsPerSecond, "above 0");
+    requireArgument(
+        warmUpEventsPerSecond > 0 && warmUpEventsPerSecond <= 1e9,
+        "warm-up rate",
+        warmUpEventsPerSecond,
+        "above 0");
     requireArgument(!warmUp.isNegative(), "warm-up", warmUp.toMillis() / 1e3, "0 or more");
     requireArgument(duration.isPositive(), "duration", duration.toMillis() / 1e3, "above 0");
     requireArgument(labelShare >= 0 && labelShare <= 1, "label share", labelShare, "0 to 1");
@@ -40,11 +49,16 @@ public record LoadSpec(
 
   /** Returns the most producers, equally many per source, that still send full requests. */
   public static int chooseProducerCount(double eventsPerSecond, int sourceCount) {
-    return sourceCount * Math.max(1, (int) (eventsPerSecond / sourceCount / FULL_REQUEST_RATE));
+    return sourceCount
+        * Math.clamp(
+            (long) (eventsPerSecond / sourceCount / FULL_REQUEST_RATE),
+            1,
+            MAX_PRODUCERS_PER_SOURCE);
   }
 
   SendSchedule createSchedule() {
-    return new SendSchedule(eventsPerSecond, producerCount, warmUp, duration);
+    return new SendSchedule(
+        eventsPerSecond, warmUpEventsPerSecond, producerCount, warmUp, duration);
   }
 
   private static void requireArgument(boolean isValid, String name, Number value, String expected) {

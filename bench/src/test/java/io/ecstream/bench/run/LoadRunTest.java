@@ -26,6 +26,7 @@ class LoadRunTest {
           SyntheticData.GAUSSIAN,
           ReferenceKind.FORMULA,
           1000,
+          1000,
           Duration.ZERO,
           Duration.ofSeconds(1),
           1,
@@ -64,6 +65,13 @@ class LoadRunTest {
       assertThat(report.getViolations()).isNotEmpty();
       assertThat((Double) report.getFigures().get("max_output_gap_ms")).isGreaterThan(900);
     }
+  }
+
+  @Test
+  void outputRateCountsOnlyResultsThatArriveWithinTheDuration() throws Exception {
+    Map<String, Object> figures = measureLoad(Duration.ofMillis(1100), Acknowledgement.ACCEPTED);
+    assertThat(figures).containsEntry("output_events_per_second", 0L);
+    assertThat((Long) figures.get("events_per_second")).isPositive();
   }
 
   private static BenchReport createReport(LoadTarget target, Duration stallTimeout)

@@ -14,6 +14,7 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Job;
 import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.launcher.ClusterSpec;
+import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.TemporaryCluster;
 import java.io.IOException;
@@ -101,6 +102,10 @@ public final class BenchCommand implements Callable<Integer> {
     if (dataOptions.inputFile != null) {
       rejectOptions("--input", List.of("--data", "--features"));
     }
+    if (faultOptions.pauseAllSeconds != null) {
+      rejectOptions(
+          "--pause-all", List.of("--fault", "--fault-count", "--rejoin-at", "--single-process"));
+    }
     if (printsJob) {
       rejectOptions("--print-job", List.of("--config"));
       StandardOutput.writeText(JobFile.format(createJob()));
@@ -124,8 +129,7 @@ public final class BenchCommand implements Callable<Integer> {
     ClusterSpec clusterSpec = clusterOptions.createSpec(createJob());
     LoadSpec load = createLoad(clusterSpec.job(), clusterSpec.sourceCount());
     FaultSpec fault =
-        faultOptions.createSpec(
-            FaultSpec.Kind.KILL, clusterSpec.code().parityPieceCount(), load.duration());
+        faultOptions.createSpec(FaultSpec.Kind.KILL, clusterSpec.code(), load.duration());
     Benchmark benchmark = new Benchmark(load, marksFile, this::printProgress);
     try (TemporaryCluster temporary =
         new TemporaryCluster(clusterOptions.parentDirectory, clusterSpec, this::printProgress)) {
@@ -154,7 +158,10 @@ public final class BenchCommand implements Callable<Integer> {
     if (new ClusterDirectory(directory).getConfigFile().equals(absoluteFile)
         && config.nodes().stream().allMatch(NodeConfig::isOnLoopback)) {
       FaultSpec fault =
-          faultOptions.createSpec(FaultSpec.Kind.NONE, config.parityPieceCount(), load.duration());
+          faultOptions.createSpec(
+              FaultSpec.Kind.NONE,
+              new CodeParameters(config.dataPieceCount(), config.parityPieceCount()),
+              load.duration());
       return benchmark.measureLocalCluster(LocalCluster.open(directory), subscription, fault);
     }
     if (faultOptions.isFaultRequested()) {

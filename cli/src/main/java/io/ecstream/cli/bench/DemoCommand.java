@@ -66,6 +66,7 @@ public final class DemoCommand implements Callable<Integer> {
             SyntheticData.FREIGHT,
             ReferenceKind.EXACT,
             eventsPerSecond,
+            eventsPerSecond,
             WARM_UP,
             duration,
             LABEL_SHARE,

@@ -1,6 +1,7 @@
 package io.ecstream.cli.bench;
 
 import io.ecstream.bench.run.FaultSpec;
+import io.ecstream.launcher.CodeParameters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,20 +54,35 @@ final class FaultOptions {
               + " than 1 s after the last rejoin. Default: one failure.")
   private @Nullable Double periodSeconds;
 
+  @Option(
+      names = "--pause-all",
+      paramLabel = "S",
+      description =
+          "Instead, pause every processor for this long, and report the recovery and its CPU time.")
+  @Nullable Double pauseAllSeconds;
+
   /** Returns whether the user asked for a fault. */
   boolean isFaultRequested() {
     return kind == null
-        ? processorsPerGroup != null || !nodeIds.isEmpty()
+        ? pauseAllSeconds != null || processorsPerGroup != null || !nodeIds.isEmpty()
         : kind != FaultSpec.Kind.NONE;
   }
 
-  FaultSpec createSpec(FaultSpec.Kind defaultKind, int parityPieceCount, Duration duration) {
+  FaultSpec createSpec(FaultSpec.Kind defaultKind, CodeParameters code, Duration duration) {
     Duration failureTime =
         failureSeconds == null ? duration.dividedBy(3) : LoadOptions.toDuration(failureSeconds);
     Duration rejoinTime =
         rejoinSeconds == null
             ? failureTime.plus(duration).dividedBy(2)
             : LoadOptions.toDuration(rejoinSeconds);
+    if (pauseAllSeconds != null) {
+      rejoinTime = failureTime.plus(LoadOptions.toDuration(pauseAllSeconds));
+      if (pauseAllSeconds <= 0 || rejoinTime.compareTo(duration) >= 0) {
+        throw new IllegalArgumentException(
+            "--pause-all is %s; expected a positive time that ends within the duration"
+                .formatted(pauseAllSeconds));
+      }
+    }
     if (failureTime.isNegative()
         || failureTime.compareTo(duration) >= 0
         || rejoinTime.compareTo(failureTime) <= 0) {
@@ -79,9 +95,15 @@ final class FaultOptions {
           "--fault-period is %s; expected a positive period and a --rejoin-at within the duration"
               .formatted(periodSeconds));
     }
+    int defaultCount = nodeIds.isEmpty() ? code.parityPieceCount() : 0;
+    FaultSpec.Kind requestedKind = isFaultRequested() ? FaultSpec.Kind.KILL : defaultKind;
     return new FaultSpec(
-        Objects.requireNonNullElse(kind, isFaultRequested() ? FaultSpec.Kind.KILL : defaultKind),
-        Objects.requireNonNullElse(processorsPerGroup, nodeIds.isEmpty() ? parityPieceCount : 0),
+        pauseAllSeconds != null
+            ? FaultSpec.Kind.PAUSE
+            : Objects.requireNonNullElse(kind, requestedKind),
+        pauseAllSeconds != null
+            ? code.getGroupSize()
+            : Objects.requireNonNullElse(processorsPerGroup, defaultCount),
         nodeIds,
         failureTime,
         rejoinTime.compareTo(duration) < 0 ? rejoinTime : null,

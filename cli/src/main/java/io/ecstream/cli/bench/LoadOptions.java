@@ -23,8 +23,16 @@ final class LoadOptions {
       paramLabel = "S",
       description =
           "Seconds before that, checked but not measured. The rate rises during the first half."
-              + " Default: 10, plus 1 per 100,000 events/s, because the JVMs compile meanwhile.")
+              + " Default: 10, plus 1 per 100,000 events/s of the warm-up, because the JVMs compile meanwhile.")
   @Nullable Double warmUpSeconds;
+
+  @Option(
+      names = "--warm-up-rate",
+      paramLabel = "N",
+      description =
+          "Events a second at the end of the warm-up. Name a sustainable rate if --rate is an"
+              + " overload. Default: --rate.")
+  private @Nullable Double warmUpEventsPerSecond;
 
   @Option(
       names = "--label-share",
@@ -43,7 +51,7 @@ final class LoadOptions {
       paramLabel = "N",
       description =
           "Producers, spread evenly over the sources. Default: one per source and 600,000"
-              + " events/s.")
+              + " events/s, at most 8 per source.")
   private @Nullable Integer producerCount;
 
   @Option(
@@ -77,11 +85,13 @@ final class LoadOptions {
           "--request-events is %d, but a micro-batch of this job has at most %d events"
               .formatted(requestEvents, maxEvents));
     }
+    double warmUpRate = Objects.requireNonNullElse(warmUpEventsPerSecond, eventsPerSecond);
     return new LoadSpec(
         data,
         Objects.requireNonNullElse(reference, ReferenceKind.selectDefault(job)),
         eventsPerSecond,
-        toDuration(Objects.requireNonNullElse(warmUpSeconds, 10 + eventsPerSecond / 100_000.0)),
+        warmUpRate,
+        toDuration(Objects.requireNonNullElse(warmUpSeconds, 10 + warmUpRate / 100_000.0)),
         toDuration(durationSeconds),
         labelShare,
         seed,

@@ -80,6 +80,14 @@ class BenchCommandTest {
       assertThat(figures.get("fault_node_count").asInt()).isEqualTo(2);
       // A slow rejoin leaves no time for the second failure. FaultScheduleTest checks the times.
       assertThat(figures.get("failure_count").asInt()).isBetween(1, 2);
+
+      figures = runBench("--config", config, "--pause-all", 0.5);
+      assertThat(figures.get("fault_node_count").asInt()).isEqualTo(3);
+      assertThat(figures.get("recovery_seconds").asDouble()).isPositive();
+      assertThat(figures.get("node_cpu_seconds_per_million_events").asDouble()).isPositive();
+      assertThat(figures.at("/node_cpu_seconds_per_million_events_by_phase/catch_up").fieldNames())
+          .toIterable()
+          .containsExactly("controller", "processor", "sink", "source", "total");
     }
   }
 
@@ -88,6 +96,7 @@ class BenchCommandTest {
     assertThat(runForFailure("bench", "--label-share", 2)).contains("label share is 2.0");
     assertThat(runForFailure("bench", "--fault-node", "sink-7", "--directory", directory))
         .contains("sink-7");
+    assertThat(runForFailure("bench", "--pause-all", 25)).contains("--pause-all is 25.0");
     assertThat(runCommand("bench", "--single-process", "--tls").errors())
         .contains("--tls does not apply with --single-process");
   }

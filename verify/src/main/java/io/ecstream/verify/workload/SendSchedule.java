@@ -6,8 +6,9 @@ import java.time.Duration;
  * The scheduled send time of every event of an open-loop load.
  *
  * <p>Time 0 is the start of the measurement. The warm-up has negative times: the rate rises
- * linearly during its first half and is constant from then on. Producers take turns, so that event
- * {@code sequence} of producer {@code p} is number {@code sequence * producerCount + p} overall.
+ * linearly to the warm-up rate during its first half and is constant during the second. Producers
+ * take turns, so that event {@code sequence} of producer {@code p} is number {@code sequence *
+ * producerCount + p} overall.
  */
 public final class SendSchedule {
   private final int producerCount;
@@ -15,16 +16,30 @@ public final class SendSchedule {
   private final long warmUpNanos;
   private final long durationNanos;
   private final double rampNanos;
+  private final double warmUpEventsPerNano;
   private final double rampEventCount;
+  private final double warmUpEventCount;
 
+  /** Creates a schedule whose warm-up reaches the measured rate. */
   public SendSchedule(
       double eventsPerSecond, int producerCount, Duration warmUp, Duration duration) {
+    this(eventsPerSecond, eventsPerSecond, producerCount, warmUp, duration);
+  }
+
+  public SendSchedule(
+      double eventsPerSecond,
+      double warmUpEventsPerSecond,
+      int producerCount,
+      Duration warmUp,
+      Duration duration) {
     this.producerCount = producerCount;
     this.eventsPerNano = eventsPerSecond / 1e9;
+    this.warmUpEventsPerNano = warmUpEventsPerSecond / 1e9;
     this.warmUpNanos = warmUp.toNanos();
     this.durationNanos = duration.toNanos();
     this.rampNanos = warmUpNanos / 2.0;
-    this.rampEventCount = eventsPerNano * rampNanos / 2;
+    this.rampEventCount = warmUpEventsPerNano * rampNanos / 2;
+    this.warmUpEventCount = rampEventCount + warmUpEventsPerNano * rampNanos;
   }
 
   public int getProducerCount() {
@@ -46,17 +61,20 @@ public final class SendSchedule {
   /** Returns the time at which event {@code sequence} of {@code producer} is due. */
   public long getSendNanos(int producer, long sequence) {
     double eventNumber = (double) (sequence * producerCount + producer);
+    if (eventNumber >= warmUpEventCount) {
+      return Math.round((eventNumber - warmUpEventCount) / eventsPerNano);
+    }
     double elapsedNanos =
         eventNumber >= rampEventCount
-            ? rampNanos / 2 + eventNumber / eventsPerNano
-            : Math.sqrt(2 * eventNumber * rampNanos / eventsPerNano);
+            ? rampNanos / 2 + eventNumber / warmUpEventsPerNano
+            : Math.sqrt(2 * eventNumber * rampNanos / warmUpEventsPerNano);
     return Math.round(elapsedNanos) - warmUpNanos;
   }
 
   /** Returns the number of events of {@code producer} that are due before {@code timeNanos}. */
   public long countEventsBefore(int producer, long timeNanos) {
     long low = 0;
-    long high = (long) ((warmUpNanos + durationNanos) * eventsPerNano) / producerCount + 2;
+    long high = (long) (warmUpEventCount + durationNanos * eventsPerNano) / producerCount + 2;
     long endNanos = Math.min(timeNanos, durationNanos);
     while (low < high) {
       long middle = (low + high) >>> 1;

@@ -32,4 +32,13 @@ class SendScheduleTest {
       assertThat(schedule.countEventsBefore(1, sendNanos + 1)).isEqualTo(sequence + 1);
     }
   }
+
+  @Test
+  void rateStepsFromTheWarmUpRateAtTimeZero() {
+    SendSchedule stepped =
+        new SendSchedule(10_000, 1000, 2, Duration.ofSeconds(4), Duration.ofSeconds(1));
+    assertThat(stepped.countEventsBefore(-1_000_000_000L)).isEqualTo(2000);
+    assertThat(stepped.countEventsBefore(0)).isEqualTo(3000);
+    assertThat(stepped.countMeasuredEvents()).isEqualTo(10_000);
+  }
 }
