@@ -3,6 +3,7 @@ package io.ecstream.config;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.LabelValues;
 import io.ecstream.protocol.v1.JobDescription;
 
 /** Converts a job to its message in the public API. */
@@ -35,10 +36,13 @@ public final class JobDescriptions {
   }
 
   public static JobDescription replaceColumns(JobDescription job, InputColumns columns) {
+    LabelValues values = columns.labelValues();
     return job.toBuilder()
         .setStreamColumn(columns.stream())
         .setIdColumn(columns.eventId())
         .setLabelColumn(columns.label())
+        .setNegativeLabel(values == null ? "" : values.negative())
+        .setPositiveLabel(values == null ? "" : values.positive())
         .build();
   }
 
@@ -47,6 +51,9 @@ public final class JobDescriptions {
     return new InputColumns(
         job.getStreamColumn().isEmpty() ? defaults.stream() : job.getStreamColumn(),
         job.getIdColumn().isEmpty() ? defaults.eventId() : job.getIdColumn(),
-        job.getLabelColumn().isEmpty() ? defaults.label() : job.getLabelColumn());
+        job.getLabelColumn().isEmpty() ? defaults.label() : job.getLabelColumn(),
+        job.getPositiveLabel().isEmpty()
+            ? null
+            : new LabelValues(job.getNegativeLabel(), job.getPositiveLabel()));
   }
 }

@@ -3,6 +3,7 @@ package io.ecstream.config;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.LabelValues;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
 import java.nio.file.Path;
@@ -72,11 +73,26 @@ public final class JobFile {
   }
 
   private static InputColumns parseColumns(YamlValue value) {
-    YamlMapping columns = value.asMapping(List.of("stream", "event_id", "label"));
+    YamlMapping columns =
+        value.asMapping(List.of("stream", "event_id", "label", "negative_label", "positive_label"));
     UnaryOperator<String> getName =
         key -> columns.getOptional(key).map(YamlValue::asText).orElse(key);
     return new InputColumns(
-        getName.apply("stream"), getName.apply("event_id"), getName.apply("label"));
+        getName.apply("stream"),
+        getName.apply("event_id"),
+        getName.apply("label"),
+        value.callWithLocation(() -> parseLabelValues(columns)).orElse(null));
+  }
+
+  private static Optional<LabelValues> parseLabelValues(YamlMapping columns) {
+    return columns
+        .getOptional("negative_label")
+        .or(() -> columns.getOptional("positive_label"))
+        .map(
+            _ ->
+                new LabelValues(
+                    columns.getRequired("negative_label").asText(),
+                    columns.getRequired("positive_label").asText()));
   }
 
   private static Feature parseFeature(YamlValue value) {
@@ -134,6 +150,11 @@ public final class JobFile {
     entry.put("event_id", columns.eventId());
     entry.put("label", columns.label());
     entry.entrySet().removeIf(column -> column.getKey().equals(column.getValue()));
+    LabelValues values = columns.labelValues();
+    if (values != null) {
+      entry.put("negative_label", values.negative());
+      entry.put("positive_label", values.positive());
+    }
     return entry;
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.LabelValues;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
 import java.io.IOException;
@@ -32,6 +33,28 @@ class JobFileTest {
         .isEqualTo(job.columns());
     assertThat(job.computeFingerprint()).isEqualTo(plain.computeFingerprint());
     assertThat(JobFile.format(plain)).doesNotContain("columns");
+  }
+
+  @Test
+  void recordsTheLabelValues() throws IOException {
+    Job job = readJob("features: [{name: x}]\ncolumns: {negative_label: No, positive_label: 2}");
+    assertThat(job.columns().labelValues()).isEqualTo(new LabelValues("No", "2"));
+    assertThat(readJob(JobFile.format(job))).isEqualTo(job);
+    assertThat(JobDescriptions.getColumns(JobDescriptions.describeJob(job)))
+        .isEqualTo(job.columns());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "columns: {positive_label: a}|negative_label",
+        "columns: {negative_label: 2.0, positive_label: 2}|two different values",
+        "columns: {negative_label: a, positive_label: b}, loss: squared|logistic loss"
+      })
+  void refusesInvalidLabelValues(String entries, String expectedMessage) {
+    assertThatThrownBy(() -> readJob("{features: [{name: x}], " + entries + "}"))
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test

@@ -24,7 +24,7 @@ public record CsvHeader(
 
   /**
    * Reads up to and including the first line that has all the names that {@code listRequiredNames}
-   * returns for it, and adds the lines above it to {@code skippedLines}.
+   * returns for it and is no row of data, and adds the lines above it to {@code skippedLines}.
    */
   static CsvHeader readHeader(
       TextInput input,
@@ -41,6 +41,9 @@ public record CsvHeader(
         CsvHeader header = parseHeader(input.name(), line, DELIMITERS.charAt(index), text);
         List<String> requiredNames = listRequiredNames.apply(header);
         int matchCount = requiredNames.size() - header.findMissingNames(requiredNames).size();
+        if (matchCount > 0 && header.continuesTable(skippedLines, requiredNames)) {
+          continue;
+        }
         if (matchCount == requiredNames.size()) {
           return header;
         }
@@ -59,6 +62,32 @@ public record CsvHeader(
     throw new CsvException(
         "%s: found no header within the first %d lines; add a first line that names the columns"
             .formatted(input.name(), MAX_HEADER_LINE));
+  }
+
+  private boolean continuesTable(List<String> earlierLines, List<String> requiredNames) {
+    return earlierLines.stream()
+        .map(text -> parseHeader(inputName, 0, delimiter, text).names())
+        .anyMatch(earlierNames -> HeaderCheck.continuesTable(earlierNames, names, requiredNames));
+  }
+
+  /** Fails if the label column's name is a number or a boolean, in a line that has numbers. */
+  public void checkLabelName(int labelColumn) {
+    checkLine(labelColumn, !HeaderCheck.isName(names.get(labelColumn)));
+  }
+
+  /** Fails if the label column's name is also its {@code value}, in a line that has numbers. */
+  public void checkLabelValue(int labelColumn, String value) {
+    checkLine(labelColumn, value.equalsIgnoreCase(names.get(labelColumn)));
+  }
+
+  private void checkLine(int labelColumn, boolean hasLabelValue) {
+    if (hasLabelValue && HeaderCheck.hasArbitraryNumbers(names)) {
+      throw new CsvException(
+          inputName,
+          line,
+          "this is a row of data with the label '%s', not a header; add a first line that names the columns, and pass the label's name to --label-column"
+              .formatted(names.get(labelColumn)));
+    }
   }
 
   private long countTextNames() {

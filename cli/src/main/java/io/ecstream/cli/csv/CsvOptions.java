@@ -1,5 +1,6 @@
 package io.ecstream.cli.csv;
 
+import io.ecstream.core.model.LabelValues;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -33,20 +34,39 @@ public final class CsvOptions {
     timeColumn = name;
   }
 
-  /** Returns the label in {@code column} of {@code row}; NaN if it is missing or column is -1. */
-  public double readLabel(CsvRow row, int column) {
-    if (column < 0) {
-      return Double.NaN;
+  /** Returns the label of {@code row}; NaN if it is missing or there is no label column. */
+  public double readLabel(CsvRow row, EventLayout layout) {
+    int column = layout.label();
+    LabelValues values = layout.labelValues();
+    if (values != null) {
+      double label = values.findLabel(row.getText(column));
+      if (Double.isNaN(label) && !isLabelMissing(row, column)) {
+        throw row.createException(column, values.describeMismatch());
+      }
+      return label;
     }
     try {
-      double label = row.parseNumber(column);
-      return label == -1 && minusOneLabel == MinusOneLabel.MISSING ? Double.NaN : label;
+      return parseLabel(row, column);
     } catch (InvalidNumberException e) {
       throw e.isAmbiguous()
           ? row.createException(column, e)
           : row.createException(
               column,
-              "is not a number; write two classes as 1 and 0, true and false, or yes and no, and leave a missing label empty");
+              "is not a number; leave a missing label empty, and name two classes with columns.negative_label and columns.positive_label in the job, as 'job init' does");
     }
+  }
+
+  /** Returns whether {@code column} is -1 or holds a missing value. */
+  public boolean isLabelMissing(CsvRow row, int column) {
+    try {
+      return Double.isNaN(parseLabel(row, column));
+    } catch (InvalidNumberException _) {
+      return false;
+    }
+  }
+
+  private double parseLabel(CsvRow row, int column) throws InvalidNumberException {
+    double label = column < 0 ? Double.NaN : row.parseNumber(column);
+    return label == -1 && minusOneLabel == MinusOneLabel.MISSING ? Double.NaN : label;
   }
 }

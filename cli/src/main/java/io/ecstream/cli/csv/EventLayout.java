@@ -1,12 +1,23 @@
 package io.ecstream.cli.csv;
 
 import io.ecstream.core.model.InputColumns;
+import io.ecstream.core.model.LabelValues;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The indexes of a header's columns other than the features; -1 for an absent column. */
+/**
+ * The indexes of a header's columns other than the features; -1 for an absent column.
+ *
+ * @param labelValues those of the job, if {@code label} is the column that the job names
+ */
 public record EventLayout(
-    int stream, int eventId, int label, int sampleWeight, int servedPrediction) {
+    int stream,
+    int eventId,
+    int label,
+    int sampleWeight,
+    int servedPrediction,
+    @Nullable LabelValues labelValues) {
   static final String SERVED_PREDICTION = "served_prediction";
 
   /**
@@ -21,7 +32,8 @@ public record EventLayout(
         findIdentifier(header, names.eventId(), defaults.eventId()),
         findEither(header, names.label(), defaults.label()),
         header.findColumn("sample_weight"),
-        header.findColumn(SERVED_PREDICTION));
+        header.findColumn(SERVED_PREDICTION),
+        header.findColumn(names.label()) < 0 ? null : names.labelValues());
   }
 
   public IntStream listIndexes() {

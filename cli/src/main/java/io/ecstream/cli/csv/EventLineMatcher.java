@@ -1,11 +1,13 @@
 package io.ecstream.cli.csv;
 
 import com.google.common.base.CharMatcher;
+import io.ecstream.core.model.LabelValues;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Recognizes an event in a line that is not parsed as a row: above the header, or in quotes. */
 final class EventLineMatcher {
@@ -16,6 +18,7 @@ final class EventLineMatcher {
   private final Pattern delimiterPattern;
   private final int eventIdColumn;
   private final int labelColumn;
+  private final @Nullable LabelValues labelValues;
   private final int minFieldCount;
 
   EventLineMatcher(CsvHeader header, EventLayout layout) {
@@ -23,6 +26,7 @@ final class EventLineMatcher {
     delimiterPattern = Pattern.compile(delimiter, Pattern.LITERAL);
     eventIdColumn = layout.eventId();
     labelColumn = layout.label();
+    labelValues = layout.labelValues();
     minFieldCount =
         IntStream.rangeClosed(1, header.names().size())
             .filter(count -> !header.names().get(count - 1).isEmpty())
@@ -32,7 +36,7 @@ final class EventLineMatcher {
 
   /**
    * Returns whether {@code line} has a field for each named column, a number, an event id with a
-   * digit, a label that is no text, and a third value. The last condition excludes a title such as
+   * digit, a valid label, and a third value. The last condition excludes a title such as
    * "Year,2024,,".
    */
   boolean matchesLine(String line) {
@@ -45,9 +49,14 @@ final class EventLineMatcher {
         Arrays.stream(delimiterPattern.split(unquotedLine, -1)).map(String::strip).toList();
     return fields.size() >= minFieldCount
         && (eventIdColumn < 0 || DIGIT.matchesAnyOf(fields.get(eventIdColumn)))
-        && (labelColumn < 0 || !NumberParser.isText(fields.get(labelColumn)))
+        && (labelColumn < 0 || isLabel(fields.get(labelColumn)))
         && fields.stream()
             .anyMatch(field -> DIGIT.matchesAnyOf(field) && !NumberParser.isText(field))
         && fields.stream().filter(field -> !field.isEmpty()).count() >= Math.min(3, minFieldCount);
+  }
+
+  private boolean isLabel(String field) {
+    return !NumberParser.isText(field)
+        || (labelValues != null && !Double.isNaN(labelValues.findLabel(field)));
   }
 }

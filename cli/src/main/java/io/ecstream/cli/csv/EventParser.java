@@ -143,7 +143,7 @@ final class EventParser {
     }
 
     private double parseLabel(CsvRow row) {
-      double label = options.readLabel(row, layout.label());
+      double label = options.readLabel(row, layout);
       if (!hasBinaryLabels || (label != 0 && label != -1)) {
         return label;
       }

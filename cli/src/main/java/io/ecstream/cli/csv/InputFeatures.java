@@ -43,10 +43,12 @@ public final class InputFeatures {
                 ? earlierName
                 : name;
     InputColumns own = JobDescriptions.getColumns(job);
+    String label = selectName.apply(own.label(), earlier.label());
     return new InputColumns(
         selectName.apply(own.stream(), earlier.stream()),
         selectName.apply(own.eventId(), earlier.eventId()),
-        selectName.apply(own.label(), earlier.label()));
+        label,
+        label.equals(own.label()) ? own.labelValues() : earlier.labelValues());
   }
 
   /** Returns the last of {@code jobs}, with the features that only the others have appended. */

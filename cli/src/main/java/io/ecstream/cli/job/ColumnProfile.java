@@ -17,17 +17,20 @@ import org.jspecify.annotations.Nullable;
  */
 record ColumnProfile(
     ColumnStatistics numbers,
+    ValueCounts counts,
     long booleanCount,
     long abbreviationCount,
     long zeroPaddedCount,
     long textCount,
     @Nullable CsvException firstTextFault) {
-  static final ColumnProfile EMPTY = new ColumnProfile(ColumnStatistics.EMPTY, 0, 0, 0, 0, null);
+  static final ColumnProfile EMPTY =
+      new ColumnProfile(ColumnStatistics.EMPTY, ValueCounts.EMPTY, 0, 0, 0, 0, null);
 
   /** Returns the profile of these rows followed by those of {@code later}. */
   ColumnProfile mergeProfile(ColumnProfile later) {
     return new ColumnProfile(
         numbers.mergeStatistics(later.numbers),
+        counts.mergeCounts(later.counts),
         booleanCount + later.booleanCount,
         abbreviationCount + later.abbreviationCount,
         zeroPaddedCount + later.zeroPaddedCount,
@@ -88,6 +91,7 @@ record ColumnProfile(
     ColumnProfile toProfile() {
       return new ColumnProfile(
           ColumnStatistics.computeStatistics(values, valueCount),
+          ValueCounts.countValues(values, valueCount),
           booleanCount,
           abbreviationCount,
           zeroPaddedCount,

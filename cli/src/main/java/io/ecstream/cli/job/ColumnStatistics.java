@@ -32,6 +32,11 @@ record ColumnStatistics(long count, double mean, double deviation) {
     return new ColumnStatistics(count, mean * unit, Math.sqrt(squareSum / count) * unit);
   }
 
+  /** Returns the root mean square of the values' distances from {@code origin}. */
+  double computeRmsDistance(double origin) {
+    return StrictMath.hypot(deviation, mean - origin);
+  }
+
   /** Returns the statistics of the union of both sets of values. */
   ColumnStatistics mergeStatistics(ColumnStatistics other) {
     if (count == 0 || other.count == 0) {

@@ -5,13 +5,12 @@ import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvHeader;
 import io.ecstream.core.model.Feature;
 import java.io.PrintWriter;
-import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.DoubleStream;
 
-/** Decides whether a column is a feature, and derives its offset and scale. */
+/** Decides whether a column is a feature. */
 final class FeatureInference {
   /** The names that pandas and R's readr give to a column without a name. */
   private static final Pattern GENERATED_NAME = Pattern.compile("Unnamed: [\\d.]+|\\.{3}\\d+");
@@ -26,21 +25,12 @@ final class FeatureInference {
   /** A time of day such as 0515 is zero-padded, but is a quantity. */
   private static final Pattern TIME_NAME = Pattern.compile("(?i)time|hhmm");
 
-  private static final double MAX_RELATIVE_ROUNDING_ERROR = 1e-12;
-
-  /** Ten years of later timestamps then standardize to 41, below the default gradient_clip. */
-  private static final Duration MIN_TIMESTAMP_SCALE = Duration.ofDays(90);
-
-  private static final long MIN_EPOCH_SECONDS =
-      Instant.parse("2005-01-01T00:00:00Z").getEpochSecond();
-  private static final long MAX_EPOCH_SECONDS =
-      Instant.parse("2060-01-01T00:00:00Z").getEpochSecond();
-
   private final CsvHeader header;
   private final int[] includedColumns;
   private final PrintWriter errors;
+  private final List<String> unusedTextColumns = new ArrayList<>();
 
-  /** {@code includedColumns} are features even if they look like row indexes or codes. */
+  /** {@code includedColumns} are features even if they look like row indexes, codes or times. */
   FeatureInference(CsvHeader header, int[] includedColumns, PrintWriter errors) {
     this.includedColumns = includedColumns;
     this.header = header;
@@ -67,11 +57,19 @@ final class FeatureInference {
     CsvException textFault = profile.firstTextFault();
     if (!isIncluded && profile.textCount() > numbers.count() - profile.booleanCount()) {
       errors.printf("note: column '%s' holds text and is not a feature%n", name);
+      unusedTextColumns.add(name);
       return Optional.empty();
     }
     if (!isIncluded && holdsCodes(name, profile)) {
       errors.printf(
           "note: column '%s' holds identifiers or codes and is not a feature; --include overrides this%n",
+          name);
+      return Optional.empty();
+    }
+    // Its values grow without bound, and so would the steps that training takes with them.
+    if (!isIncluded && FeatureScaling.findTimeUnitsPerSecond(profile).isPresent()) {
+      errors.printf(
+          "note: column '%s' looks like a Unix time and is not a feature; --include overrides this%n",
           name);
       return Optional.empty();
     }
@@ -82,7 +80,12 @@ final class FeatureInference {
     }
     header.checkEncoding(column);
     header.findColumn(name); // Fails for a repeated name.
-    return Optional.of(new Feature(name, numbers.mean(), selectScale(name, numbers)));
+    return Optional.of(FeatureScaling.createFeature(name, profile, errors));
+  }
+
+  /** Returns the text columns for which {@link #createFeature} has returned nothing. */
+  List<String> listUnusedTextColumns() {
+    return List.copyOf(unusedTextColumns);
   }
 
   /** A column of only NO or only F is more likely a country or a category than a flag. */
@@ -97,38 +100,5 @@ final class FeatureInference {
     return GENERATED_NAME.matcher(name).matches()
         || (RESET_INDEX_NAME.matcher(name).matches()
             && Math.abs(numbers.mean() - meanRowNumber) < 1e-3);
-  }
-
-  private double selectScale(String name, ColumnStatistics numbers) {
-    double minTimestampScale = computeMinTimestampScale(numbers.mean());
-    if (numbers.deviation() < minTimestampScale) {
-      errors.printf(
-          "note: column '%s' looks like a Unix time; its scale is %d days, to allow for later events%n",
-          name, MIN_TIMESTAMP_SCALE.toDays());
-      return minTimestampScale;
-    }
-    if (numbers.deviation() == 0) {
-      errors.printf(
-          "note: column '%s' is %s; its scale is 1%n",
-          name, numbers.count() == 0 ? "empty" : "constant");
-      return 1;
-    }
-    if (numbers.deviation() < Math.min(1, MAX_RELATIVE_ROUNDING_ERROR * Math.abs(numbers.mean()))) {
-      errors.printf("note: column '%s' is constant within rounding; its scale is 1%n", name);
-      return 1;
-    }
-    return numbers.deviation();
-  }
-
-  /** Returns 0 unless {@code mean} is a plausible Unix time in s, ms, microseconds or ns. */
-  private static double computeMinTimestampScale(double mean) {
-    return DoubleStream.of(1, 1e3, 1e6, 1e9)
-        .filter(
-            unitsPerSecond ->
-                mean / unitsPerSecond >= MIN_EPOCH_SECONDS
-                    && mean / unitsPerSecond < MAX_EPOCH_SECONDS)
-        .map(unitsPerSecond -> unitsPerSecond * MIN_TIMESTAMP_SCALE.toSeconds())
-        .findFirst()
-        .orElse(0);
   }
 }

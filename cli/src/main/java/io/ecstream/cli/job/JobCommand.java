@@ -32,8 +32,8 @@ public final class JobCommand {
       name = "init",
       description = {
         "Print a job file with the features, offsets and scales of a CSV.",
-        "Each numeric column becomes a feature, with its mean as the offset and its standard"
-            + " deviation as the scale. The optimizer is AdaGrad."
+        "Each numeric column becomes a standardized feature, and 0/1 columns stay unscaled."
+            + " The model starts as the best constant, and the optimizer is AdaGrad."
       })
   void printJob(
       @Parameters(

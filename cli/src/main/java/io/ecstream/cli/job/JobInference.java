@@ -14,10 +14,13 @@ import io.ecstream.cli.csv.RowBlock;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.LabelValues;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,11 +35,18 @@ import java.util.stream.IntStream;
 final class JobInference {
   private static final int BLOCK_ROW_COUNT = 500;
 
-  private record BlockProfile(long rowCount, ColumnStatistics labels, List<ColumnProfile> columns) {
+  /** About how far AdaGrad's first update moves a margin, in label deviations or log odds. */
+  private static final double FIRST_MARGIN_STEP = 0.3;
+
+  /** The squared loss uses {@code labels}, and the logistic loss uses {@code classes}. */
+  private record BlockProfile(
+      long rowCount, ColumnStatistics labels, LabelProfile classes, List<ColumnProfile> columns) {
     BlockProfile mergeProfile(BlockProfile later) {
+      classes.addProfile(later.classes);
       return new BlockProfile(
           rowCount + later.rowCount,
           labels.mergeStatistics(later.labels),
+          classes,
           IntStream.range(0, columns.size())
               .mapToObj(index -> columns.get(index).mergeProfile(later.columns.get(index)))
               .toList());
@@ -49,7 +59,9 @@ final class JobInference {
   private final PrintWriter errors;
   private final InputColumns columnNames;
   private final EventLayout layout;
-  private final int[] includedColumns;
+  private final List<String> namedLabelValues;
+  private final LabelInference labelInference;
+  private final FeatureInference featureInference;
   private final int[] candidateColumns;
 
   private JobInference(
@@ -60,7 +72,14 @@ final class JobInference {
     this.errors = errors;
     this.columnNames = choices.getColumns();
     this.layout = EventLayout.findColumns(header, columnNames);
-    this.includedColumns = header.getColumns(choices.includedNames);
+    if (layout.label() >= 0) {
+      header.checkLabelName(layout.label());
+    }
+    this.namedLabelValues = choices.listLabelValues();
+    this.labelInference =
+        new LabelInference(header, layout.label(), choices.negativeLabel, choices.positiveLabel);
+    int[] includedColumns = header.getColumns(choices.includedNames);
+    this.featureInference = new FeatureInference(header, includedColumns, errors);
     Set<Integer> excludedColumns = new HashSet<>();
     layout.listIndexes().forEach(excludedColumns::add);
     // The default names are reserved even if other columns have their roles.
@@ -68,6 +87,13 @@ final class JobInference {
         .listIndexes()
         .forEach(excludedColumns::add);
     Arrays.stream(header.getColumns(choices.excludedNames)).forEach(excludedColumns::add);
+    for (int column : includedColumns) {
+      if (excludedColumns.contains(column)) {
+        throw new IllegalArgumentException(
+            "--include '%s' has no effect, because --exclude names the column or it has another role; omit it"
+                .formatted(header.names().get(column)));
+      }
+    }
     this.candidateColumns =
         IntStream.range(0, header.names().size())
             .filter(column -> !excludedColumns.contains(column))
@@ -85,7 +111,10 @@ final class JobInference {
         errors.println(
             "note: there is no column 'label'; if another column is the label, pass --label-column");
       }
-      return new InferredJob(inference.createJob(profile), profile.rowCount());
+      return new InferredJob(
+          inference.createJob(profile),
+          profile.rowCount(),
+          inference.featureInference.listUnusedTextColumns());
     }
   }
 
@@ -118,6 +147,7 @@ final class JobInference {
         new BlockProfile(
             0,
             ColumnStatistics.EMPTY,
+            new LabelProfile(),
             Collections.nCopies(candidateColumns.length, ColumnProfile.EMPTY));
     int[] numberColumns =
         IntStream.concat(Arrays.stream(candidateColumns), IntStream.of(layout.label()))
@@ -128,6 +158,7 @@ final class JobInference {
             input.parseBlocks(BLOCK_ROW_COUNT, layout, numberColumns, this::profileBlock)) {
       for (BlockProfile block = blocks.takeBlock(); block != null; block = blocks.takeBlock()) {
         total = total.mergeProfile(block);
+        labelInference.checkValues(total.classes().listValues());
         progress.addCount(block.rowCount());
       }
       if (progress.getCount() == 0) {
@@ -144,10 +175,15 @@ final class JobInference {
             .mapToObj(column -> new ColumnProfile.Collector(column, block.getMaxRowCount()))
             .toList();
     DoubleStream.Builder labels = DoubleStream.builder();
+    LabelProfile.Collector classes = new LabelProfile.Collector(layout, options, namedLabelValues);
     block.forEachRow(
         row -> {
           checkEventId(row);
-          labels.add(readLabel(row));
+          if (loss == Loss.LOGISTIC) {
+            classes.addRow(row);
+          } else {
+            labels.add(options.readLabel(row, layout));
+          }
           for (ColumnProfile.Collector collector : collectors) {
             collector.addRow(row);
           }
@@ -156,6 +192,7 @@ final class JobInference {
     return new BlockProfile(
         block.getMaxRowCount(),
         ColumnStatistics.computeStatistics(presentLabels, presentLabels.length),
+        classes.toProfile(),
         collectors.stream().map(ColumnProfile.Collector::toProfile).toList());
   }
 
@@ -166,52 +203,46 @@ final class JobInference {
     }
   }
 
-  private double readLabel(CsvRow row) {
-    double label = options.readLabel(row, layout.label());
-    if (loss == Loss.LOGISTIC && !Double.isNaN(label) && label != 0 && Math.abs(label) != 1) {
-      throw row.createException(
-          layout.label(), "is not 0, 1 or empty; to predict a quantity, pass --loss squared");
-    }
-    return label;
-  }
-
   /**
    * AdaGrad shrinks the steps of a feature that outgrows its scale in later data, where SGD
-   * diverges. Its steps have the unit of the margin, so the squared loss needs the labels' mean and
-   * deviation. journal/derived-job.md has the measurements.
+   * diverges. Its steps shrink too fast to reach a distant intercept, so the model starts as the
+   * best constant. journal/derived-job.md has the measurements.
    */
   private Job createJob(BlockProfile profile) {
-    List<Feature> features = createFeatures(profile.columns());
-    Job defaults = Job.withDefaults(features);
-    ColumnStatistics labels = profile.labels();
-    double marginScale = loss == Loss.SQUARED && labels.deviation() > 0 ? labels.deviation() : 1;
-    OptimizerSettings.Type type = OptimizerSettings.Type.ADAGRAD;
-    return new Job(
-        features,
-        defaults.initialWeights(),
-        loss == Loss.SQUARED ? labels.mean() : defaults.initialIntercept(),
-        loss,
-        new OptimizerSettings(
-            type,
-            type.getDefaultLearningRate() * marginScale,
-            0,
-            0,
-            defaults.optimizer().gradientClip()),
-        defaults.maxBatchEvents(),
-        columnNames);
-  }
-
-  private List<Feature> createFeatures(List<ColumnProfile> profiles) {
-    FeatureInference inference = new FeatureInference(header, includedColumns, errors);
+    List<LabelProfile.Value> values = profile.classes().listValues();
+    LabelValues classes = labelInference.selectValues(values, errors);
     List<Feature> features = new ArrayList<>();
-    for (int index = 0; index < profiles.size(); index++) {
-      inference
-          .createFeature(candidateColumns[index], profiles.get(index))
-          .ifPresent(features::add);
+    // The intercept is the weight of a constant 1.
+    double squareSum = 1;
+    for (int index = 0; index < candidateColumns.length; index++) {
+      ColumnProfile column = profile.columns().get(index);
+      Feature feature =
+          featureInference.createFeature(candidateColumns[index], column).orElse(null);
+      if (feature != null) {
+        features.add(feature);
+        double magnitude = column.numbers().computeRmsDistance(feature.offset()) / feature.scale();
+        squareSum += magnitude * magnitude;
+      }
     }
     if (features.isEmpty()) {
       throw new CsvException(header.inputName() + " has no numeric column to use as a feature");
     }
-    return features;
+    Job defaults = Job.withDefaults(features);
+    ColumnStatistics labels = profile.labels();
+    double marginScale = labels.deviation() > 0 ? labels.deviation() : 1;
+    double learningRate = FIRST_MARGIN_STEP * marginScale / Math.sqrt(squareSum);
+    return new Job(
+        features,
+        defaults.initialWeights(),
+        loss == Loss.SQUARED ? labels.mean() : LabelInference.computeLogOdds(values, classes),
+        loss,
+        new OptimizerSettings(
+            OptimizerSettings.Type.ADAGRAD,
+            BigDecimal.valueOf(learningRate).round(new MathContext(2)).doubleValue(),
+            0,
+            0,
+            defaults.optimizer().gradientClip()),
+        defaults.maxBatchEvents(),
+        columnNames.withLabelValues(classes));
   }
 }

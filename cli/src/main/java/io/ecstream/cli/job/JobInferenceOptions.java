@@ -8,6 +8,9 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin for the choices in deriving a job from a CSV. */
@@ -15,7 +18,7 @@ public final class JobInferenceOptions {
   @Option(
       names = "--loss",
       paramLabel = "logistic|squared",
-      description = "logistic for labels of 0 and 1 (default); squared for a quantity.")
+      description = "logistic for two classes (default); squared for a quantity.")
   Loss loss = Loss.LOGISTIC;
 
   @Option(
@@ -28,7 +31,7 @@ public final class JobInferenceOptions {
       names = "--include",
       paramLabel = "COLUMN",
       description =
-          "A column that is a feature, although it looks like an identifier or a code. Repeatable.")
+          "A column that is a feature, although it looks like an identifier, a code or a Unix time. Repeatable.")
   List<String> includedNames = new ArrayList<>();
 
   @Option(
@@ -36,6 +39,19 @@ public final class JobInferenceOptions {
       paramLabel = "COLUMN",
       description = "The column to predict. Default: label.")
   private String labelColumn = InputColumns.DEFAULTS.label();
+
+  @Option(
+      names = "--positive-label",
+      paramLabel = "VALUE",
+      description =
+          "The label value whose probability is predicted. Default: 1 or true, else the higher number or the rarer text.")
+  @Nullable String positiveLabel;
+
+  @Option(
+      names = "--negative-label",
+      paramLabel = "VALUE",
+      description = "The other label value. Default: the file's other value.")
+  @Nullable String negativeLabel;
 
   @Option(
       names = "--stream-column",
@@ -55,7 +71,12 @@ public final class JobInferenceOptions {
     return loss == Loss.LOGISTIC
         && excludedNames.isEmpty()
         && includedNames.isEmpty()
+        && listLabelValues().isEmpty()
         && getColumns().equals(InputColumns.DEFAULTS);
+  }
+
+  List<String> listLabelValues() {
+    return Stream.of(negativeLabel, positiveLabel).filter(Objects::nonNull).toList();
   }
 
   InputColumns getColumns() {
@@ -65,6 +86,10 @@ public final class JobInferenceOptions {
   /** Returns the job for {@code file}, and prints progress and notes to {@code errors}. */
   public InferredJob inferJob(Path file, CsvOptions csvOptions, PrintWriter errors)
       throws IOException, InterruptedException {
+    if (loss != Loss.LOGISTIC && !listLabelValues().isEmpty()) {
+      throw new IllegalArgumentException(
+          "--positive-label and --negative-label need the logistic loss; omit them or --loss");
+    }
     return JobInference.inferJob(file, csvOptions, this, errors);
   }
 }

@@ -46,9 +46,13 @@ final class QualityReport {
             .toList();
   }
 
-  /** Returns whether the error of every job exceeds that of the best constant. */
-  boolean isWorseThanConstant() {
-    return findLowestError() > constantFigures[0];
+  boolean hasLabels() {
+    return labels.values().length > 0;
+  }
+
+  /** Returns whether the error of a job is below that of the best constant by {@code minShare}. */
+  boolean isBetterThanConstant(double minShare) {
+    return findLowestError() < (1 - minShare) * constantFigures[0];
   }
 
   String formatReport() {

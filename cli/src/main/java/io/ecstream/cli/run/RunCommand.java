@@ -1,12 +1,11 @@
 package io.ecstream.cli.run;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.ResultCsvWriter;
 import io.ecstream.cli.csv.ResultFormat;
+import io.ecstream.cli.job.InferredJob;
 import io.ecstream.cli.job.JobInferenceOptions;
 import io.ecstream.cli.model.ModelFile;
 import io.ecstream.config.JobFile;
@@ -18,6 +17,7 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
@@ -76,17 +76,25 @@ public final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     checkArguments();
     PrintWriter errors = spec.commandLine().getErr();
-    Job job =
-        jobFile != null
-            ? JobFile.read(jobFile)
-            : BatchSizing.fitBatchSize(inferenceOptions.inferJob(inputFile, csvOptions, errors));
+    Job job;
+    List<String> unusedTextColumns = List.of();
+    if (jobFile != null) {
+      job = JobFile.read(jobFile);
+    } else {
+      InferredJob inferred = inferenceOptions.inferJob(inputFile, csvOptions, errors);
+      job = BatchSizing.fitBatchSize(inferred);
+      unusedTextColumns = inferred.unusedTextColumns();
+    }
     List<Job> jobs = evaluationOptions.listJobs(job);
     csvOptions.setTimeColumn(evaluationOptions.timeColumn);
     // The input's served predictions are not those of another optimizer or label delay.
     LabelCollector labels = new LabelCollector(evaluationOptions.isDefault());
     List<JobOutcome> outcomes;
-    try (OutputStream output = openOutput(outputFile);
-        OutputStream modelOutput = openOutput(modelFile)) {
+    if (modelFile != null) {
+      // An unwritable path fails now, and an earlier model survives a run that fails.
+      Files.write(modelFile, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+    try (OutputStream output = openOutput(outputFile)) {
       ResultCsvWriter writer = new ResultCsvWriter(output, ResultFormat.DEFAULT);
       writer.writeHeader();
       outcomes =
@@ -98,26 +106,14 @@ public final class RunCommand implements Callable<Integer> {
                   .processFile(inputFile, labels, outputFile == null ? null : writer);
       writer.flush();
       if (modelFile != null) {
-        modelOutput.write(ModelFile.formatModel(job, outcomes.getFirst().model()).getBytes(UTF_8));
+        Files.writeString(modelFile, ModelFile.formatModel(job, outcomes.getFirst().model()));
       }
     }
     QualityReport report = new QualityReport(labels.joinLabels(), outcomes);
     StandardOutput.writeText(report.formatReport());
-    if (report.isWorseThanConstant()) {
-      errors.println("note: " + explainPoorQuality(job, outcomes.getFirst().predictions().length));
-    }
+    QualityAdvice.findAdvice(report, outcomes, unusedTextColumns)
+        .ifPresent(advice -> errors.println("note: " + advice));
     return 0;
-  }
-
-  private static String explainPoorQuality(Job job, int eventCount) {
-    if (!BatchSizing.hasTooFewBatches(job, eventCount)) {
-      return "the model is worse than a constant; compare other rates, as with --learning-rate 0.001,0.01,0.1,1";
-    }
-    if (job.maxBatchEvents() == 1) {
-      return "the file may be too short to train the model; use more events";
-    }
-    return "the file may be too short for this job, which updates the model once per micro-batch; use more events, or pass --job with a lower batch.max_events (%d) or another optimizer.learning_rate"
-        .formatted(job.maxBatchEvents());
   }
 
   private boolean usesCluster() {
@@ -141,7 +137,7 @@ public final class RunCommand implements Callable<Integer> {
   private void checkArguments() throws IOException {
     checkUsage(
         jobFile == null || inferenceOptions.isDefault(),
-        "--loss, --exclude, --include and the options that name the label, id and stream columns do not apply with --job; edit the job file");
+        "--loss, --exclude, --include and the options that name columns and label values do not apply with --job; edit the job file");
     checkUsage(
         !usesCluster() || evaluationOptions.isDefault(),
         "--optimizer, --learning-rate and --label-delay apply in one process; omit --processors and --code");
@@ -151,6 +147,9 @@ public final class RunCommand implements Callable<Integer> {
     checkUsage(
         evaluationOptions.countJobs() == 1 || (outputFile == null && modelFile == null),
         "--output and --model need a single --optimizer and --learning-rate");
+    checkUsage(
+        modelFile == null || !modelFile.equals(outputFile),
+        "--output and --model need different files");
     boolean isReadOnce =
         CsvInput.isStandardInput(inputFile)
             || (Files.exists(inputFile)

@@ -3,6 +3,7 @@ package io.ecstream.cli.job;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.ecstream.cli.CommandResult;
@@ -180,15 +181,30 @@ class JobCommandTest {
   }
 
   @Test
-  void scalesTimestampsForLaterEvents() throws IOException {
-    CommandResult result =
-        initializeJob(
-            "s,ms,amount", "1700000000,1700000000000,17000", "1700000002,1700000000000,17002");
+  void excludesTimestampsOrScalesThemForLaterEvents() throws IOException {
+    Path file =
+        writeCsv(
+            "label,s,ms,amount\n1,1700000000,1700000000000,5e8\n0,1700000002,1700000000000,2.5e9\n");
 
-    assertThat(parseJob(result).features())
-        .extracting(Feature::scale)
-        .containsExactly(7_776_000.0, 7_776_000_000.0, 1.0);
+    CommandResult result = runSuccessfully("job", "init", file);
+    assertThat(parseJob(result).getFeatureNames()).containsExactly("amount");
     assertThat(result.errors()).contains("'s' looks like a Unix time");
+    assertThat(
+            parseJob(runSuccessfully("job", "init", file, "--include=s", "--include=ms"))
+                .features())
+        .extracting(Feature::scale)
+        .containsExactly(7_776_000.0, 7_776_000_000.0, 1e9);
+  }
+
+  @Test
+  void scalesARarelyVaryingColumnByItsVariations() throws IOException {
+    List<Feature> features =
+        parseJob(initializeJob("flag,fee,level", "1,0,9", "1,0,9", "1,0,9", "1,-1,9", "0,7,5"))
+            .features();
+
+    assertThat(features).extracting(Feature::offset).containsExactly(0.0, 0.0, 9.0);
+    assertThat(features.stream().mapToDouble(Feature::scale).toArray())
+        .containsExactly(new double[] {1, 5, 4}, within(1e-12));
   }
 
   @ParameterizedTest
@@ -215,7 +231,10 @@ class JobCommandTest {
       }
     }
 
-    Job job = parseJob(runSuccessfully("job", "init", writeCsv(sample.toString()), "--loss", loss));
+    Job job =
+        parseJob(
+            runSuccessfully(
+                "job", "init", writeCsv(sample.toString()), "--loss", loss, "--include=time"));
 
     double meanLabel = Arrays.stream(labels).average().orElseThrow();
     double constantError =

@@ -140,7 +140,9 @@ class RunCommandTest {
   void evaluatesALateLabelByThePredictionForItsUnlabelledEvent(String option) throws IOException {
     String labelled = Files.readString(writeSeparableEvents(500));
     Path input = writeInput(labelled.replaceAll("true|false", "") + labelled);
-    assertThat(measureLogLoss("run", input, option)).isEqualTo(0.6931);
+    assertThat(runSuccessfully("run", input, option).output())
+        .as("the loss of the initial model, which predicts the base rate")
+        .containsPattern("log loss +0.6930 +0.6930");
   }
 
   @Test

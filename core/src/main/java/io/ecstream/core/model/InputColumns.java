@@ -3,10 +3,24 @@ package io.ecstream.core.model;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The names under which input files and records hold an event's stream, id and label. */
-public record InputColumns(String stream, String eventId, String label) {
+/**
+ * The names under which input files and records hold an event's stream, id and label.
+ *
+ * @param labelValues how the column {@code label} spells the classes; null for 0 and 1
+ */
+public record InputColumns(
+    String stream, String eventId, String label, @Nullable LabelValues labelValues) {
   public static final InputColumns DEFAULTS = new InputColumns("stream", "event_id", "label");
+
+  public InputColumns(String stream, String eventId, String label) {
+    this(stream, eventId, label, null);
+  }
+
+  public InputColumns withLabelValues(@Nullable LabelValues values) {
+    return new InputColumns(stream, eventId, label, values);
+  }
 
   /**
    * Throws {@link IllegalArgumentException} unless the columns and features have distinct names.

@@ -46,6 +46,10 @@ public record Job(
     }
     optimizer.validateWeightDecay(maxBatchEvents);
     columns.validateNames(features);
+    if (columns.labelValues() != null && loss != Loss.LOGISTIC) {
+      throw new IllegalArgumentException(
+          "columns.negative_label and columns.positive_label need the logistic loss; remove them");
+    }
   }
 
   /** Creates a job with the default column names. */
@@ -114,6 +118,10 @@ public record Job(
     next.getFeatureNames().forEach(Job::validateEncoding);
     List.of(next.columns.stream(), next.columns.eventId(), next.columns.label())
         .forEach(Job::validateEncoding);
+    LabelValues values = next.columns.labelValues();
+    if (values != null) {
+      List.of(values.negative(), values.positive()).forEach(Job::validateEncoding);
+    }
   }
 
   /** Stored as UTF-8, two such names can become equal, and no node could then read the job. */

@@ -1,0 +1,140 @@
+package io.ecstream.cli.run;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The derived job beats a constant on ordinary data, and {@code run} says when it does not. */
+class DefaultQualityTest {
+  @TempDir Path directory;
+  private final Random random = new Random(5);
+
+  @Test
+  void learnsRarePositives() throws IOException {
+    Path input =
+        writeRows(
+            "label,bid",
+            20_000,
+            _ -> {
+              double bid = random.nextGaussian();
+              return drawLabel(bid - 5) + "," + bid;
+            });
+    assertThat(measureRelativeLoss(input)).isLessThan(0.95);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 250", "-1, 1", "2, 1"})
+  void learnsFromOneHotColumns(int absentValue, int presentValue) throws IOException {
+    Path input =
+        writeRows(
+            "label," + joinColumns(150, column -> "depot_" + column),
+            4000,
+            _ -> {
+              int depot = (int) (150 * Math.pow(random.nextDouble(), 4));
+              return drawLabel(depot == 0 ? 0 : -1)
+                  + ","
+                  + joinColumns(150, column -> column == depot ? presentValue : absentValue);
+            });
+    assertThat(measureRelativeLoss(input)).isLessThan(0.99);
+  }
+
+  @Test
+  void learnsBesideManyColumnsOfNoise() throws IOException {
+    Path input =
+        writeRows(
+            "label,x," + joinColumns(300, column -> "noise_" + column),
+            4000,
+            _ -> {
+              double x = random.nextGaussian();
+              return drawLabel(x) + "," + x + "," + joinColumns(300, _ -> random.nextInt(100));
+            });
+    assertThat(measureRelativeLoss(input)).isLessThan(0.99);
+  }
+
+  /** The delay rate oscillates, so a model that tracks it with late labels is out of phase. */
+  @Test
+  void learnsWithLateLabelsLongAfterTheFileOfJobInit() throws IOException {
+    IntFunction<String> formatRow =
+        row -> {
+          double x = random.nextGaussian();
+          int label = drawLabel(0.5 * x - 1 + 0.5 * Math.sin(row * Math.PI / 300));
+          return label + "," + x + "," + (1_200_000_000 + 20_000L * row);
+        };
+    Path job =
+        Files.writeString(
+            directory.resolve("job.yaml"),
+            runSuccessfully("job", "init", writeRows("label,x,time", 500, formatRow)).output());
+    Path input = writeRows("label,x,time", 30_000, formatRow);
+    assertThat(measureRelativeLoss(input, "--job", job, "--label-delay=70d", "--time-column=time"))
+        .isLessThan(0.975);
+  }
+
+  @Test
+  void namesTheUnusedTextColumns() throws IOException {
+    Path input =
+        writeRows(
+            "label,weather,km",
+            1000,
+            row ->
+                drawLabel(row % 2 * 4 - 2) + (row % 2 == 1 ? ",snow," : ",clear,") + row / 2 % 7);
+    assertThat(runSuccessfully("run", input).errors())
+        .contains("no better than a constant", "text columns 'weather'")
+        .doesNotContain("--learning-rate");
+  }
+
+  @Test
+  void saysThatAFileWithoutLabelsTrainsNothing() throws IOException {
+    assertThat(runSuccessfully("run", writeRows("label,x", 10, row -> "," + row)).errors())
+        .contains("was not trained");
+  }
+
+  @Test
+  void keepsTheEarlierModelFileIfTheRunFails() throws IOException {
+    Path model = Files.writeString(directory.resolve("model.json"), "earlier");
+    Path job = Files.writeString(directory.resolve("job.yaml"), "features: [{name: x}]");
+    runForFailure("run", writeRows("label,x", 1, _ -> "1,text"), "--job", job, "--model", model);
+    assertThat(model).hasContent("earlier");
+  }
+
+  private int drawLabel(double margin) {
+    return random.nextDouble() < 1 / (1 + Math.exp(-margin)) ? 1 : 0;
+  }
+
+  private static String joinColumns(int columnCount, IntFunction<Object> formatColumn) {
+    return IntStream.range(0, columnCount)
+        .mapToObj(column -> formatColumn.apply(column).toString())
+        .collect(Collectors.joining(","));
+  }
+
+  private Path writeRows(String header, int rowCount, IntFunction<String> formatRow)
+      throws IOException {
+    return Files.write(
+        directory.resolve("events.csv"),
+        Stream.concat(Stream.of(header), IntStream.range(0, rowCount).mapToObj(formatRow))
+            .toList());
+  }
+
+  /** Returns the model's log loss divided by that of the base rate. */
+  private static double measureRelativeLoss(Object... arguments) {
+    String report =
+        runSuccessfully(Stream.concat(Stream.of("run"), Stream.of(arguments)).toArray()).output();
+    Matcher figures = Pattern.compile("log loss +(\\S+) +(\\S+)").matcher(report);
+    assertThat(figures.find()).as(report).isTrue();
+    return Double.parseDouble(figures.group(1)) / Double.parseDouble(figures.group(2));
+  }
+}

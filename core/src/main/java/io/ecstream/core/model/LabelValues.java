@@ -1,0 +1,56 @@
+package io.ecstream.core.model;
+
+import java.math.BigDecimal;
+import java.util.Locale;
+
+/** The values by which an input's label column spells the classes 0 and 1. */
+public record LabelValues(String negative, String positive) {
+  /** Bounds the time that the comparison of a field takes. */
+  private static final int MAX_NUMBER_LENGTH = 40;
+
+  public LabelValues {
+    if (negative.isBlank()
+        || positive.isBlank()
+        || normalizeValue(negative).equals(normalizeValue(positive))) {
+      throw new IllegalArgumentException(
+          "negative_label is '%s' and positive_label is '%s'; use two different values that are not blank"
+              .formatted(negative, positive));
+    }
+  }
+
+  /** Returns the label that {@code text} spells: 0 or 1, or NaN if it is neither value. */
+  public double findLabel(String text) {
+    if (text.equals(negative) || text.equals(positive)) {
+      return text.equals(positive) ? 1 : 0;
+    }
+    String normalized = normalizeValue(text);
+    if (normalized.equals(normalizeValue(positive))) {
+      return 1;
+    }
+    return normalized.equals(normalizeValue(negative)) ? 0 : Double.NaN;
+  }
+
+  /** Returns the value that spells {@code label}, which is 0 or 1. */
+  public String getValue(double label) {
+    return label == 1 ? positive : negative;
+  }
+
+  /** Returns the reason for the refusal of another value, as the predicate of a sentence. */
+  public String describeMismatch() {
+    return "is neither the job's negative_label '%s' nor its positive_label '%s'; leave a missing label empty"
+        .formatted(negative, positive);
+  }
+
+  /** Values are equal without regard to case and surrounding whitespace, and 2.0 equals 2. */
+  public static String normalizeValue(String text) {
+    String value = text.strip().toLowerCase(Locale.ROOT);
+    if (value.isEmpty() || value.length() > MAX_NUMBER_LENGTH || value.charAt(0) > '9') {
+      return value;
+    }
+    try {
+      return new BigDecimal(value).stripTrailingZeros().toString();
+    } catch (NumberFormatException | ArithmeticException _) {
+      return value;
+    }
+  }
+}
