@@ -6,7 +6,7 @@ from fake_node import start_fake_node
 
 from ecstream import AdminClient, ClientConfig, ClientError, Producer
 
-KNOWN_METHODS = ("/GetJob", "/OpenProducer", "/CreateSubscription")
+KNOWN_METHODS = ("/GetJob", "/OpenProducer")
 
 
 class OlderNodeHandler:
@@ -24,10 +24,7 @@ class OlderNodeHandler:
 def test_refuses_each_request_that_the_node_would_misread() -> None:
     with start_fake_node(OlderNodeHandler()) as address:
         config = ClientConfig([address], [address])
-        with AdminClient(config) as admin:
-            with pytest.raises(ClientError, match="older release"):
-                admin.create_subscription("filtered", streams="stream")
-            with pytest.raises(ClientError, match="older release"):
-                admin.create_subscription("limited", max_lag=1)
+        with AdminClient(config) as admin, pytest.raises(ClientError, match="older release"):
+            admin.list_producers()
         with pytest.raises(ClientError, match="older release"):
             Producer(config, "producer")

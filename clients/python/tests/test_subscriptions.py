@@ -15,6 +15,7 @@ from ecstream import (
     OffsetReleasedError,
     Producer,
     Subscriber,
+    UnknownSubscriptionError,
 )
 from ecstream._nodes import Nodes, RejectionError
 
@@ -82,3 +83,19 @@ def test_repeated_deletion_keeps_a_subscription_created_again(config: ClientConf
         with pytest.raises(RejectionError, match="created again"):
             Nodes.call_method(*spy.call_args.args)
         admin.delete_subscription("reused")
+
+
+def test_commit_fails_on_a_subscription_created_again(config: ClientConfig) -> None:
+    with AdminClient(config) as admin:
+        admin.create_subscription("north", start_at_end=True)
+        send_events(config, ["hub"])
+        with Subscriber(config, "north") as subscriber:
+            assert len(subscriber.poll(TIMEOUT_SECONDS)) == 1
+            admin.delete_subscription("north")
+            created = admin.create_subscription("north")
+            with pytest.raises(UnknownSubscriptionError):
+                subscriber.commit(subscriber.next_offset)
+            with pytest.raises(UnknownSubscriptionError):
+                subscriber.poll(TIMEOUT_SECONDS)
+        assert created in admin.list_subscriptions()
+        admin.delete_subscription("north")

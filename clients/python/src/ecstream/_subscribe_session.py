@@ -55,7 +55,7 @@ class SubscribeSession:
             self._check_lag(responses[-1].end_offset)
             return parts
         if heartbeat is not None and heartbeat.is_healthy:
-            self.request.filter_hash = heartbeat.filtered.filter_hash
+            self.request.expected_creation_token = heartbeat.creation_token
             self._accept_offset(heartbeat.next_offset)
         self._check_call(is_unhealthy=heartbeat is not None and not heartbeat.is_healthy)
         self._check_lag(end_offset=0)
@@ -72,7 +72,7 @@ class SubscribeSession:
             self.request.first_offset = offset
 
     def _accept_response(self, response: SubscribeResponse) -> list[ResultPart]:
-        self.request.filter_hash = response.filtered.filter_hash
+        self.request.expected_creation_token = response.creation_token
         if response.HasField("filtered"):
             self._advance_offset(response.filtered.start_offset, response.next_offset)
             return [response.filtered] if response.filtered.HasField("rows") else []

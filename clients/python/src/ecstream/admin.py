@@ -91,11 +91,7 @@ class AdminClient:
             request.filter.SetInParent()
             request.filter.names.extend(_list_names(streams))
             request.filter.prefixes.extend(_list_names(stream_prefixes))
-        if request.HasField("filter") or max_lag != 0:
-            # A node of release 0.2.0 would ignore these options, and lacks this method.
-            self._nodes.call_method(
-                "Admin/GetJobFile", messages.GetJobRequest(is_latest=True), messages.JobFileResponse
-            )
+        request.min_creation_count = self._fetch_subscriptions().creation_count
         return _convert_subscription(
             self._nodes.call_method("Admin/CreateSubscription", request, messages.Subscription)
         )

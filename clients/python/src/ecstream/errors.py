@@ -36,11 +36,12 @@ class ProducerFencedError(ClientError):
 
 
 class UnknownSubscriptionError(ClientError):
-    """The cluster has no subscription of the given name."""
+    """The cluster has no subscription of the given name, or not the one that was opened."""
 
     def __init__(self, name: str) -> None:
         super().__init__(
-            f"subscription {name!r} does not exist; see 'ecstream subscription list|create'"
+            f"subscription {name!r} does not exist, or was deleted while it was open; see "
+            "'ecstream subscription list|create'"
         )
 
 

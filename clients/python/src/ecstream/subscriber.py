@@ -24,7 +24,8 @@ class Subscriber:
     with their global offsets, and the cluster advances its position past the others.
 
     Raises:
-        UnknownSubscriptionError: `subscription` does not exist.
+        UnknownSubscriptionError: `subscription` does not exist. Once it is deleted, `poll` and
+            `commit` raise this too, even if another one of its name has been created.
         OffsetReleasedError: `first_offset` is no longer retained, or the subscription has expired.
     """
 
@@ -88,7 +89,11 @@ class Subscriber:
                 f"found {next_offset}"
             )
         name = self._session.request.subscription
-        request = messages.CommitPositionRequest(subscription=name, next_offset=next_offset)
+        request = messages.CommitPositionRequest(
+            subscription=name,
+            next_offset=next_offset,
+            expected_creation_token=self._session.request.expected_creation_token,
+        )
         try:
             self._nodes.call_method("Results/CommitPosition", request, messages.Subscription)
         except RejectionError as error:

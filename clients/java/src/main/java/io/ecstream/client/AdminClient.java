@@ -65,18 +65,18 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Creates a subscription that may have a stream filter and a lag limit, or returns the existing
-   * one. This method sets the {@code creation_token}.
+   * one. This method sets {@code creation_token} and {@code min_creation_count}.
    *
    * @throws ClientException if the existing one has other options or has expired
    */
   public Subscription createSubscription(CreateSubscriptionRequest request)
       throws InterruptedException {
-    if (request.hasFilter() || request.getMaxLag() != 0) {
-      requireCurrentRelease();
-    }
     return caller.callMethod(
         AdminGrpc.getCreateSubscriptionMethod(),
-        request.toBuilder().setCreationToken(UnaryCaller.createToken()).build());
+        request.toBuilder()
+            .setCreationToken(UnaryCaller.createToken())
+            .setMinCreationCount(listSubscriptions().getCreationCount())
+            .build());
   }
 
   /**
@@ -194,9 +194,6 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public ExportModelResponse exportModel(ExportModelRequest request) throws InterruptedException {
-    if (!request.equals(ExportModelRequest.getDefaultInstance())) {
-      requireCurrentRelease();
-    }
     return caller.callMethod(AdminGrpc.getExportModelMethod(), request);
   }
 
@@ -212,9 +209,6 @@ public final class AdminClient implements AutoCloseable {
    * Imports a model of any job epoch. This method sets {@code import_token} and {@code min_batch}.
    */
   public ImportModelResponse importModel(ImportModelRequest request) throws InterruptedException {
-    if (request.getOptimizerStateCount() > 0 || request.getJobEpoch() != 0) {
-      requireCurrentRelease();
-    }
     return caller.callMethod(
         AdminGrpc.getImportModelMethod(),
         request.toBuilder()
@@ -252,11 +246,6 @@ public final class AdminClient implements AutoCloseable {
 
   private long fetchNextBatch() throws InterruptedException {
     return listSubscriptions().getNextBatch();
-  }
-
-  /** Calls a method that release 0.2.0 lacks, since its nodes ignore newer fields of a request. */
-  private void requireCurrentRelease() throws InterruptedException {
-    fetchLatestJobFile();
   }
 
   private CompletableFuture<DeleteProducerResponse> startDeletion(

@@ -5,6 +5,7 @@ import io.ecstream.protocol.v1.ResultsGrpc;
 import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Commits a subscription's position with one call in flight, and coalesces the rest. Thread-safe.
@@ -12,14 +13,16 @@ import java.util.concurrent.TimeUnit;
 final class PositionCommitter {
   private final UnaryCaller caller;
   private final String subscription;
+  private final LongSupplier creationToken;
   private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
   private CompletableFuture<Boolean> delay = CompletableFuture.completedFuture(true);
   private boolean isLastCommitQueued;
   private long requestedOffset;
 
-  PositionCommitter(UnaryCaller caller, String subscription) {
+  PositionCommitter(UnaryCaller caller, String subscription, LongSupplier creationToken) {
     this.caller = caller;
     this.subscription = subscription;
+    this.creationToken = creationToken;
   }
 
   /** Returns a future that completes when the position is at least {@code nextOffset}. */
@@ -55,6 +58,7 @@ final class PositionCommitter {
     CommitPositionRequest request =
         CommitPositionRequest.newBuilder()
             .setSubscription(subscription)
+            .setExpectedCreationToken(creationToken.getAsLong())
             .setNextOffset(requestedOffset)
             .build();
     return caller

@@ -6,11 +6,13 @@ import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The calls that identify one instance of a producer id by its owner token. */
 final class ProducerOwner {
   private final UnaryCaller caller;
   private final OpenProducerRequest template;
+  private final AtomicLong cursorUpdateCount = new AtomicLong();
 
   ProducerOwner(UnaryCaller caller, String producerId) {
     this.caller = caller;
@@ -51,7 +53,10 @@ final class ProducerOwner {
     OpenProducerRequest request =
         template.toBuilder()
             .setCursorUpdate(
-                CursorUpdate.newBuilder().setCommittedSequence(committedSequence).setCursor(cursor))
+                CursorUpdate.newBuilder()
+                    .setCommittedSequence(committedSequence)
+                    .setUpdateNumber(cursorUpdateCount.incrementAndGet())
+                    .setCursor(cursor))
             .build();
     return caller.callMethod(IngestGrpc.getOpenProducerMethod(), request).getIsOpened();
   }

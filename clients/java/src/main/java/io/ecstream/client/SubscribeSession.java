@@ -46,6 +46,7 @@ final class SubscribeSession {
   private boolean isReceiving;
   private boolean isStopped;
   private volatile boolean isFiltered;
+  private volatile long creationToken;
   private volatile long failoverCount;
   private volatile String problem = "no response";
 
@@ -66,6 +67,10 @@ final class SubscribeSession {
   /** Returns the offset of the first result, which completes when a sink accepts the call. */
   CompletableFuture<Long> getFirstOffset() {
     return firstOffset;
+  }
+
+  long getCreationToken() {
+    return creationToken;
   }
 
   boolean isFiltered() {
@@ -211,8 +216,9 @@ final class SubscribeSession {
     if (!request.hasFirstOffset()) {
       request.setFirstOffset(getStartOffset(response));
     }
+    creationToken = response.getCreationToken();
+    request.setExpectedCreationToken(creationToken);
     firstOffset.complete(request.getFirstOffset());
-    request.setFilterHash(response.getFiltered().getFilterHash());
     if (response.hasFiltered() && verifyOffset(response.getFiltered().getStartOffset())) {
       isFiltered = true;
       request.setFirstOffset(response.getNextOffset());

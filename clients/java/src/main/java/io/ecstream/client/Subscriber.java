@@ -17,6 +17,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *
  * <p>A subscription with a stream filter returns only the matching results, with their global
  * offsets. The cluster advances its position past the others.
+ *
+ * <p>Once the subscription is deleted, polls and commits fail with {@link
+ * UnknownSubscriptionException}, even if another one of its name has been created.
  */
 public final class Subscriber implements AutoCloseable {
   /**
@@ -35,7 +38,9 @@ public final class Subscriber implements AutoCloseable {
     this.session = new SubscribeSession(channels, request);
     this.committer =
         new PositionCommitter(
-            new UnaryCaller(channels, config.timeout(), 0), request.getSubscription());
+            new UnaryCaller(channels, config.timeout(), 0),
+            request.getSubscription(),
+            session::getCreationToken);
     channels.setTickListener(session::handleTick);
   }
 

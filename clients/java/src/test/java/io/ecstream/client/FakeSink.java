@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 /** Serves subscription "default" of a result sequence in which each event id equals its offset. */
 final class FakeSink extends FakeNode {
   static final int BATCH_EVENTS = 100;
+  static final long CREATION_TOKEN = 5;
 
   final List<SubscribeRequest> subscribeRequests = new CopyOnWriteArrayList<>();
   final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
@@ -72,7 +73,8 @@ final class FakeSink extends FakeNode {
 
   private void sendResults(
       ServerCallStreamObserver<SubscribeResponse> responses, AtomicLong offset) {
-    var response = SubscribeResponse.newBuilder().setIsHealthy(isHealthy);
+    var response =
+        SubscribeResponse.newBuilder().setIsHealthy(isHealthy).setCreationToken(CREATION_TOKEN);
     if (responses.isReady() && isHealthy && offset.get() < endOffset) {
       offset.compareAndSet(skippedOffset, skippedOffset + 1);
       ResultBatch batch = createBatch(offset.get());
@@ -127,7 +129,8 @@ final class FakeSink extends FakeNode {
       sendResponse(
           response,
           ListSubscriptionsResponse.newBuilder()
-              .addSubscriptions(Subscription.newBuilder().setName("default").setCreationToken(5))
+              .addSubscriptions(
+                  Subscription.newBuilder().setName("default").setCreationToken(CREATION_TOKEN))
               .setNextBatch(3)
               .build());
     }

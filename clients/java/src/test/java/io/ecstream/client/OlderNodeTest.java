@@ -4,18 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.protocol.v1.AdminGrpc;
-import io.ecstream.protocol.v1.CreateSubscriptionRequest;
-import io.ecstream.protocol.v1.ExportModelRequest;
-import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.GetJobRequest;
-import io.ecstream.protocol.v1.ImportModelRequest;
-import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
-import io.ecstream.protocol.v1.StreamFilter;
-import io.ecstream.protocol.v1.Subscription;
 import io.grpc.BindableService;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -33,19 +26,6 @@ class OlderNodeTest {
       var config = new ClientConfig(List.of(node.getAddress()), List.of(node.getAddress()));
       assertUpgradeIsRequested(() -> Producer.open(config, "producer").close());
       try (AdminClient admin = new AdminClient(config)) {
-        var filter = StreamFilter.newBuilder().addNames("stream");
-        assertUpgradeIsRequested(
-            () ->
-                admin.createSubscription(
-                    CreateSubscriptionRequest.newBuilder().setFilter(filter).build()));
-        assertUpgradeIsRequested(
-            () ->
-                admin.createSubscription(
-                    CreateSubscriptionRequest.newBuilder().setMaxLag(1).build()));
-        assertUpgradeIsRequested(
-            () -> admin.exportModel(ExportModelRequest.newBuilder().setModelVersion(0).build()));
-        assertUpgradeIsRequested(
-            () -> admin.importModel(ImportModelRequest.newBuilder().addOptimizerState(1).build()));
         assertUpgradeIsRequested(admin::listModels);
       }
       assertThat(node.changeCount).hasValue(0);
@@ -80,26 +60,6 @@ class OlderNodeTest {
       changeCount.addAndGet(isOpened ? 1 : 0);
       sendResponse(
           responses, OpenProducerResponse.newBuilder().setIsOpened(isOpened).setEpoch(1).build());
-    }
-
-    @Override
-    public void createSubscription(
-        CreateSubscriptionRequest request, StreamObserver<Subscription> responses) {
-      changeCount.incrementAndGet();
-      sendResponse(responses, Subscription.getDefaultInstance());
-    }
-
-    @Override
-    public void exportModel(
-        ExportModelRequest request, StreamObserver<ExportModelResponse> responses) {
-      sendResponse(responses, ExportModelResponse.newBuilder().setModelVersion(9).build());
-    }
-
-    @Override
-    public void importModel(
-        ImportModelRequest request, StreamObserver<ImportModelResponse> responses) {
-      changeCount.incrementAndGet();
-      sendResponse(responses, ImportModelResponse.getDefaultInstance());
     }
 
     private static <R> void sendResponse(StreamObserver<R> responses, R response) {

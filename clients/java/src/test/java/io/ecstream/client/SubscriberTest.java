@@ -66,7 +66,7 @@ class SubscriberTest {
   }
 
   @Test
-  void statesAfterAFailoverThatItsSubscriptionHadNoFilter() throws Exception {
+  void namesItsCreationTokenAfterAFailover() throws Exception {
     second.kill();
     try (Subscriber subscriber = Subscriber.open(config, "default", 0)) {
       readUntil(subscriber, 100);
@@ -74,7 +74,9 @@ class SubscriberTest {
       second.start();
       readUntil(subscriber, 200);
     }
-    assertThat(second.subscribeRequests).isNotEmpty().allMatch(SubscribeRequest::hasFilterHash);
+    assertThat(second.subscribeRequests)
+        .isNotEmpty()
+        .allMatch(request -> request.getExpectedCreationToken() == FakeSink.CREATION_TOKEN);
   }
 
   @Test

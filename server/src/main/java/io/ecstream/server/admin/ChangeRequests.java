@@ -26,14 +26,25 @@ import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.OrderedBatch;
 import io.grpc.Status;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that change the job or the model. Each is validated against the latest job, and commits
  * only while that job is the latest. Every method runs on the role thread.
  */
 public final class ChangeRequests {
+  private record ChangeCall(long token, long minBatch, Responder<ChangeResponse> responder) {
+    Command.Builder createCommand(ChangeModel.Builder change) {
+      return Command.newBuilder().setChangeModel(change.setToken(token).setMinBatch(minBatch));
+    }
+
+    void completeCall(Outcome outcome) {
+      Outcome.completeCall(outcome, ChangeResponse.class, responder);
+    }
+  }
 
   private final Environment environment;
   private final MetadataReplica replica;
@@ -48,113 +59,100 @@ public final class ChangeRequests {
   }
 
   public void updateJob(UpdateJobRequest request, Responder<ChangeResponse> responder) {
-    long token = request.getChangeToken();
     environment.compute(
         () -> parseJob(request.getJobFile()),
         parsed ->
-            runUnlessRepeated(
-                token,
+            startCall(
+                request.getChangeToken(),
+                null,
                 responder,
-                () ->
-                    submitChange(token, responder, () -> createJobUpdate(request, parsed.get()))));
+                call -> submitChange(call, () -> createJobUpdate(request, parsed.get()))));
   }
 
-  public void importModel(ImportModelRequest request, Responder<ImportModelResponse> caller) {
-    Responder<ChangeResponse> responder =
-        caller.convertResponse(
+  public void importModel(ImportModelRequest request, Responder<ImportModelResponse> responder) {
+    startCall(
+        request.getImportToken(),
+        request.hasMinBatch() ? request.getMinBatch() : null,
+        responder.convertResponse(
             change ->
                 ImportModelResponse.newBuilder()
                     .setBatch(change.getBatch())
                     .setFirstOffset(change.getFirstOffset())
-                    .build());
-    long token = request.getImportToken();
-    runUnlessRepeated(
-        token,
-        responder,
-        () ->
-            submitChange(
-                token,
-                responder,
-                () ->
-                    createImport(request)
-                        .setMinBatch(
-                            selectMinBatch(request.hasMinBatch(), request.getMinBatch()))));
+                    .build()),
+        call -> submitChange(call, () -> createImport(request)));
   }
 
   public void rollBackModel(RollBackModelRequest request, Responder<ChangeResponse> responder) {
-    long token = request.getChangeToken();
-    ExportModelRequest selection =
-        ExportModelRequest.newBuilder().setModelVersion(request.getModelVersion()).build();
-    runUnlessRepeated(
-        token,
+    startCall(
+        request.getChangeToken(),
+        request.hasMinBatch() ? request.getMinBatch() : null,
         responder,
-        () ->
+        call ->
             history.selectModel(
-                selection,
-                responder::fail,
-                saved ->
-                    submitChange(
-                        token,
-                        responder,
-                        () ->
-                            createRollback(saved)
-                                .setMinBatch(
-                                    selectMinBatch(
-                                        request.hasMinBatch(), request.getMinBatch())))));
+                ExportModelRequest.newBuilder().setModelVersion(request.getModelVersion()).build(),
+                status -> failCall(call, status),
+                saved -> submitChange(call, () -> createRollback(saved))));
   }
 
   public void freezeModel(FreezeModelRequest request, Responder<ChangeResponse> responder) {
-    long token = request.getChangeToken();
     ChangeKind kind =
         request.getIsFrozen() ? ChangeKind.CHANGE_KIND_FREEZE : ChangeKind.CHANGE_KIND_UNFREEZE;
-    runUnlessRepeated(
-        token,
+    startCall(
+        request.getChangeToken(),
+        request.hasMinBatch() ? request.getMinBatch() : null,
         responder,
-        () ->
-            submitChange(
-                token,
-                responder,
-                () ->
-                    createCommand(kind)
-                        .setMinBatch(
-                            selectMinBatch(request.hasMinBatch(), request.getMinBatch()))));
+        call -> submitChange(call, () -> createCommand(kind)));
   }
 
-  /** A repeated call must get its first outcome even if it is invalid under a later job. */
-  private void runUnlessRepeated(long token, Responder<ChangeResponse> responder, Runnable action) {
+  /** Without the client's {@code minBatch}, this sink's own still covers a delayed proposal. */
+  private void startCall(
+      long token,
+      @Nullable Long minBatch,
+      Responder<ChangeResponse> responder,
+      Consumer<ChangeCall> action) {
     if (token == 0) {
       responder.fail(
           Status.INVALID_ARGUMENT.withDescription(
               "the import_token or change_token is 0; it must be random and nonzero"));
       return;
     }
-    replica.readCurrentState(
-        responder::fail,
-        _ -> {
-          if (!answerRepeatedCall(token, responder)) {
-            action.run();
-          }
-        });
+    CallGate.runUnlessCancelled(
+        replica,
+        responder,
+        state ->
+            action.accept(
+                new ChangeCall(
+                    token,
+                    Objects.requireNonNullElse(minBatch, state.getOrder().getNextBatch()),
+                    responder)));
   }
 
-  private boolean answerRepeatedCall(long token, Responder<ChangeResponse> responder) {
-    Optional<Outcome> outcome = replica.getState().getChanges().findOutcome(token);
-    outcome.ifPresent(earlier -> Outcome.completeCall(earlier, ChangeResponse.class, responder));
-    return outcome.isPresent();
-  }
-
-  private void submitChange(
-      long token, Responder<ChangeResponse> responder, Supplier<ChangeModel.Builder> factory) {
-    ChangeModel.Builder command;
+  private void submitChange(ChangeCall call, Supplier<ChangeModel.Builder> factory) {
+    ChangeModel.Builder change;
     try {
-      command = factory.get().setToken(token).setValidatedJobEpoch(jobs.getLatestEpoch());
+      change = factory.get().setValidatedJobEpoch(jobs.getLatestEpoch());
     } catch (IllegalArgumentException exception) {
-      responder.fail(Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
+      failCall(call, Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
+      return;
+    }
+    replica.submitCommand(call.createCommand(change), call::completeCall);
+  }
+
+  /**
+   * A refusal is committed before it is reported, because the change can become valid before a
+   * delayed attempt arrives. If an earlier attempt was ordered, the call gets that response
+   * instead.
+   */
+  private void failCall(ChangeCall call, Status status) {
+    if (status.getCode() == Status.Code.UNAVAILABLE) {
+      call.responder().fail(status);
       return;
     }
     replica.submitCommand(
-        Command.newBuilder().setChangeModel(command),
-        outcome -> Outcome.completeCall(outcome, ChangeResponse.class, responder));
+        call.createCommand(ChangeModel.newBuilder().setIsInvalid(true)),
+        outcome ->
+            call.completeCall(
+                outcome instanceof Outcome.Applied ? new Outcome.Failed(status) : outcome));
   }
 
   /** Runs on a worker, which must not throw, so the supplier throws for an invalid job. */
@@ -219,11 +217,6 @@ public final class ChangeRequests {
     Model converted = getLatestLearner().convertModel(model, origin.getJob(), model.getVersion());
     command.getChangeBuilder().setRestoredModel(ByteString.copyFrom(converted.toBytes()));
     return command;
-  }
-
-  /** Without the client's bound, this sink's own still covers a delayed proposal. */
-  private long selectMinBatch(boolean hasMinBatch, long minBatch) {
-    return hasMinBatch ? minBatch : replica.getState().getOrder().getNextBatch();
   }
 
   private Learner getLatestLearner() {

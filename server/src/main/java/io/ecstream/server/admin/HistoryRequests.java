@@ -38,7 +38,6 @@ public final class HistoryRequests {
   private final Deque<WaitingCall> waitingCalls = new ArrayDeque<>();
 
   public HistoryRequests(MetadataReplica replica) {
-
     this.replica = replica;
     jobs = replica.getJobs();
   }
@@ -108,10 +107,15 @@ public final class HistoryRequests {
     }
     awaitScoring(
         failure,
-        models ->
-            models
-                .findModel(request)
-                .ifPresentOrElse(reader, () -> failure.accept(createNotFoundStatus(request))));
+        models -> {
+          Optional<Checkpoint> selected = models.findModel(request);
+          if (selected.isEmpty()) {
+            failure.accept(createNotFoundStatus(request));
+            return;
+          }
+          findClockError(models, selected.get(), request)
+              .ifPresentOrElse(failure, () -> reader.accept(selected.get()));
+        });
   }
 
   private void awaitScoring(Consumer<Status> failure, Consumer<KeptModels> reader) {
@@ -166,6 +170,20 @@ public final class HistoryRequests {
 
   private List<Feature> getFeatures(long jobEpoch) {
     return jobs.getLearner(jobEpoch).getJob().features();
+  }
+
+  private static Optional<Status> findClockError(
+      KeptModels models, Checkpoint selected, ExportModelRequest request) {
+    if (!request.hasTimeMillis()) {
+      return Optional.empty();
+    }
+    return models
+        .findConflictingVersion(selected, request.getTimeMillis())
+        .map(
+            version ->
+                Status.INVALID_ARGUMENT.withDescription(
+                    "a sink's clock was wrong: model version %d has a time after %s, but a later version has one before; select a version from 'ecstream model list' by its number"
+                        .formatted(version, Instant.ofEpochMilli(request.getTimeMillis()))));
   }
 
   private static Status createNotFoundStatus(ExportModelRequest request) {

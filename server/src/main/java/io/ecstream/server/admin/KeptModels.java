@@ -71,6 +71,17 @@ final class KeptModels {
     return candidates.findFirst().map(SavedModel::getState);
   }
 
+  /**
+   * Returns a version before {@code selected} whose time is after {@code timeMillis}. Then the
+   * clocks disagree about which versions existed at that time.
+   */
+  Optional<Long> findConflictingVersion(Checkpoint selected, long timeMillis) {
+    return modelsByBatch.headMap(selected.getNextBatch()).values().stream()
+        .filter(saved -> saved.getState().getTimeMillis() > timeMillis)
+        .findFirst()
+        .map(this::readVersion);
+  }
+
   private long readVersion(SavedModel saved) {
     return ModelCodec.readModel(saved.getState(), initialLearner).getVersion();
   }

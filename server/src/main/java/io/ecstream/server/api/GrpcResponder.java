@@ -8,13 +8,14 @@ import io.grpc.stub.StreamObserver;
 import java.util.function.Consumer;
 
 /** Answers a unary gRPC call from the role thread. */
-record GrpcResponder<T>(StreamObserver<T> observer) implements Responder<T> {
+record GrpcResponder<T>(ServerCallStreamObserver<T> observer) implements Responder<T> {
   /** Runs {@code handler} on the role thread. */
   static <T> void forwardCall(
       Environment environment, StreamObserver<T> observer, Consumer<Responder<T>> handler) {
+    ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) observer;
     // With a cancel handler, answering a cancelled call does nothing instead of throwing.
-    ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
-    environment.execute(() -> handler.accept(new GrpcResponder<>(observer)));
+    call.setOnCancelHandler(() -> {});
+    environment.execute(() -> handler.accept(new GrpcResponder<>(call)));
   }
 
   @Override
@@ -26,5 +27,10 @@ record GrpcResponder<T>(StreamObserver<T> observer) implements Responder<T> {
   @Override
   public void fail(Status status) {
     observer.onError(status.asRuntimeException());
+  }
+
+  @Override
+  public boolean isCancelled() {
+    return observer.isCancelled();
   }
 }

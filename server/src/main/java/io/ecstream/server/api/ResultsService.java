@@ -8,8 +8,10 @@ import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRequests;
 import io.ecstream.server.sink.SinkRole;
+import io.ecstream.server.sink.SubscriberRequests;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 
@@ -22,10 +24,12 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
 
   private final Environment environment;
   private final SinkRequests requests;
+  private final SubscriberRequests subscriberRequests;
 
   public ResultsService(Environment environment, SinkRole sink) {
     this.environment = environment;
     requests = sink.getRequests();
+    subscriberRequests = sink.getSubscriberRequests();
   }
 
   @Override
@@ -36,13 +40,17 @@ public final class ResultsService extends ResultsGrpc.ResultsImplBase {
             (ServerCallStreamObserver<SubscribeResponse>) observer,
             RESPONSE_BUFFER_BYTES,
             () -> environment.execute(() -> {}));
-    environment.execute(() -> requests.subscribe(request, stream));
+    ClientConnection connection = ConnectionTracker.getConnection();
+    environment.execute(() -> subscriberRequests.subscribe(request, connection, stream));
   }
 
   @Override
   public void commitPosition(CommitPositionRequest request, StreamObserver<Subscription> observer) {
+    ClientConnection connection = ConnectionTracker.getConnection();
     GrpcResponder.forwardCall(
-        environment, observer, responder -> requests.commitPosition(request, responder));
+        environment,
+        observer,
+        responder -> subscriberRequests.commitPosition(request, connection, responder));
   }
 
   @Override

@@ -57,7 +57,7 @@ final class DeletedProducerSet {
     return Arrays.binarySearch(hashes, 0, count, hash);
   }
 
-  private static long computeHash(String producerId) {
+  static long computeHash(String producerId) {
     UUID digest = UUID.nameUUIDFromBytes(producerId.getBytes(StandardCharsets.UTF_8));
     return digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
   }

@@ -20,6 +20,7 @@ final class LimitSets {
   private static final long MAX_FILTER_BYTES = 2 << 20;
   private static final long MAX_IMPORT_BYTES = 8 << 20;
   private static final int MAX_CHANGE_RECEIPTS = 1024;
+  private static final int MAX_RECENT_TOKENS = 4096;
   private static final long MAX_JOB_BYTES = 8 << 20;
   private static final long MAX_HISTORY_BYTES = 2 << 20;
   private static final int MAX_ROW_RANGES = 250_000;
@@ -54,12 +55,18 @@ final class LimitSets {
         .setMaxBacklogBytesAtImport(maxBacklogBytes)
         .setMaxRowRanges(MAX_ROW_RANGES)
         .setMaxChangeReceipts(MAX_CHANGE_RECEIPTS)
+        .setMaxRecentTokens(MAX_RECENT_TOKENS)
         .setMaxJobBytes(MAX_JOB_BYTES)
         .setMaxHistoryBytes(MAX_HISTORY_BYTES)
         .addHistoryTiers(createTier(Duration.ofSeconds(10), Duration.ofHours(1)))
         .addHistoryTiers(createTier(Duration.ofMinutes(10), Duration.ofDays(7)))
         .setResultSpanBytes(Math.max(MIN_RESULT_SPAN_BYTES, maxBacklogBytes / MAX_RESULT_SPANS))
         .build();
+  }
+
+  /** Returns false for a proposal from before format version 3, which must keep its effect. */
+  static boolean rejectsStaleCommands(MetadataLimits limits) {
+    return limits.getMaxRecentTokens() > 0;
   }
 
   /** Clients would retry RESOURCE_EXHAUSTED until their timeout, and report an unknown outcome. */

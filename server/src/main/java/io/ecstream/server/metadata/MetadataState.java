@@ -27,7 +27,7 @@ import java.util.Map;
  */
 public final class MetadataState {
   /** The version of the stored proposals and snapshots. */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   public static final int RESULT_COPY_COUNT = 2;
 
@@ -123,7 +123,7 @@ public final class MetadataState {
     return order;
   }
 
-  public ModelChanges getChanges() {
+  ModelChanges getChanges() {
     return changes;
   }
 
@@ -228,7 +228,7 @@ public final class MetadataState {
       case OPEN_PRODUCER -> producers.openProducer(command.getOpenProducer(), limits);
       case DELETE_PRODUCER ->
           producers.getRegistry().deleteProducer(command.getDeleteProducer(), limits);
-      case COMMIT_POSITION -> subscriptions.commitPosition(command.getCommitPosition());
+      case COMMIT_POSITION -> subscriptions.commitPosition(command.getCommitPosition(), limits);
       case CREATE_SUBSCRIPTION ->
           subscriptions.createSubscription(
               command.getCreateSubscription(), limits, order.getCheckpoint().getNextOffset());

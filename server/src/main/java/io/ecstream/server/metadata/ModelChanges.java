@@ -17,7 +17,7 @@ import java.util.Optional;
  * Orders or refuses imports, rollbacks, job updates and freezes, and gives a repeated call the
  * outcome of the first one.
  */
-public final class ModelChanges {
+final class ModelChanges {
   /** Applies to a proposal without max_change_receipts. Part of the stored format. */
   private static final int MIN_RECEIPT_COUNT = 16;
 
@@ -48,11 +48,8 @@ public final class ModelChanges {
     snapshot.addAllChangeReceipts(receipts).addAllRefusedChangeTokens(refusedTokens);
   }
 
-  /** Returns the outcome of the earlier change with {@code token}, if there was one. */
-  public Optional<Outcome> findOutcome(long token) {
-    if (refusedTokens.contains(token)) {
-      return Optional.of(createRefusal("an earlier attempt with this token exceeded a limit"));
-    }
+  /** Returns the response of the earlier change with {@code token}, if it was ordered. */
+  Optional<Outcome> findReceipt(long token) {
     return receipts.stream()
         .filter(receipt -> receipt.getToken() == token)
         .findFirst()
@@ -70,9 +67,15 @@ public final class ModelChanges {
         .build();
   }
 
+  /** Returns {@link Outcome#APPLIED} for an invalid change that no attempt will order. */
   Outcome changeModel(ChangeModel command, long backlogBytes, MetadataLimits limits) {
     long token = command.getToken();
-    Optional<Outcome> earlierOutcome = findOutcome(token);
+    if (refusedTokens.contains(token)) {
+      return command.getIsInvalid()
+          ? Outcome.APPLIED
+          : createRefusal("an earlier attempt with this token was refused");
+    }
+    Optional<Outcome> earlierOutcome = findReceipt(token);
     if (earlierOutcome.isPresent()) {
       return earlierOutcome.get();
     }
@@ -82,6 +85,10 @@ public final class ModelChanges {
         && receipts.size() >= maxReceiptCount
         && command.getMinBatch() < receipts.getFirst().getResponse().getBatch()) {
       return LATE_ATTEMPT;
+    }
+    if (command.getIsInvalid()) {
+      appendEvictingOldest(refusedTokens, token, REFUSED_TOKEN_COUNT);
+      return Outcome.APPLIED;
     }
     if (command.getValidatedJobEpoch() != jobs.getLatestEpoch()) {
       return STALE_VALIDATION;

@@ -60,20 +60,22 @@ public final class ModelHistory {
       changeModels.addAll(listUnsavedModels(next, previous));
       evictModels(changeModels, limits);
     }
+    long previousMillis = UptimeClock.getUptimeMillis(previous);
+    long nextMillis = UptimeClock.getUptimeMillis(next);
     long retentionMillis = 0;
     for (HistoryTier tier : limits.getHistoryTiersList()) {
       long intervalMillis = tier.getIntervalMillis();
-      if (previous.getTimeMillis() / intervalMillis < next.getTimeMillis() / intervalMillis) {
+      if (previousMillis / intervalMillis < nextMillis / intervalMillis) {
         retentionMillis = Math.max(retentionMillis, tier.getRetentionMillis());
       }
     }
     if (retentionMillis > 0 && previous.getNextBatch() > 0) {
-      periodicModels.removeIf(model -> model.getExpiryMillis() < next.getTimeMillis());
+      periodicModels.removeIf(model -> model.getExpiryMillis() < nextMillis);
       periodicModels.add(
           SavedModel.newBuilder()
               .setState(previous)
               .setReason(Reason.REASON_PERIODIC)
-              .setExpiryMillis(next.getTimeMillis() + retentionMillis)
+              .setExpiryMillis(nextMillis + retentionMillis)
               .build());
       periodicModels.sort(Comparator.comparingLong(SavedModel::getExpiryMillis));
       evictModels(periodicModels, limits);

@@ -17,13 +17,16 @@ public final class ProducerTable {
   private static final int FENCED_EPOCH_COUNT = 16;
 
   private final ProducerRegistry registry;
+  private final RecentTokens ownerTokens;
 
   ProducerTable(MetadataSnapshot snapshot) {
     registry = new ProducerRegistry(snapshot);
+    ownerTokens = new RecentTokens(snapshot.getOwnerTokens());
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
     registry.writeSnapshot(snapshot);
+    ownerTokens.toMessage().ifPresent(snapshot::setOwnerTokens);
   }
 
   public ProducerRegistry getRegistry() {
@@ -106,8 +109,13 @@ public final class ProducerTable {
   Outcome openProducer(OpenProducerRequest request, MetadataLimits limits) {
     String producerId = request.getProducerId();
     ProducerState producer = registry.getProducer(producerId);
+    boolean isRepeated =
+        mayCreateId(request)
+            && ownerTokens.recordAttempt(
+                request.getOwnerToken() ^ DeletedProducerSet.computeHash(producerId),
+                limits.getMaxRecentTokens());
     if (!registry.containsId(producerId)) {
-      return openAbsentProducer(producer, request, limits);
+      return openAbsentProducer(producer, request, isRepeated, limits);
     }
     if (request.hasCursorUpdate()) {
       return updateCursor(producer, request, limits);
@@ -121,9 +129,12 @@ public final class ProducerTable {
 
   /** Clients see epoch 0 for an id that does not exist, whichever epoch {@code producer} has. */
   private Outcome openAbsentProducer(
-      ProducerState producer, OpenProducerRequest request, MetadataLimits limits) {
+      ProducerState producer,
+      OpenProducerRequest request,
+      boolean isRepeated,
+      MetadataLimits limits) {
     String producerId = request.getProducerId();
-    boolean createsId = request.getExpectedEpoch() == 0 && !request.hasCursorUpdate();
+    boolean createsId = mayCreateId(request);
     Optional<Outcome> failure = registry.findOpenFailure(producerId, createsId, limits);
     if (failure.isPresent()) {
       return failure.get();
@@ -132,6 +143,12 @@ public final class ProducerTable {
       return new Outcome.Answered(
           OpenProducerResponse.newBuilder().setAcceptsPackedEvents(true).build());
     }
+    if (isRepeated) {
+      return new Outcome.Failed(
+          io.grpc.Status.NOT_FOUND.withDescription(
+              "producer id '%s' was deleted or refused after an earlier attempt with this owner_token; open it again with a new token"
+                  .formatted(producerId)));
+    }
     registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken()));
     return createOpenResponse(request);
   }
@@ -139,8 +156,10 @@ public final class ProducerTable {
   private Outcome updateCursor(
       ProducerState producer, OpenProducerRequest request, MetadataLimits limits) {
     CursorUpdate update = request.getCursorUpdate();
+    long updateNumber = LimitSets.rejectsStaleCommands(limits) ? update.getUpdateNumber() : 0;
     if (producer.getOwnerToken() == request.getOwnerToken()
-        && producer.getCommittedSequence() == update.getCommittedSequence()) {
+        && producer.getCommittedSequence() == update.getCommittedSequence()
+        && Long.compareUnsigned(updateNumber, producer.getCursorUpdateNumber()) >= 0) {
       Optional<String> refusalReason =
           registry.findCursorRefusalReason(
               request.getProducerId(), update.getCursor().size(), limits);
@@ -148,7 +167,11 @@ public final class ProducerTable {
         return LimitSets.createRefusal(refusalReason.get());
       }
       registry.putProducer(
-          request.getProducerId(), producer.toBuilder().setCursor(update.getCursor()).build());
+          request.getProducerId(),
+          producer.toBuilder()
+              .setCursor(update.getCursor())
+              .setCursorUpdateNumber(updateNumber)
+              .build());
     }
     return createOpenResponse(request);
   }
@@ -165,11 +188,16 @@ public final class ProducerTable {
             .build());
   }
 
+  private static boolean mayCreateId(OpenProducerRequest request) {
+    return request.getExpectedEpoch() == 0 && !request.hasCursorUpdate();
+  }
+
   private static ProducerState createNextEpoch(ProducerState producer, long ownerToken) {
     List<Long> fencedSequences = producer.getFencedSequencesList();
     return producer.toBuilder()
         .setEpoch(producer.getEpoch() + 1)
         .setOwnerToken(ownerToken)
+        .clearCursorUpdateNumber()
         .clearFencedSequences()
         .addAllFencedSequences(
             fencedSequences.subList(

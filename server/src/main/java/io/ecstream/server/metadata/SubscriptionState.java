@@ -62,7 +62,7 @@ public final class SubscriptionState {
     return maxLag;
   }
 
-  long getCreationToken() {
+  public long getCreationToken() {
     return creationToken;
   }
 

@@ -1,5 +1,10 @@
 package io.ecstream.server.metadata;
 
+import static io.ecstream.server.metadata.SubscriptionErrors.createLateCreationStatus;
+import static io.ecstream.server.metadata.SubscriptionErrors.createNotFoundStatus;
+import static io.ecstream.server.metadata.SubscriptionErrors.createRepeatedCreationStatus;
+import static io.ecstream.server.metadata.SubscriptionErrors.createReplacedStatus;
+
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
@@ -21,6 +26,7 @@ import java.util.stream.Stream;
 public final class SubscriptionTable {
   private final Map<String, SubscriptionState> subscriptions = new TreeMap<>();
   private final Deque<ResultSpan> spans;
+  private final RecentTokens creationTokens;
   private long retainedOffset;
   private long chargedBytes;
 
@@ -33,6 +39,7 @@ public final class SubscriptionTable {
                     Subscription.newBuilder().setName(name).setPosition(position).build()));
     snapshot.getSubscriptionsWithOptionsList().forEach(this::restoreSubscription);
     spans = new ArrayDeque<>(snapshot.getResultSpansList());
+    creationTokens = new RecentTokens(snapshot.getCreationTokens());
     retainedOffset = snapshot.getRetainedOffset();
     chargedBytes = spans.stream().mapToLong(ResultSpan::getChargedBytes).sum();
   }
@@ -47,6 +54,7 @@ public final class SubscriptionTable {
         snapshot.addSubscriptionsWithOptions(subscription.toBuilder());
       }
     }
+    creationTokens.toMessage().ifPresent(snapshot::setCreationTokens);
     snapshot.addAllResultSpans(spans).setRetainedOffset(retainedOffset);
   }
 
@@ -68,14 +76,14 @@ public final class SubscriptionTable {
     return subscription.isExpired() ? subscription.createExpiredStatus() : Status.OK;
   }
 
-  /** Returns OK, or the error for a call that reads {@code offset} under {@code filterHash}. */
-  public Status checkReadable(String name, long filterHash, long offset) {
+  /** Returns OK, or the error for a call that reads {@code offset} under {@code creationToken}. */
+  public Status checkReadable(String name, long creationToken, long offset) {
     SubscriptionState subscription = subscriptions.get(name);
+    if (subscription != null && subscription.getCreationToken() != creationToken) {
+      return createReplacedStatus(name);
+    }
     if (subscription == null || subscription.isExpired()) {
       return checkActive(name);
-    }
-    if (subscription.getFilterHash() != filterHash) {
-      return createReplacedStatus(name);
     }
     return subscription.resolveOffset(offset) >= retainedOffset
         ? Status.OK
@@ -95,17 +103,8 @@ public final class SubscriptionTable {
         .toList();
   }
 
-  public static Status createReplacedStatus(String name) {
-    return Status.NOT_FOUND.withDescription(
-        "subscription '%s' was deleted and created with another filter; open it again"
-            .formatted(name));
-  }
-
-  public static Status createNotFoundStatus(String name) {
-    return Status.NOT_FOUND.withDescription(
-        "subscription '"
-            + name
-            + "' does not exist; create it with `ecstream subscription create`");
+  public long getCreationCount() {
+    return creationTokens.getRecordedCount();
   }
 
   long getChargedBytes() {
@@ -139,6 +138,11 @@ public final class SubscriptionTable {
         fields.setFilter(request.getFilter());
       }
     }
+    boolean isLate =
+        request.hasMinCreationCount()
+            && request.getMinCreationCount() < creationTokens.getEvictedCount();
+    boolean isRepeated =
+        creationTokens.recordAttempt(request.getCreationToken(), limits.getMaxRecentTokens());
     SubscriptionState requested = new SubscriptionState(fields.build());
     SubscriptionState existing = subscriptions.get(request.getName());
     if (existing != null) {
@@ -161,6 +165,12 @@ public final class SubscriptionTable {
           "cannot create subscription '%s': the retained results already exceed max_lag %d; raise it, or start at the end with --at-end"
               .formatted(request.getName(), request.getMaxLag()));
     }
+    if (isRepeated || isLate) {
+      return new Outcome.Failed(
+          isRepeated
+              ? createRepeatedCreationStatus(request.getName())
+              : createLateCreationStatus(request.getName()));
+    }
     subscriptions.put(request.getName(), requested);
     return new Outcome.Answered(describeSubscription(requested).build());
   }
@@ -173,18 +183,21 @@ public final class SubscriptionTable {
     }
     if (request.hasExpectedCreationToken()
         && request.getExpectedCreationToken() != subscription.getCreationToken()) {
-      return new Outcome.Failed(
-          Status.NOT_FOUND.withDescription(
-              "subscription '%s' was deleted and created again, so expected_creation_token differs"
-                  .formatted(name)));
+      return new Outcome.Failed(createReplacedStatus(name));
     }
     subscriptions.remove(name);
     releaseConsumedResults();
     return new Outcome.Answered(describeSubscription(subscription).build());
   }
 
-  Outcome commitPosition(CommitPositionRequest request) {
+  Outcome commitPosition(CommitPositionRequest request, MetadataLimits limits) {
     SubscriptionState subscription = subscriptions.get(request.getSubscription());
+    if (subscription != null
+        && LimitSets.rejectsStaleCommands(limits)
+        && request.hasExpectedCreationToken()
+        && request.getExpectedCreationToken() != subscription.getCreationToken()) {
+      return new Outcome.Failed(createReplacedStatus(request.getSubscription()));
+    }
     if (subscription == null || subscription.isExpired()) {
       return new Outcome.Failed(checkActive(request.getSubscription()));
     }

@@ -6,6 +6,7 @@ import io.ecstream.server.api.ApiLimits;
 import io.ecstream.server.api.ApiTrafficMetrics;
 import io.ecstream.server.api.CallLimiter;
 import io.ecstream.server.api.ClusterIdInterceptor;
+import io.ecstream.server.api.ConnectionTracker;
 import io.ecstream.server.security.AuthorizationInterceptor;
 import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.transport.EventLoops;
@@ -60,6 +61,7 @@ final class ApiServer {
       MeterRegistry registry,
       List<BindableService> services) {
     HostPort hostPort = HostPort.parse(address);
+    ConnectionTracker connectionTracker = new ConnectionTracker();
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(hostPort.host(), hostPort.port()))
             .channelType(EventLoops.getServerChannelType())
@@ -71,6 +73,8 @@ final class ApiServer {
                 new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
             .directExecutor()
             .addStreamTracerFactory(new ApiTrafficMetrics(registry))
+            .addTransportFilter(connectionTracker)
+            .intercept(connectionTracker)
             .intercept(new CallLimiter(ApiLimits.BUDGET_BYTES))
             .intercept(new ClusterIdInterceptor(clusterId))
             .flowControlWindow(ApiLimits.FLOW_CONTROL_WINDOW_BYTES)

@@ -18,6 +18,7 @@ import java.util.List;
 final class FilteredFeeds {
   private static final class Feed extends ScanCursor {
     final String subscription;
+    final long creationToken;
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval = Interval.ofNanos(FILTERED_HEARTBEAT_INTERVAL_NANOS);
 
@@ -28,11 +29,13 @@ final class FilteredFeeds {
 
     Feed(
         String subscription,
+        long creationToken,
         SubscriptionFilter filter,
         long firstOffset,
         ResponseStream<SubscribeResponse> stream) {
       super(filter, firstOffset);
       this.subscription = subscription;
+      this.creationToken = creationToken;
       this.stream = stream;
       sentOffset = firstOffset;
     }
@@ -59,6 +62,7 @@ final class FilteredFeeds {
       stream.send(
           response
               .setFiltered(results.setStartOffset(sentOffset).setFilterHash(filter.getHash()))
+              .setCreationToken(creationToken)
               .setNextOffset(nextOffset)
               .build());
       sentOffset = nextOffset;
@@ -79,10 +83,11 @@ final class FilteredFeeds {
 
   void addFeed(
       String subscription,
+      long creationToken,
       SubscriptionFilter filter,
       long firstOffset,
       ResponseStream<SubscribeResponse> stream) {
-    feeds.add(new Feed(subscription, filter, firstOffset, stream));
+    feeds.add(new Feed(subscription, creationToken, filter, firstOffset, stream));
   }
 
   /** A feed at a gap below {@code computedOffset} reports this sink as unhealthy. */
@@ -112,7 +117,7 @@ final class FilteredFeeds {
   /** Moves {@code feed} past skipped results, or closes it if it cannot continue. */
   private void checkOffset(Feed feed, SubscriptionTable subscriptions) {
     Status status =
-        subscriptions.checkReadable(feed.subscription, feed.filter.getHash(), feed.nextOffset);
+        subscriptions.checkReadable(feed.subscription, feed.creationToken, feed.nextOffset);
     if (status.isOk()) {
       feed.nextOffset =
           subscriptions

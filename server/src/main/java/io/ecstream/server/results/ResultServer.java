@@ -5,6 +5,7 @@ import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.SubscriptionFilter;
+import io.ecstream.server.metadata.SubscriptionState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.wire.NodeMessage;
@@ -39,17 +40,18 @@ public final class ResultServer {
   /** Sends the results from {@code firstOffset} on to {@code stream}, until it is closed. */
   public void addFeed(
       SubscribeRequest request, long firstOffset, ResponseStream<SubscribeResponse> stream) {
-    SubscriptionFilter filter =
+    SubscriptionState subscription =
         replica
             .getState()
             .getSubscriptions()
             .findSubscription(request.getSubscription())
-            .orElseThrow()
-            .getFilter();
+            .orElseThrow();
+    long creationToken = subscription.getCreationToken();
+    SubscriptionFilter filter = subscription.getFilter();
     if (filter == null) {
-      feeds.addFeed(request, firstOffset, stream);
+      feeds.addFeed(request, creationToken, firstOffset, stream);
     } else {
-      filteredFeeds.addFeed(request.getSubscription(), filter, firstOffset, stream);
+      filteredFeeds.addFeed(subscription.getName(), creationToken, filter, firstOffset, stream);
     }
   }
 

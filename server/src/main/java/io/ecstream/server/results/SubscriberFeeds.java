@@ -22,6 +22,7 @@ final class SubscriberFeeds {
 
   private static final class Feed {
     final String subscription;
+    final long creationToken;
     final boolean acceptsPackedEvents;
     final boolean acceptsTextIds;
     final ResponseStream<SubscribeResponse> stream;
@@ -30,8 +31,13 @@ final class SubscriberFeeds {
     long endOffset;
     boolean isReading;
 
-    Feed(SubscribeRequest request, long nextOffset, ResponseStream<SubscribeResponse> stream) {
+    Feed(
+        SubscribeRequest request,
+        long creationToken,
+        long nextOffset,
+        ResponseStream<SubscribeResponse> stream) {
       subscription = request.getSubscription();
+      this.creationToken = creationToken;
       acceptsPackedEvents = request.getAcceptsPackedEvents();
       acceptsTextIds = request.getAcceptsTextIds();
       this.nextOffset = nextOffset;
@@ -49,8 +55,11 @@ final class SubscriberFeeds {
   }
 
   void addFeed(
-      SubscribeRequest request, long firstOffset, ResponseStream<SubscribeResponse> stream) {
-    feeds.add(new Feed(request, firstOffset, stream));
+      SubscribeRequest request,
+      long creationToken,
+      long firstOffset,
+      ResponseStream<SubscribeResponse> stream) {
+    feeds.add(new Feed(request, creationToken, firstOffset, stream));
   }
 
   /** A feed at a gap below {@code computedOffset} reports this sink as unhealthy. */
@@ -62,7 +71,8 @@ final class SubscriberFeeds {
       long nowNanos) {
     feeds.removeIf(feed -> feed.stream.isClosed());
     for (Feed feed : feeds) {
-      Status status = subscriptions.checkReadable(feed.subscription, 0, feed.nextOffset);
+      Status status =
+          subscriptions.checkReadable(feed.subscription, feed.creationToken, feed.nextOffset);
       if (!status.isOk()) {
         feed.stream.close(status);
       } else {
@@ -72,6 +82,7 @@ final class SubscriberFeeds {
         if (feed.stream.isReady() && feed.heartbeatInterval.tryRestart(nowNanos)) {
           feed.stream.send(
               SubscribeResponse.newBuilder()
+                  .setCreationToken(feed.creationToken)
                   .setIsHealthy(isHealthy && (feed.isReading || feed.nextOffset >= computedOffset))
                   .setNextOffset(feed.nextOffset)
                   .build());
@@ -99,7 +110,8 @@ final class SubscriberFeeds {
     if (batches.isEmpty()) {
       return;
     }
-    SubscribeResponse.Builder response = SubscribeResponse.newBuilder().setIsHealthy(true);
+    SubscribeResponse.Builder response =
+        SubscribeResponse.newBuilder().setCreationToken(feed.creationToken).setIsHealthy(true);
     int responseBytes = 0;
     for (int index = 0;
         index < batches.size() && responseBytes < MAX_UNPACKED_RESPONSE_BYTES;

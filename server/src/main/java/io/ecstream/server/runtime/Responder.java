@@ -9,6 +9,9 @@ public interface Responder<T> {
 
   void fail(Status status);
 
+  /** Returns whether the client has cancelled the call, or its connection has ended. */
+  boolean isCancelled();
+
   /** Returns false, and fails the call, if {@code validation} throws IllegalArgumentException. */
   default boolean validateRequest(Runnable validation) {
     try {
@@ -32,6 +35,11 @@ public interface Responder<T> {
       @Override
       public void fail(Status status) {
         target.fail(status);
+      }
+
+      @Override
+      public boolean isCancelled() {
+        return target.isCancelled();
       }
     };
   }

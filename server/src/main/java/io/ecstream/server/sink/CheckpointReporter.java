@@ -4,6 +4,7 @@ import static io.ecstream.server.runtime.Timeouts.PROGRESS_REPORT_INTERVAL_NANOS
 
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.UptimeClock;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.Checkpoint;
@@ -23,6 +24,7 @@ final class CheckpointReporter {
   /** Recent checkpoints, oldest first, whose results were not yet safe. */
   private final List<Checkpoint> candidates = new ArrayList<>();
 
+  private final UptimeClock uptimeClock = new UptimeClock();
   private boolean isReporting;
 
   CheckpointReporter(String sinkId, MetadataReplica replica) {
@@ -39,12 +41,13 @@ final class CheckpointReporter {
     long checkpointBatch = state.getOrder().getCheckpoint().getNextBatch();
     candidates.removeIf(candidate -> candidate.getNextBatch() <= checkpointBatch);
 
+    long uptimeMillis = uptimeClock.readMillis(state.getOrder().getCheckpoint(), nowNanos);
     ReportSinkProgress.Builder report =
         ReportSinkProgress.newBuilder().setSyncedOffset(store.getSyncedOffset());
     candidates.reversed().stream()
         .filter(candidate -> state.areResultsSafe(candidate.getNextOffset()))
         .findFirst()
-        .ifPresent(report::setCheckpoint);
+        .ifPresent(safe -> report.setCheckpoint(safe.toBuilder().setUptimeMillis(uptimeMillis)));
     // Released results need no copy, so a synced offset that moves below them is not proposed.
     long retainedOffset = state.getSubscriptions().getRetainedOffset();
     if (report.hasCheckpoint()

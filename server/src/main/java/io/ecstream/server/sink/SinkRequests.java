@@ -1,7 +1,6 @@
 package io.ecstream.server.sink;
 
 import io.ecstream.config.Names;
-import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteProducerRequest;
 import io.ecstream.protocol.v1.DeleteProducerResponse;
@@ -10,68 +9,27 @@ import io.ecstream.protocol.v1.ListProducersRequest;
 import io.ecstream.protocol.v1.ListProducersResponse;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.ProducerDescription;
-import io.ecstream.protocol.v1.SubscribeRequest;
-import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.admin.CallGate;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.metadata.SubscriptionErrors;
 import io.ecstream.server.metadata.SubscriptionFilter;
 import io.ecstream.server.metadata.SubscriptionState;
-import io.ecstream.server.metadata.SubscriptionTable;
-import io.ecstream.server.results.ResultServer;
+import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
-import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.wire.Command;
-import io.grpc.Status;
+import java.util.Optional;
 
-/** The calls about subscriptions and producer ids. Every method runs on the role thread. */
+/** The calls that manage subscriptions and producer ids. Every method runs on the role thread. */
 public final class SinkRequests {
-
+  private final Environment environment;
   private final MetadataReplica replica;
 
-  private final ResultServer resultServer;
-
-  SinkRequests(MetadataReplica replica, ResultServer resultServer) {
+  SinkRequests(Environment environment, MetadataReplica replica) {
+    this.environment = environment;
     this.replica = replica;
-
-    this.resultServer = resultServer;
-  }
-
-  public void subscribe(SubscribeRequest request, ResponseStream<SubscribeResponse> stream) {
-    try {
-      Names.validateName("subscription", request.getSubscription());
-    } catch (IllegalArgumentException exception) {
-      stream.close(Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
-      return;
-    }
-    // A subscriber that switches sinks names a valid offset, and must not wait for a commit.
-    // Its filter_hash shows that this replica does not have the filter of a deleted subscription.
-    if (request.hasFirstOffset()
-        && validateSubscribe(request).isOk()
-        && getSubscription(request).getFilterHash() == request.getFilterHash()) {
-      resultServer.addFeed(request, request.getFirstOffset(), stream);
-      return;
-    }
-    replica.readCurrentState(
-        stream::close,
-        _ -> {
-          Status status = validateSubscribe(request);
-          if (!status.isOk()) {
-            stream.close(status);
-            return;
-          }
-          long position = getSubscription(request).getPosition();
-          resultServer.addFeed(
-              request, request.hasFirstOffset() ? request.getFirstOffset() : position, stream);
-        });
-  }
-
-  public void commitPosition(CommitPositionRequest request, Responder<Subscription> responder) {
-    if (responder.validateRequest(
-        () -> Names.validateName("subscription", request.getSubscription()))) {
-      submitCommand(Command.newBuilder().setCommitPosition(request), Subscription.class, responder);
-    }
   }
 
   public void listSubscriptions(Responder<ListSubscriptionsResponse> responder) {
@@ -84,6 +42,7 @@ public final class SinkRequests {
                     .setRetainedOffset(state.getSubscriptions().getRetainedOffset())
                     .setNextOffset(state.getOrder().getNextOffset())
                     .setNextBatch(state.getOrder().getNextBatch())
+                    .setCreationCount(state.getSubscriptions().getCreationCount())
                     .setBacklogBytes(state.getBacklogBytes())
                     .build()));
   }
@@ -91,16 +50,16 @@ public final class SinkRequests {
   public void createSubscription(
       CreateSubscriptionRequest request, Responder<Subscription> responder) {
     if (responder.validateRequest(() -> validateCreation(request))) {
-      submitCommand(
-          Command.newBuilder().setCreateSubscription(request), Subscription.class, responder);
+      CallGate.runUnlessCancelled(
+          replica, responder, state -> submitCreation(request, state, responder));
     }
   }
 
   public void deleteSubscription(
       DeleteSubscriptionRequest request, Responder<Subscription> responder) {
     if (responder.validateRequest(() -> Names.validateName("name", request.getName()))) {
-      submitCommand(
-          Command.newBuilder().setDeleteSubscription(request), Subscription.class, responder);
+      CallGate.runUnlessCancelled(
+          replica, responder, state -> submitDeletion(request, state, responder));
     }
   }
 
@@ -152,35 +111,33 @@ public final class SinkRequests {
     }
   }
 
-  private SubscriptionState getSubscription(SubscribeRequest request) {
-    return replica
-        .getState()
-        .getSubscriptions()
-        .findSubscription(request.getSubscription())
-        .orElseThrow();
+  private void submitCreation(
+      CreateSubscriptionRequest request, MetadataState state, Responder<Subscription> responder) {
+    CreateSubscriptionRequest.Builder creation = request.toBuilder();
+    if (request.getCreationToken() == 0) {
+      creation.setCreationToken(environment.getRandom().nextLong() | 1);
+    }
+    if (!request.hasMinCreationCount()) {
+      creation.setMinCreationCount(state.getSubscriptions().getCreationCount());
+    }
+    submitCommand(
+        Command.newBuilder().setCreateSubscription(creation), Subscription.class, responder);
   }
 
-  private Status validateSubscribe(SubscribeRequest request) {
-    MetadataState state = replica.getState();
-    Status status = state.getSubscriptions().checkActive(request.getSubscription());
-    if (!status.isOk()) {
-      return status;
+  private void submitDeletion(
+      DeleteSubscriptionRequest request, MetadataState state, Responder<Subscription> responder) {
+    Optional<SubscriptionState> current =
+        state.getSubscriptions().findSubscription(request.getName());
+    if (current.isEmpty()) {
+      responder.fail(SubscriptionErrors.createNotFoundStatus(request.getName()));
+      return;
     }
-    long filterHash = getSubscription(request).getFilterHash();
-    if (filterHash != 0 && !(request.getAcceptsFilteredResults() && request.getAcceptsTextIds())) {
-      return Status.UNIMPLEMENTED.withDescription(
-          "subscription '%s' has a stream filter, and this subscriber did not set both accepts_filtered_results and accepts_text_ids; upgrade its client"
-              .formatted(request.getSubscription()));
+    DeleteSubscriptionRequest.Builder deletion = request.toBuilder();
+    if (!request.hasExpectedCreationToken()) {
+      deletion.setExpectedCreationToken(current.get().getCreationToken());
     }
-    if (request.hasFilterHash() && request.getFilterHash() != filterHash) {
-      return SubscriptionTable.createReplacedStatus(request.getSubscription());
-    }
-    if (Long.compareUnsigned(request.getFirstOffset(), state.getOrder().getNextOffset()) > 0) {
-      return Status.OUT_OF_RANGE.withDescription(
-          "first_offset %d is past the %d committed events"
-              .formatted(request.getFirstOffset(), state.getOrder().getNextOffset()));
-    }
-    return Status.OK;
+    submitCommand(
+        Command.newBuilder().setDeleteSubscription(deletion), Subscription.class, responder);
   }
 
   private <T> void submitCommand(

@@ -38,6 +38,7 @@ public final class SinkRole implements Role {
   private final ScoringDriver driver;
   private final CheckpointReporter reporter;
   private final SinkRequests requests;
+  private final SubscriberRequests subscriberRequests;
   private final HistoryRequests historyRequests;
   private final ChangeRequests changeRequests;
 
@@ -59,13 +60,18 @@ public final class SinkRole implements Role {
             environment, services.getReplica(), store, peerId, config.getNodeIds(NodeRole.SOURCE));
     driver = new ScoringDriver(environment, config, services, store, peerId);
     reporter = new CheckpointReporter(environment.getNodeId(), services.getReplica());
-    requests = new SinkRequests(services.getReplica(), resultServer);
+    requests = new SinkRequests(environment, services.getReplica());
+    subscriberRequests = new SubscriberRequests(services.getReplica(), resultServer);
     historyRequests = new HistoryRequests(services.getReplica());
     changeRequests = new ChangeRequests(environment, services.getReplica(), historyRequests);
   }
 
   public SinkRequests getRequests() {
     return requests;
+  }
+
+  public SubscriberRequests getSubscriberRequests() {
+    return subscriberRequests;
   }
 
   public HistoryRequests getHistoryRequests() {

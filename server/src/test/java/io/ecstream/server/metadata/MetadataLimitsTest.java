@@ -72,8 +72,8 @@ class MetadataLimitsTest {
     LongStream.rangeClosed(1, 17)
         .forEach(token -> importModel(Coefficients.getDefaultInstance(), token));
 
-    assertThat(driver.state.getChanges().findOutcome(1)).isEmpty();
-    assertThat(driver.state.getChanges().findOutcome(2)).isPresent();
+    assertThat(driver.state.getChanges().findReceipt(1)).isEmpty();
+    assertThat(driver.state.getChanges().findReceipt(2)).isPresent();
   }
 
   @Test

@@ -34,9 +34,8 @@ final class SubscriptionTableTest {
     skipResults(FILTER_HASH, 5, 100);
     restoreSnapshot();
     assertThat(table.getChargedBytes()).isZero();
-    assertThat(table.checkReadable("depot", FILTER_HASH, 10).isOk()).isTrue();
-    assertThat(table.checkReadable("depot", FILTER_HASH, 9).getCode())
-        .isEqualTo(Status.Code.OUT_OF_RANGE);
+    assertThat(table.checkReadable("depot", 0, 10).isOk()).isTrue();
+    assertThat(table.checkReadable("depot", 0, 9).getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
   }
 
   @Test
@@ -129,7 +128,8 @@ final class SubscriptionTableTest {
         CommitPositionRequest.newBuilder()
             .setSubscription("depot")
             .setNextOffset(nextOffset)
-            .build());
+            .build(),
+        LIMITS);
   }
 
   private void skipResults(long filterHash, long startOffset, long endOffset) {

@@ -94,6 +94,11 @@ final class ClientCall<T> implements ResponseStream<T>, Responder<T> {
     close(status);
   }
 
+  @Override
+  public boolean isCancelled() {
+    return isClosedAtServer;
+  }
+
   private void sendToClient(Runnable handler) {
     if (!isClosedAtServer && !isCancelled) {
       toClient.transmitMessage(

@@ -8,6 +8,7 @@ import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -66,7 +67,9 @@ final class FilteredSubscribeTest {
             run.cluster, sink, received::add, status -> received.add(status.getCode()));
     call.sendToServer(
         SinkRole.class,
-        role -> role.getRequests().subscribe(request.setSubscription("depot").build(), call));
+        role ->
+            role.getSubscriberRequests()
+                .subscribe(request.setSubscription("depot").build(), new ClientConnection(), call));
     run.runForMillis(500);
     return received;
   }

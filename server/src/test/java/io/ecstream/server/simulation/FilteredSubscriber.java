@@ -15,6 +15,7 @@ import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.metadata.SubscriptionState;
 import io.ecstream.server.results.ResultStore;
+import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.verify.check.Invariant;
 import io.grpc.Status;
@@ -144,7 +145,9 @@ final class FilteredSubscriber {
     SubscribeRequest message = request.build();
     ClientCall<SubscribeResponse> newCall =
         new ClientCall<>(cluster, sink, this::handleResponse, this::handleFailure);
-    newCall.sendToServer(SinkRole.class, role -> role.getRequests().subscribe(message, newCall));
+    newCall.sendToServer(
+        SinkRole.class,
+        role -> role.getSubscriberRequests().subscribe(message, new ClientConnection(), newCall));
     call = newCall;
   }
 
@@ -160,7 +163,10 @@ final class FilteredSubscriber {
             sink,
             _ -> committedOffset = Math.max(committedOffset, message.getNextOffset()),
             this::handleFailure);
-    commit.sendToServer(SinkRole.class, role -> role.getRequests().commitPosition(message, commit));
+    commit.sendToServer(
+        SinkRole.class,
+        role ->
+            role.getSubscriberRequests().commitPosition(message, new ClientConnection(), commit));
   }
 
   private void handleResponse(SubscribeResponse response) {

@@ -8,6 +8,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.verify.check.Invariant;
 import io.grpc.Status;
@@ -17,6 +18,9 @@ final class ModelSubscriber {
   private static final long TICK_NANOS = 20_000_000;
   private static final long INACTIVITY_TIMEOUT_NANOS = 100_000_000;
   private static final long UNKNOWN_OFFSET = -1;
+
+  /** Of a subscription that the configuration names. */
+  private static final long CONFIGURED_CREATION_TOKEN = 0;
 
   private final SimulatedCluster cluster;
   private final String subscription;
@@ -92,13 +96,16 @@ final class ModelSubscriber {
             .setAcceptsPackedEvents(acceptsPackedEvents)
             .setAcceptsTextIds(true);
     if (nextOffset != UNKNOWN_OFFSET) {
-      request.setFirstOffset(nextOffset);
+      request.setFirstOffset(nextOffset).setExpectedCreationToken(CONFIGURED_CREATION_TOKEN);
     }
     ClientCall<SubscribeResponse> newCall =
         new ClientCall<>(cluster, sink, this::handleResponse, this::handleClose);
     newCall.setClientReading(isReading);
     newCall.sendToServer(
-        SinkRole.class, role -> role.getRequests().subscribe(request.build(), newCall));
+        SinkRole.class,
+        role ->
+            role.getSubscriberRequests()
+                .subscribe(request.build(), new ClientConnection(), newCall));
     return newCall;
   }
 
@@ -107,6 +114,7 @@ final class ModelSubscriber {
         CommitPositionRequest.newBuilder()
             .setSubscription(subscription)
             .setNextOffset(durableOffset)
+            .setExpectedCreationToken(CONFIGURED_CREATION_TOKEN)
             .build();
     ClientCall<Subscription> commitCall =
         new ClientCall<>(
@@ -115,7 +123,10 @@ final class ModelSubscriber {
             response -> committedOffset = Math.max(committedOffset, response.getPosition()),
             ModelSubscriber::requireRetryable);
     commitCall.sendToServer(
-        SinkRole.class, role -> role.getRequests().commitPosition(request, commitCall));
+        SinkRole.class,
+        role ->
+            role.getSubscriberRequests()
+                .commitPosition(request, new ClientConnection(), commitCall));
   }
 
   private void handleResponse(SubscribeResponse response) {

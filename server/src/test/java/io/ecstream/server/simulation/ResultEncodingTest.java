@@ -6,6 +6,7 @@ import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -74,7 +75,10 @@ final class ResultEncodingTest {
             response -> batches.addAll(response.getBatchesList()),
             closeStatuses::add);
     request.setSubscription("default").setFirstOffset(firstOffset);
-    call.sendToServer(SinkRole.class, role -> role.getRequests().subscribe(request.build(), call));
+    call.sendToServer(
+        SinkRole.class,
+        role ->
+            role.getSubscriberRequests().subscribe(request.build(), new ClientConnection(), call));
     run.runForMillis(300);
     return batches;
   }

@@ -22,6 +22,8 @@ public final class SimulatedProcess implements Environment {
   /** Time passes between polls, so that a role which asks for no delay cannot stop the clock. */
   private static final long MIN_POLL_DELAY_NANOS = 10_000;
 
+  private static final long START_UNIX_MILLIS = 1_800_000_000_000L;
+
   private final String nodeId;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -45,6 +47,7 @@ public final class SimulatedProcess implements Environment {
   private boolean isAlive = true;
   private int slowdownFactor = 1;
   private long diskDelayNanos;
+  private long wallClockErrorMillis;
   private long maxQueueBytes = Scenario.UNREACHED_QUEUE_BYTES;
 
   public SimulatedProcess(
@@ -65,6 +68,10 @@ public final class SimulatedProcess implements Environment {
   public void startPolling(LongSupplier poller) {
     this.poller = poller;
     schedulePass();
+  }
+
+  void setWallClockErrorMillis(long errorMillis) {
+    wallClockErrorMillis = errorMillis;
   }
 
   /** Drops all queued work. Disk tasks in progress stop at a random operation. */
@@ -118,8 +125,7 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public long getUnixTimeMillis() {
-    // 100 times too fast, so that a run spans several intervals of the model history.
-    return 1 + scheduler.getNowNanos() / 10_000;
+    return START_UNIX_MILLIS + scheduler.getNowNanos() / 1_000_000 + wallClockErrorMillis;
   }
 
   @Override

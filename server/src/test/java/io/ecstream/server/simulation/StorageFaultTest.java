@@ -10,6 +10,7 @@ import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.simulation.Scenario.Kind;
+import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import io.grpc.Status;
 import java.io.IOException;
@@ -203,7 +204,9 @@ final class StorageFaultTest {
             .setSubscription(cluster.config.subscriptions().getFirst())
             .setFirstOffset(firstOffset)
             .build();
-    call.sendToServer(SinkRole.class, role -> role.getRequests().subscribe(request, call));
+    call.sendToServer(
+        SinkRole.class,
+        role -> role.getSubscriberRequests().subscribe(request, new ClientConnection(), call));
     waitUntil(() -> !errors.isEmpty() || nextOffset.get() == getEndOffset());
     call.cancel();
     return errors.isEmpty() ? Status.OK : errors.getFirst();
@@ -216,7 +219,9 @@ final class StorageFaultTest {
             .setNextOffset(position)
             .build();
     ClientCall<Subscription> call = new ClientCall<>(cluster, sinks.getFirst(), _ -> {}, _ -> {});
-    call.sendToServer(SinkRole.class, role -> role.getRequests().commitPosition(request, call));
+    call.sendToServer(
+        SinkRole.class,
+        role -> role.getSubscriberRequests().commitPosition(request, new ClientConnection(), call));
   }
 
   private void runAndRepair(Fault fault) {

@@ -1,0 +1,156 @@
+package io.ecstream.server.sink;
+
+import io.ecstream.config.Names;
+import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.server.admin.CallGate;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.metadata.SubscriptionErrors;
+import io.ecstream.server.metadata.SubscriptionState;
+import io.ecstream.server.results.ResultServer;
+import io.ecstream.server.runtime.Responder;
+import io.ecstream.server.runtime.ResponseStream;
+import io.ecstream.server.wire.Command;
+import io.grpc.Status;
+import java.util.Optional;
+
+/**
+ * The calls of a subscriber. Each applies to the one subscription that the subscriber has opened,
+ * and to no later one of that name. Every method runs on the role thread.
+ */
+public final class SubscriberRequests {
+  private final MetadataReplica replica;
+  private final ResultServer resultServer;
+
+  SubscriberRequests(MetadataReplica replica, ResultServer resultServer) {
+    this.replica = replica;
+    this.resultServer = resultServer;
+  }
+
+  public void subscribe(
+      SubscribeRequest request,
+      ClientConnection connection,
+      ResponseStream<SubscribeResponse> stream) {
+    try {
+      Names.validateName("subscription", request.getSubscription());
+    } catch (IllegalArgumentException exception) {
+      stream.close(Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
+      return;
+    }
+    // A subscriber that switches sinks must not wait for a commit. Its token or filter_hash shows
+    // that this replica, which may lag, has its subscription.
+    if (isContinuation(request)
+        && request.hasFirstOffset()
+        && validateSubscribe(request, connection).isOk()) {
+      resultServer.addFeed(request, request.getFirstOffset(), stream);
+      if (!request.hasExpectedCreationToken()) {
+        replica.readCurrentState(_ -> {}, _ -> recordToken(request, connection));
+      }
+      return;
+    }
+    replica.readCurrentState(
+        stream::close,
+        _ -> {
+          Status status = validateSubscribe(request, connection);
+          if (!status.isOk()) {
+            stream.close(status);
+            return;
+          }
+          recordToken(request, connection);
+          long position = findSubscription(request.getSubscription()).orElseThrow().getPosition();
+          resultServer.addFeed(
+              request, request.hasFirstOffset() ? request.getFirstOffset() : position, stream);
+        });
+  }
+
+  public void commitPosition(
+      CommitPositionRequest request,
+      ClientConnection connection,
+      Responder<Subscription> responder) {
+    String name = request.getSubscription();
+    if (!responder.validateRequest(() -> Names.validateName("subscription", name))) {
+      return;
+    }
+    Optional<Long> token =
+        request.hasExpectedCreationToken()
+            ? Optional.of(request.getExpectedCreationToken())
+            : connection.findToken(name);
+    if (token.isPresent()) {
+      submitCommit(request, token.get(), responder);
+      return;
+    }
+    CallGate.runUnlessCancelled(
+        replica,
+        responder,
+        _ ->
+            findSubscription(name)
+                .ifPresentOrElse(
+                    current -> submitCommit(request, current.getCreationToken(), responder),
+                    () -> responder.fail(SubscriptionErrors.createNotFoundStatus(name))));
+  }
+
+  private void submitCommit(
+      CommitPositionRequest request, long creationToken, Responder<Subscription> responder) {
+    replica.submitCommand(
+        Command.newBuilder()
+            .setCommitPosition(request.toBuilder().setExpectedCreationToken(creationToken)),
+        outcome -> Outcome.completeCall(outcome, Subscription.class, responder));
+  }
+
+  /** The replica must be current. A continuation keeps the token of the call that it continues. */
+  private void recordToken(SubscribeRequest request, ClientConnection connection) {
+    String name = request.getSubscription();
+    if (findExpectedToken(request, connection).isEmpty()) {
+      findSubscription(name)
+          .ifPresent(current -> connection.recordToken(name, current.getCreationToken()));
+    }
+  }
+
+  private Status validateSubscribe(SubscribeRequest request, ClientConnection connection) {
+    String name = request.getSubscription();
+    Status status = replica.getState().getSubscriptions().checkActive(name);
+    if (!status.isOk()) {
+      return status;
+    }
+    SubscriptionState current = findSubscription(name).orElseThrow();
+    if (current.getFilter() != null
+        && !(request.getAcceptsFilteredResults() && request.getAcceptsTextIds())) {
+      return Status.UNIMPLEMENTED.withDescription(
+          "subscription '%s' has a stream filter, and this subscriber did not set both accepts_filtered_results and accepts_text_ids; upgrade its client"
+              .formatted(name));
+    }
+    long token = current.getCreationToken();
+    if (findExpectedToken(request, connection).orElse(token) != token
+        || (request.hasFilterHash() && request.getFilterHash() != current.getFilterHash())) {
+      return SubscriptionErrors.createReplacedStatus(name);
+    }
+    long endOffset = replica.getState().getOrder().getNextOffset();
+    if (Long.compareUnsigned(request.getFirstOffset(), endOffset) > 0) {
+      return Status.OUT_OF_RANGE.withDescription(
+          "first_offset %d is past the %d committed events"
+              .formatted(request.getFirstOffset(), endOffset));
+    }
+    return Status.OK;
+  }
+
+  private Optional<SubscriptionState> findSubscription(String name) {
+    return replica.getState().getSubscriptions().findSubscription(name);
+  }
+
+  private static Optional<Long> findExpectedToken(
+      SubscribeRequest request, ClientConnection connection) {
+    if (request.hasExpectedCreationToken()) {
+      return Optional.of(request.getExpectedCreationToken());
+    }
+    return isContinuation(request)
+        ? connection.findToken(request.getSubscription())
+        : Optional.empty();
+  }
+
+  private static boolean isContinuation(SubscribeRequest request) {
+    return request.hasExpectedCreationToken() || request.hasFilterHash();
+  }
+}

@@ -1,0 +1,89 @@
+package io.ecstream.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.config.NodeRole;
+import io.ecstream.protocol.v1.ExportModelRequest;
+import io.ecstream.protocol.v1.ExportModelResponse;
+import io.ecstream.protocol.v1.ModelSummary.Reason;
+import io.ecstream.server.sink.SinkRole;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.SavedModel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The model history while the sinks' wall clocks are wrong. */
+final class WallClockTest {
+  private static final long INTERVAL_MILLIS = 10_000;
+
+  private final ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 100_000_000);
+
+  @Test
+  void wallClockNeitherExpiresNorAddsPeriodicVersions() {
+    run.runForMillis(3 * INTERVAL_MILLIS);
+    List<Checkpoint> versions = listPeriodicVersions();
+    assertThat(versions).hasSize(3);
+
+    for (Duration error : List.of(Duration.ofHours(2), Duration.ofDays(-1), Duration.ofDays(400))) {
+      setClockError(error);
+      run.runForMillis(INTERVAL_MILLIS);
+    }
+    assertThat(listPeriodicVersions()).hasSize(6).containsAll(versions);
+  }
+
+  @Test
+  void restartedSinksContinueTheUptime() {
+    run.runForMillis(INTERVAL_MILLIS + 5_000);
+    streamSinks().forEach(SimulatedNode::crash);
+    streamSinks().forEach(SimulatedNode::start);
+    run.runForMillis(INTERVAL_MILLIS);
+
+    assertThat(listPeriodicVersions()).hasSize(2);
+  }
+
+  @Test
+  void selectionByTimeFailsIfALaterVersionHasAnEarlierTime() {
+    run.runForMillis(2 * INTERVAL_MILLIS);
+    Checkpoint first = listPeriodicVersions().getFirst();
+    assertThat(exportModel(first.getTimeMillis())).isEqualTo(first.getNextBatch());
+
+    setClockError(Duration.ofHours(-2));
+    run.runForMillis(1_000);
+    assertThat(exportModel(first.getTimeMillis()).toString()).contains("a sink's clock was wrong");
+  }
+
+  private Stream<SimulatedNode> streamSinks() {
+    return run.cluster.getAllNodes().stream().filter(node -> node.config.role() == NodeRole.SINK);
+  }
+
+  private void setClockError(Duration error) {
+    streamSinks()
+        .map(sink -> sink.findInstance().orElseThrow().process())
+        .forEach(process -> process.setWallClockErrorMillis(error.toMillis()));
+  }
+
+  private List<Checkpoint> listPeriodicVersions() {
+    return run.cluster.history.getState().getModelHistory().listModels().stream()
+        .filter(model -> model.getReason() == Reason.REASON_PERIODIC)
+        .map(SavedModel::getState)
+        .toList();
+  }
+
+  /** Returns the next_batch of the exported version, or the error. */
+  private Object exportModel(long timeMillis) {
+    List<Object> outcomes = new ArrayList<>();
+    ClientCall<ExportModelResponse> call =
+        new ClientCall<>(
+            run.cluster,
+            run.cluster.pickNode(NodeRole.SINK),
+            response -> outcomes.add(response.getNextBatch()),
+            outcomes::add);
+    ExportModelRequest request = ExportModelRequest.newBuilder().setTimeMillis(timeMillis).build();
+    call.sendToServer(SinkRole.class, role -> role.getHistoryRequests().exportModel(request, call));
+    run.waitUntil("the export", () -> !outcomes.isEmpty());
+    return outcomes.getFirst();
+  }
+}
