@@ -55,8 +55,19 @@ final class TopicPosition {
     this.topicId = topicId;
   }
 
-  /** Adds the partitions of {@code cursor}. Returns false if it does not belong to this topic. */
+  /**
+   * Adds the partitions of {@code cursor}. Returns false if it is empty or that of another topic.
+   *
+   * @throws IllegalArgumentException if it has an unknown format
+   */
   boolean loadCursor(ByteString cursor) {
+    if (!cursor.isEmpty()
+        && cursor.byteAt(0) != FORMAT
+        && cursor.byteAt(0) != FORMAT_WITHOUT_EPOCHS) {
+      throw new IllegalArgumentException(
+          "the producer id has a cursor of format version %d, which this release of kafka import cannot read, so it is unknown which records are committed. Nothing was sent. Continue with the release or program that wrote the cursor"
+              .formatted(Byte.toUnsignedInt(cursor.byteAt(0))));
+    }
     if (cursor.startsWith(createHeader(FORMAT_WITHOUT_EPOCHS))) {
       LongBuffer offsets = cursor.substring(HEADER_BYTES).asReadOnlyByteBuffer().asLongBuffer();
       while (offsets.hasRemaining()) {

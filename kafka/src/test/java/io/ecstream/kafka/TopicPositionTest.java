@@ -30,9 +30,13 @@ class TopicPositionTest {
   }
 
   @Test
-  void rejectsTheCursorOfAnotherInput() {
-    assertThat(position.loadCursor(ByteString.fromHex("01" + TOPIC_ID_HEX + "00".repeat(24))))
-        .isFalse();
+  void failsAtACursorOfAnUnknownVersion() {
+    assertThatThrownBy(() -> position.loadCursor(ByteString.fromHex("ff" + TOPIC_ID_HEX + "00")))
+        .hasMessageContaining("format version 255");
+  }
+
+  @Test
+  void rejectsTheCursorOfAnotherTopic() {
     assertThat(position.loadCursor(new TopicPosition(new Uuid(1, 3)).toCursor())).isFalse();
     assertThat(position.loadCursor(ByteString.EMPTY)).isFalse();
   }

@@ -7,6 +7,7 @@ import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.job.ScalingCheck;
+import io.ecstream.cli.produce.InputMatcher.Candidate;
 import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.PreparedRequest;
@@ -22,9 +23,11 @@ import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +73,7 @@ public final class CsvSender {
   /**
    * Returns the number of events in {@code file}, once all are committed.
    *
-   * @param producerId null to derive it from the first event
+   * @param producerId null to find it in the {@link InputIndex}
    */
   public long sendFile(Path file, @Nullable String producerId)
       throws IOException, InterruptedException {
@@ -82,21 +85,23 @@ public final class CsvSender {
   private long sendFile(ProducerInspector inspector, Path file, @Nullable String producerId)
       throws IOException, InterruptedException {
     List<JobDescription> jobs = inspector.fetchJobs();
-    InputAliases aliases = new InputAliases(clientConfig, inspector);
-    ColumnNameSelector.CandidateFetcher fetcher =
-        events ->
-            producerId != null
-                ? List.of(inspector.fetchState(producerId))
-                : DefaultProducerIds.fetchCandidates(inspector, aliases, events);
+    InputIndex index = new InputIndex(clientConfig, inspector);
     try (EventCsvReader reader = InputLayout.openReader(file, csvOptions, jobs)) {
-      InputLayout layout =
-          new InputLayout(
-              reader.getHeader(),
-              new ColumnNameSelector(file, csvOptions, reader, fetcher).selectColumnNames(jobs));
-      reader.replaceJob(layout.parsedJob);
+      Path realPath = reader.isRegularFile() ? findRealPath(file) : null;
+      InputMatcher matcher =
+          new InputMatcher(file, csvOptions, reader, sendOptions.skipsChangedEvents);
+      List<InputLayout> layouts = InputLayout.listLayouts(reader.getHeader(), jobs);
+      Optional<Candidate> candidate =
+          matcher.findCandidate(
+              layouts,
+              events ->
+                  producerId == null
+                      ? index.fetchProducers(realPath, events)
+                      : List.of(inspector.fetchState(producerId)));
+      InputLayout layout = candidate.map(Candidate::layout).orElse(layouts.getFirst());
+      List<LeadingEvent> leadingEvents = layout.peekLeadingEvents(reader);
       InputPosition position = new InputPosition(reader, layout);
-      List<LeadingEvent> leadingEvents = position.peekLeadingEvents();
-      if (leadingEvents.isEmpty()) {
+      if (position.loadEvents() == 0) {
         errors.println(reader.getInputName() + " has no events.");
         return 0;
       }
@@ -105,31 +110,29 @@ public final class CsvSender {
             "note: %s has no column '%s', so its events are only scored%n",
             reader.getInputName(), JobDescriptions.getColumns(layout.parsedJob).label());
       }
-      PrefixMatcher matcher =
-          new PrefixMatcher(
-              reader,
-              layout,
-              () -> EventCsvReader.open(file, csvOptions, layout.parsedJob),
-              sendOptions.skipsChangedEvents);
-      CommittedState state = matcher.selectCandidate(fetcher.fetchCandidates(leadingEvents));
+      CommittedState state =
+          candidate.isPresent()
+              ? candidate.get().state()
+              : inspector.fetchState(
+                  producerId != null ? producerId : leadingEvents.getFirst().deriveProducerId());
       if (state.committedSequence() > 0) {
         errors.printf(
             Locale.ROOT,
             "Producer '%s' has committed %,d events; skipping them if the input starts with them.%n",
             state.producerId(),
             state.committedSequence());
-      } else if (producerId == null && layout.epochs.getFirst() > 0 && aliases.hasLegacyInputs()) {
+      } else if (producerId == null && layout.epochs.getFirst() > 0 && index.hasLegacyInputs()) {
         throw new IllegalArgumentException(
             "%s lacks a feature of the first job, so it cannot be compared with the inputs that ecstream 0.2.0 sent. Nothing was sent. If it is one of them, pass --skip-committed and its --producer-id from 'ecstream producer list'; if it is new, pass an unused --producer-id. Once none of those inputs will be sent again, end this check with 'ecstream producer delete %s'"
                 .formatted(reader.getInputName(), LegacyInputMarker.PRODUCER_ID));
       }
       // Opening fences a running instance, so the input must first match and have an event to send.
       matcher.skipCommittedEvents(position, state);
+      if (producerId == null) {
+        index.commitInput(realPath, leadingEvents.getLast(), state.producerId());
+      }
       try {
         if (loadSendableEvents(position) > 0) {
-          if (producerId == null) {
-            aliases.commitAlias(leadingEvents.getLast(), state.producerId());
-          }
           ProducerOptions options =
               ProducerOptions.DEFAULTS.withJobEpoch(layout.sentJob.getJobEpoch());
           try (Producer producer = Producer.open(clientConfig, state.producerId(), options)) {
@@ -148,6 +151,15 @@ public final class CsvSender {
                 .formatted(e.getMessage(), position.getEventCount()));
       }
       return position.getEventCount();
+    }
+  }
+
+  /** Returns null for a file without a name, such as a deleted one behind /dev/stdin. */
+  private static @Nullable Path findRealPath(Path file) throws IOException {
+    try {
+      return file.toRealPath();
+    } catch (NoSuchFileException _) {
+      return null;
     }
   }
 

@@ -1,6 +1,7 @@
 package io.ecstream.cli.produce;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.client.ProducerInspector.CommittedState;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,60 +10,74 @@ import org.jspecify.annotations.Nullable;
  * The producer cursor that describes the first events of an input. Big-endian:
  *
  * <pre>
- * int8      format version, 6
- * byte[16]  hash of the first event
- * int64     event count
- * byte[16]  hash of that many events
+ * int8      format version, 9
+ * byte[24]  zeros, not read
+ * byte[16]  prefixHash
  * int64     checksums.sum
  * int64     checksums.weightedSum
  * int32     columns.hashedEpoch
  * int32     columns.sentEpoch
  * int32     columns.namesHash
  * byte[16]  columns.addedFeaturesHash
+ * byte[16]  textIdHash
  * </pre>
  *
+ * @param prefixHash covers an id such as 007 as its integer; empty for an empty cursor
  * @param checksums null in format version 1, which ends before them
  * @param columns null in format versions 1 and 3, which end before them
+ * @param textIdHash covers the text ids as they are; empty in format versions 1, 3 and 6
  */
 record InputCursor(
-    ByteString prefixHash, @Nullable EventChecksums checksums, @Nullable ColumnState columns) {
+    ByteString prefixHash,
+    @Nullable EventChecksums checksums,
+    @Nullable ColumnState columns,
+    ByteString textIdHash) {
   /** The features epochs and column names of an {@link InputLayout}, and its added features. */
   record ColumnState(int hashedEpoch, int sentEpoch, int namesHash, ByteString addedFeaturesHash) {}
 
-  private static final byte FORMAT_VERSION = 6;
-  private static final int PREFIX_HASH_OFFSET = 1 + PrefixDigest.HASH_BYTES + Long.BYTES;
+  private static final int FORMAT_VERSION = 9;
+  private static final int PREFIX_HASH_OFFSET = 25;
   private static final int CHECKSUMS_OFFSET = PREFIX_HASH_OFFSET + PrefixDigest.HASH_BYTES;
   private static final int COLUMNS_OFFSET = CHECKSUMS_OFFSET + 2 * Long.BYTES;
   private static final int ADDED_HASH_OFFSET = COLUMNS_OFFSET + 3 * Integer.BYTES;
-  private static final int CURSOR_BYTES = ADDED_HASH_OFFSET + PrefixDigest.HASH_BYTES;
-  private static final Map<Integer, Byte> VERSIONS_BY_SIZE =
-      Map.of(CHECKSUMS_OFFSET, (byte) 1, COLUMNS_OFFSET, (byte) 3, CURSOR_BYTES, FORMAT_VERSION);
+  private static final int TEXT_ID_HASH_OFFSET = ADDED_HASH_OFFSET + PrefixDigest.HASH_BYTES;
+  private static final int CURSOR_BYTES = TEXT_ID_HASH_OFFSET + PrefixDigest.HASH_BYTES;
+  private static final Map<Integer, Integer> SIZES_BY_VERSION =
+      Map.of(
+          1,
+          CHECKSUMS_OFFSET,
+          3,
+          COLUMNS_OFFSET,
+          6,
+          TEXT_ID_HASH_OFFSET,
+          FORMAT_VERSION,
+          CURSOR_BYTES);
 
   static ByteString encodeCursor(
-      ByteString firstEventHash,
-      PrefixDigest digest,
-      EventChecksums checksums,
-      ColumnState columns) {
+      ByteString prefixHash, EventChecksums checksums, ColumnState columns, ByteString textIdHash) {
     return ByteString.copyFrom(
         ByteBuffer.allocate(CURSOR_BYTES)
-            .put(FORMAT_VERSION)
-            .put(firstEventHash.toByteArray())
-            .putLong(digest.getEventCount())
-            .put(digest.computeHash().toByteArray())
+            .put((byte) FORMAT_VERSION)
+            .position(PREFIX_HASH_OFFSET)
+            .put(prefixHash.toByteArray())
             .putLong(checksums.sum())
             .putLong(checksums.weightedSum())
             .putInt(columns.hashedEpoch())
             .putInt(columns.sentEpoch())
             .putInt(columns.namesHash())
             .put(columns.addedFeaturesHash().toByteArray())
+            .put(textIdHash.toByteArray())
             .flip());
   }
 
-  /** Returns null if {@code cursor} has another format. */
-  static @Nullable InputCursor parseCursor(ByteString cursor) {
-    Byte version = VERSIONS_BY_SIZE.get(cursor.size());
-    if (version == null || cursor.byteAt(0) != version) {
-      return null;
+  /** Throws {@link CursorVersionException} if the cursor of {@code state} has another format. */
+  static InputCursor parseCursor(CommittedState state) {
+    ByteString cursor = state.cursor();
+    if (cursor.isEmpty()) {
+      return new InputCursor(cursor, null, null, cursor);
+    }
+    if (SIZES_BY_VERSION.getOrDefault((int) cursor.byteAt(0), 0) != cursor.size()) {
+      throw new CursorVersionException(state);
     }
     ByteBuffer fields = cursor.substring(CHECKSUMS_OFFSET).asReadOnlyByteBuffer();
     return new InputCursor(
@@ -73,13 +88,8 @@ record InputCursor(
                 fields.getInt(),
                 fields.getInt(),
                 fields.getInt(),
-                cursor.substring(ADDED_HASH_OFFSET))
-            : null);
-  }
-
-  /** Returns null if the format of {@code cursor} has no column state. */
-  static @Nullable ColumnState parseColumnState(ByteString cursor) {
-    InputCursor parsed = parseCursor(cursor);
-    return parsed == null ? null : parsed.columns();
+                ByteString.copyFrom(fields, PrefixDigest.HASH_BYTES))
+            : null,
+        ByteString.copyFrom(fields));
   }
 }

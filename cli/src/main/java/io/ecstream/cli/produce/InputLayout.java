@@ -2,6 +2,7 @@ package io.ecstream.cli.produce;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvHeader;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
@@ -24,10 +25,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The feature columns with which one input is parsed, sent and hashed.
@@ -54,7 +53,7 @@ final class InputLayout {
   private final FeatureMapping hashedMapping;
 
   /** {@code jobs} has one job for each list of column names that the cluster has had, in order. */
-  InputLayout(CsvHeader header, List<JobDescription> jobs) {
+  private InputLayout(CsvHeader header, List<JobDescription> jobs) {
     List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
     sentJob = matches.getLast();
     parsedJob = InputFeatures.mergeFeatures(matches);
@@ -84,18 +83,45 @@ final class InputLayout {
     return EventCsvReader.open(file, options, header -> new InputLayout(header, jobs).parsedJob);
   }
 
-  /** Returns the leading events of an input that starts with {@code events}. */
-  List<LeadingEvent> listLeadingEvents(@Nullable EventColumns events, EventLayout columns) {
-    int eventCount = events == null ? 0 : Columns.countEvents(events);
-    return IntStream.range(0, Math.min(DefaultProducerIds.LEADING_EVENT_COUNT, eventCount))
-        .mapToObj(row -> Columns.sliceEvents(Objects.requireNonNull(events), row, 1))
-        .map(event -> createLeadingEvent(columns.eventId() >= 0 ? event : clearRowIndex(event)))
-        .toList();
+  /**
+   * Returns a layout for each set of stream, id and label columns that the input can be read with,
+   * newest first. A job update can move these to other columns, but a sent input keeps its own.
+   */
+  static List<InputLayout> listLayouts(CsvHeader header, List<JobDescription> jobs) {
+    List<InputLayout> layouts = new ArrayList<>(List.of(new InputLayout(header, jobs)));
+    Set<InputColumns> knownNames =
+        new HashSet<>(Set.of(JobDescriptions.getColumns(layouts.getFirst().parsedJob)));
+    for (int count = jobs.size() - 1; count > 0; count--) {
+      try {
+        InputColumns names =
+            JobDescriptions.getColumns(
+                InputFeatures.findMatchingJobs(header, jobs.subList(0, count)).getLast());
+        if (knownNames.add(names)) {
+          EventLayout.findColumns(header, names);
+          layouts.add(
+              new InputLayout(
+                  header,
+                  jobs.stream().map(job -> JobDescriptions.replaceColumns(job, names)).toList()));
+        }
+      } catch (CsvException _) {
+        // The input is invalid under these names, so it was not sent with them.
+      }
+    }
+    return layouts;
   }
 
-  /** A generated event id changes when a row is inserted, so it must not identify the input. */
-  private static EventColumns clearRowIndex(EventColumns event) {
-    return event.toBuilder().setEventIds(ByteString.copyFrom(new byte[Long.BYTES])).build();
+  /**
+   * Selects these columns in {@code reader}, and returns its leading events without consuming them.
+   * Without an id column their ids are 0, since a row index changes when a row is inserted.
+   */
+  List<LeadingEvent> peekLeadingEvents(EventCsvReader reader) throws InterruptedException {
+    reader.replaceJob(parsedJob);
+    EventColumns events = reader.peekEvents();
+    return events == null
+        ? List.of()
+        : IntStream.range(0, Math.min(LeadingEvent.MAX_COUNT, Columns.countEvents(events)))
+            .mapToObj(row -> createLeadingEvent(Columns.sliceEvents(events, row, 1)))
+            .toList();
   }
 
   private LeadingEvent createLeadingEvent(EventColumns event) {
@@ -104,7 +130,7 @@ final class InputLayout {
         hashedColumns,
         new EventFingerprint(
             epochs.getFirst(),
-            DefaultProducerIds.hashWithoutLabel(hashedColumns),
+            LeadingEvent.hashWithoutLabel(hashedColumns),
             EventFingerprint.hashValues(event, InputFeatures.listNames(parsedJob))));
   }
 
@@ -115,8 +141,8 @@ final class InputLayout {
   }
 
   /** Returns whether the input has the feature columns that the hashes of {@code cursor} cover. */
-  boolean hasColumnsOf(ByteString cursor) {
-    InputCursor.ColumnState columns = InputCursor.parseColumnState(cursor);
+  boolean hasColumnsOf(InputCursor cursor) {
+    InputCursor.ColumnState columns = cursor.columns();
     return columns == null
         || (columns.hashedEpoch() == epochs.getFirst() && epochs.contains(columns.sentEpoch()));
   }
@@ -130,9 +156,7 @@ final class InputLayout {
     return mapped.getTextIds().isEmpty() ? mapped : convertIntegerIds(mapped);
   }
 
-  /**
-   * Replaces each text id such as 007 with its integer, which the cursors of release 0.2.0 hash.
-   */
+  /** Replaces each text id such as 007 with its integer, as stored cursors and ids hash it. */
   private static EventColumns convertIntegerIds(EventColumns events) {
     EventView view = new EventView(events);
     ByteBuffer eventIds = LittleEndian.allocateBytes(events.getEventIds().size());

@@ -6,7 +6,6 @@ import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.produce.InputCursor.ColumnState;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
-import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ForkJoinTask;
@@ -14,12 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes events from a CSV, and compares those taken so far with an {@link InputCursor}. */
 final class InputPosition {
+  final InputLayout layout;
+
   private final EventCsvReader reader;
-  private final InputLayout layout;
   private final PrefixDigest digest = new PrefixDigest();
   private final AddedFeatureDigest addedDigest;
+  private final TextIdDigest textIdDigest = new TextIdDigest();
   private EventChecksums checksums = EventChecksums.EMPTY;
-  private ByteString firstEventHash = ByteString.EMPTY;
   private @Nullable EventColumns untakenEvents;
   private @Nullable Boolean mayInputGrow;
 
@@ -31,12 +31,6 @@ final class InputPosition {
 
   long getEventCount() {
     return digest.getEventCount();
-  }
-
-  /** Returns the leading events without taking them. Call this before any event is taken. */
-  List<LeadingEvent> peekLeadingEvents() throws InterruptedException {
-    loadEvents();
-    return layout.listLeadingEvents(untakenEvents, reader.getLayout());
   }
 
   /** Reads events unless some are untaken, and returns how many are; 0 at the end of the input. */
@@ -86,15 +80,13 @@ final class InputPosition {
         remainingCount > 0 ? Columns.sliceEvents(available, eventCount, remainingCount) : null;
     EventColumns events = Columns.sliceEvents(available, 0, eventCount);
     EventColumns hashedEvents = layout.selectHashedColumns(events);
-    if (getEventCount() == 0) {
-      firstEventHash = PrefixDigest.hashEvents(Columns.sliceEvents(hashedEvents, 0, 1));
-    }
     // The serial SHA-256 limits the rate of produce, so the checksums run on another thread.
     long firstIndex = getEventCount();
     ForkJoinTask<EventChecksums> checksumTask =
         ForkJoinTask.adapt(() -> checksums.addEvents(hashedEvents, firstIndex)).fork();
     digest.addEvents(hashedEvents);
     addedDigest.addEvents(events);
+    textIdDigest.addEvents(events, firstIndex);
     checksums = checksumTask.join();
     return events;
   }
@@ -119,27 +111,33 @@ final class InputPosition {
             sentEpoch,
             layout.hashColumnNames(),
             addedDigest.computeHash(sentEpoch));
-    return InputCursor.encodeCursor(firstEventHash, digest, checksums, columns);
+    return InputCursor.encodeCursor(digest.computeHash(), checksums, columns, hashTextIds());
   }
 
   /** Returns whether {@code cursor} describes exactly the taken events. */
-  boolean matchesCursor(ByteString cursor) {
-    InputCursor parsed = InputCursor.parseCursor(cursor);
-    if (parsed == null) {
-      return getEventCount() == 0;
-    }
-    ColumnState columns = parsed.columns();
+  boolean matchesCursor(InputCursor cursor) {
+    return getEventCount() == 0
+        || (matchesValues(cursor)
+            && (cursor.textIdHash().isEmpty() || cursor.textIdHash().equals(hashTextIds())));
+  }
+
+  /** Like {@link #matchesCursor}, but compares an id such as 007 as its integer. */
+  boolean matchesValues(InputCursor cursor) {
+    ColumnState columns = cursor.columns();
     return layout.hasColumnsOf(cursor)
-        && parsed.prefixHash().equals(digest.computeHash())
+        && cursor.prefixHash().equals(digest.computeHash())
         && (columns == null
             || columns.addedFeaturesHash().equals(addedDigest.computeHash(columns.sentEpoch())));
   }
 
   /** Returns the index of the only taken event that differs from {@code cursor}, if it is known. */
-  OptionalLong findChangedIndex(ByteString cursor) {
-    InputCursor parsed = InputCursor.parseCursor(cursor);
-    return parsed == null || parsed.checksums() == null
+  OptionalLong findChangedIndex(InputCursor cursor) {
+    return cursor.checksums() == null
         ? OptionalLong.empty()
-        : checksums.findChangedIndex(parsed.checksums(), getEventCount());
+        : checksums.findChangedIndex(cursor.checksums(), getEventCount());
+  }
+
+  private ByteString hashTextIds() {
+    return PrefixDigest.combineDigests(textIdDigest.listDigests());
   }
 }

@@ -1,6 +1,49 @@
 package io.ecstream.cli.produce;
 
+import com.google.protobuf.ByteString;
+import io.ecstream.cli.producer.LegacyInputMarker;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.v1.EventColumns;
+import java.util.HexFormat;
+import java.util.List;
 
-/** One of the first events of an input, which determine its default producer id. */
-record LeadingEvent(EventColumns hashedColumns, EventFingerprint fingerprint) {}
+/** One of the first two events of an input, which identify it apart from labels and weights. */
+record LeadingEvent(EventColumns hashedColumns, EventFingerprint fingerprint) {
+  static final int MAX_COUNT = 2;
+
+  /** Returns the default producer id of an input that starts with this event. */
+  String deriveProducerId() {
+    return formatId(fingerprint.eventHash());
+  }
+
+  /** Returns the ids that release 0.2.0 may have derived, which include label and weight. */
+  List<String> deriveLabelledIds() {
+    return List.of(hashedColumns, replaceLabel(hashedColumns, 0), replaceLabel(hashedColumns, 1))
+        .stream()
+        .map(event -> formatId(PrefixDigest.hashEvents(event)))
+        .toList();
+  }
+
+  /** The id depends only on the stream and the event id. */
+  String deriveAliasPageId(int pageIndex) {
+    return formatId(hashWithoutLabel(hashedColumns.toBuilder().clearFeatures().build()))
+        + "-aliases-"
+        + pageIndex;
+  }
+
+  /** The hash also omits the sample weight. */
+  static ByteString hashWithoutLabel(EventColumns event) {
+    return PrefixDigest.hashEvents(
+        replaceLabel(event, Double.NaN).toBuilder().clearSampleWeights().build());
+  }
+
+  private static EventColumns replaceLabel(EventColumns event, double label) {
+    return event.toBuilder()
+        .setLabels(ByteString.copyFrom(LittleEndian.encodeDoubles(label)))
+        .build();
+  }
+
+  private static String formatId(ByteString hash) {
+    return LegacyInputMarker.CSV_ID_PREFIX + HexFormat.of().formatHex(hash.toByteArray());
+  }
+}

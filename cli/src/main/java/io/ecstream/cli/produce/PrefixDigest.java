@@ -23,8 +23,7 @@ final class PrefixDigest {
 
   private final List<MessageDigest> columnDigests =
       Stream.generate(PrefixDigest::createDigest).limit(COLUMN_COUNT).toList();
-  private final MessageDigest textIdDigest = createDigest();
-  private boolean hasTextIds;
+  private final TextIdDigest textIdDigest = new TextIdDigest();
   private long eventCount;
 
   static ByteString hashEvents(EventColumns events) {
@@ -45,7 +44,7 @@ final class PrefixDigest {
     for (int index = 0; index < COLUMN_COUNT; index++) {
       columnDigests.get(index).update(columns.get(index));
     }
-    addTextIds(events);
+    textIdDigest.addEvents(events, eventCount);
     eventCount += Columns.countEvents(events);
   }
 
@@ -54,8 +53,7 @@ final class PrefixDigest {
   }
 
   ByteString computeHash() {
-    return combineDigests(
-        hasTextIds ? Iterables.concat(columnDigests, List.of(textIdDigest)) : columnDigests);
+    return combineDigests(Iterables.concat(columnDigests, textIdDigest.listDigests()));
   }
 
   /** Returns the hash of the current values of {@code digests}, which remain unchanged. */
@@ -69,26 +67,6 @@ final class PrefixDigest {
       throw new AssertionError("the JDK's SHA-256 is cloneable", e);
     }
     return ByteString.copyFrom(Arrays.copyOf(combined.digest(), HASH_BYTES));
-  }
-
-  /** Hashes index, length and bytes of each text id. */
-  private void addTextIds(EventColumns events) {
-    ByteBuffer lengths = Columns.viewColumn(events.getTextIdLengths());
-    byte[] textIds = events.getTextIds().toByteArray();
-    ByteBuffer entries =
-        ByteBuffer.allocate(
-            lengths.remaining() / Character.BYTES * (Long.BYTES + Character.BYTES)
-                + textIds.length);
-    int offset = 0;
-    for (long eventIndex = eventCount; lengths.hasRemaining(); eventIndex++) {
-      char length = lengths.getChar();
-      if (length > 0) {
-        entries.putLong(eventIndex).putChar(length).put(textIds, offset, length);
-        offset += length;
-        hasTextIds = true;
-      }
-    }
-    textIdDigest.update(entries.flip());
   }
 
   /** Returns index and value of each weight other than 1, since a column of ones can be absent. */

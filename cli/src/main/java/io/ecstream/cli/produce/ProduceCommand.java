@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Send the events of a CSV, exactly once.",
       "Retries refusals and failovers, and exits 0 once every event is acknowledged. Run again on"
-          + " the same input, it resumes after the committed events, and fails if one of them has changed."
+          + " the same path or content, it resumes after the committed events, and fails if one of them has changed."
     })
 public final class ProduceCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -33,7 +33,8 @@ public final class ProduceCommand implements Callable<Integer> {
   @Option(
       names = "--producer-id",
       paramLabel = "ID",
-      description = "The name of this input in the cluster. Default: derived from its content.")
+      description =
+          "The name of this input in the cluster. Default: the one that sent its path or first events, or a new one.")
   private @Nullable String producerId;
 
   @Parameters(

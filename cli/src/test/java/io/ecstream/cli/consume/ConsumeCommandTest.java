@@ -165,7 +165,8 @@ class ConsumeCommandTest {
         LongStream.range(firstId, firstId + ROW_COUNT)
             .mapToObj(id -> "a," + id + ",1,1,5\n")
             .collect(joining("", "stream,event_id,label,x,y\n", ""));
-    runSuccessfully("produce", config, Files.writeString(directory.resolve("events.csv"), content));
+    runSuccessfully(
+        "produce", config, Files.writeString(directory.resolve(firstId + ".csv"), content));
   }
 
   private static void awaitCommit() {

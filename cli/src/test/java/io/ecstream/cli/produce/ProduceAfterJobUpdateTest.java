@@ -105,20 +105,20 @@ class ProduceAfterJobUpdateTest {
     ClientConfig clientConfig = ClientConfigs.create(cluster.getCluster().getConfig());
     try (ProducerInspector inspector = new ProducerInspector(clientConfig);
         ExecutorService executor = Executors.newCachedThreadPool()) {
-      InputAliases aliases = new InputAliases(clientConfig, inspector);
+      InputIndex index = new InputIndex(clientConfig, inspector);
       List<Future<String>> commits = new ArrayList<>();
       for (String producerId : producerIds) {
         commits.add(
             executor.submit(
                 () -> {
-                  aliases.commitAlias(event, producerId);
+                  index.commitInput(null, event, producerId);
                   return producerId;
                 }));
       }
       for (Future<String> commit : commits) {
         commit.get();
       }
-      assertThat(aliases.fetchProducerIds(event)).containsExactlyInAnyOrderElementsOf(producerIds);
+      assertThat(index.fetchAliasIds(event)).containsExactlyInAnyOrderElementsOf(producerIds);
     }
   }
 

@@ -114,10 +114,9 @@ class ProduceCommandTest {
   }
 
   @Test
-  void resumesACursorThatHashedZeroPaddedIdsAsIntegers() throws IOException {
-    runSuccessfully("produce", config, writeInput("padded,7,0,1,5\npadded,8,0,1,5\n"));
-    runSuccessfully(
-        "produce", config, writeInput("padded,007,0,1,5\npadded,+8,0,1,5\npadded,9,0,1,5\n"));
+  void resumesACursorThatHashedZeroPaddedIdsAsIntegers() throws Exception {
+    commitWithVersion1Cursor("", 7, 8);
+    runSuccessfully("produce", config, writeInput("old,007,1,1,5\nold,+8,1,1,5\nold,9,1,1,5\n"));
     assertThat(consumeEventIds()).containsExactly(7L, 8L, 9L);
   }
 
@@ -125,7 +124,10 @@ class ProduceCommandTest {
   void numbersTheRowsOfAFileWithOnlyFeaturesAndRecognizesAnInsertedRow() throws IOException {
     Path input = Files.writeString(directory.resolve("events.csv"), "x,y\n71,1\n\n72,1\n");
     assertThat(runSuccessfully("produce", config, input).errors()).contains("only scored");
-    runForFailure("produce", config, Files.writeString(input, "x,y\n70,1\n71,1\n72,1\n"));
+    runForFailure(
+        "produce",
+        config,
+        Files.writeString(directory.resolve("copy.csv"), "x,y\n70,1\n71,1\n72,1\n"));
     assertThat(consumeEventIds()).containsExactly(0L, 1L);
   }
 
@@ -249,7 +251,8 @@ class ProduceCommandTest {
         .toList();
   }
 
+  /** Each input has a new path, so that only its content identifies it. */
   private Path writeInput(String rows) throws IOException {
-    return Files.writeString(directory.resolve("events.csv"), HEADER + rows);
+    return Files.writeString(Files.createTempFile(directory, "events", ".csv"), HEADER + rows);
   }
 }

@@ -1,0 +1,128 @@
+package io.ecstream.cli.produce;
+
+import io.ecstream.cli.csv.CsvException;
+import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.client.ProducerInspector.CommittedState;
+import io.ecstream.protocol.EventView;
+import io.ecstream.protocol.v1.EventColumns;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Compares an input with the producer ids that may have sent it. If there is one, the input must
+ * start with its committed events, and is refused otherwise.
+ */
+record InputMatcher(
+    Path file, CsvOptions options, EventCsvReader reader, boolean skipsChangedEvents) {
+  /** A producer id, and the columns with which it may have read the input. */
+  record Candidate(InputLayout layout, CommittedState state) {
+    private boolean hasOtherColumnNames() {
+      InputCursor.ColumnState columns = InputCursor.parseCursor(state).columns();
+      return columns != null && columns.namesHash() != layout.hashColumnNames();
+    }
+  }
+
+  /** Returns the producer ids that may have sent an input with these leading events. */
+  interface ProducerFetcher {
+    List<CommittedState> fetchProducers(List<LeadingEvent> leadingEvents)
+        throws IOException, InterruptedException;
+  }
+
+  /**
+   * Returns the candidate that has committed the longest prefix of the input. If there is none, or
+   * the input is a pipe, returns the first that has the column names of its cursor.
+   */
+  Optional<Candidate> findCandidate(List<InputLayout> layouts, ProducerFetcher fetcher)
+      throws IOException, InterruptedException {
+    List<Candidate> candidates = new ArrayList<>();
+    for (InputLayout layout : layouts) {
+      List<LeadingEvent> leadingEvents = layout.peekLeadingEvents(reader);
+      if (!leadingEvents.isEmpty()) {
+        fetcher
+            .fetchProducers(leadingEvents)
+            .forEach(state -> candidates.add(new Candidate(layout, state)));
+      }
+    }
+    candidates.sort(Comparator.comparing(Candidate::hasOtherColumnNames));
+    if (candidates.size() > 1 && reader.isRegularFile()) {
+      for (Candidate candidate :
+          candidates.stream()
+              .sorted(Comparator.comparingLong(each -> -each.state().committedSequence()))
+              .toList()) {
+        if (isPrefixOfFile(candidate)) {
+          return Optional.of(candidate);
+        }
+      }
+    }
+    return candidates.stream().findFirst();
+  }
+
+  /** Advances {@code position} past the events of {@code state}, or throws if the input differs. */
+  void skipCommittedEvents(InputPosition position, CommittedState state)
+      throws IOException, InterruptedException {
+    InputCursor cursor = InputCursor.parseCursor(state);
+    String difference;
+    if (!position.skipToIndex(state.committedSequence())) {
+      difference = "it has only %d. Nothing was sent".formatted(position.getEventCount());
+    } else if (skipsChangedEvents || position.matchesCursor(cursor)) {
+      return;
+    } else {
+      difference =
+          describeDifference(position, cursor)
+              + ". Nothing was sent. If it is the same input with corrected values and no row inserted, removed or moved, pass --skip-committed to send only the later events";
+    }
+    throw new IllegalArgumentException(
+        "%s does not start with the %d events that producer '%s' has committed: %s. To send all of it as new events, such as a new file at the same path or the late labels of sent events, pass an unused --producer-id"
+            .formatted(
+                reader.getInputName(), state.committedSequence(), state.producerId(), difference));
+  }
+
+  private boolean isPrefixOfFile(Candidate candidate) throws IOException, InterruptedException {
+    InputLayout layout = candidate.layout();
+    try (EventCsvReader secondReader = EventCsvReader.open(file, options, layout.parsedJob)) {
+      InputPosition position = new InputPosition(secondReader, layout);
+      return position.skipToIndex(candidate.state().committedSequence())
+          && position.matchesCursor(InputCursor.parseCursor(candidate.state()));
+    } catch (CsvException _) {
+      return false; // A committed row is valid under the column names with which it was sent.
+    }
+  }
+
+  private String describeDifference(InputPosition position, InputCursor cursor)
+      throws IOException, InterruptedException {
+    if (!position.layout.hasColumnsOf(cursor)) {
+      return "they were read from other feature columns, so they cannot be compared";
+    }
+    if (position.matchesValues(cursor)) {
+      return "an event_id is spelled differently, such as 007 for 7";
+    }
+    OptionalLong index = position.findChangedIndex(cursor);
+    return (index.isPresent() ? describeEvent(position.layout, index.getAsLong()) : "at least one")
+        + " differs";
+  }
+
+  /** Adds the stream and the event_id if the input can be read again. */
+  private String describeEvent(InputLayout layout, long eventIndex)
+      throws IOException, InterruptedException {
+    String description = "event number " + (eventIndex + 1);
+    if (!reader.isRegularFile()) {
+      return description;
+    }
+    try (EventCsvReader secondReader = EventCsvReader.open(file, options, layout.parsedJob)) {
+      InputPosition position = new InputPosition(secondReader, layout);
+      if (!position.skipToIndex(eventIndex) || position.loadEvents() == 0) {
+        return description;
+      }
+      EventColumns event = position.takeEvents(1);
+      return "%s (stream '%s', event_id %s)"
+          .formatted(
+              description, event.getStreamNames().toStringUtf8(), new EventView(event).formatId(0));
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.ecstream.cli.produce;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import io.ecstream.cli.SmallCluster;
+import io.ecstream.client.Event;
+import io.ecstream.client.Producer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which inputs count as sent. The tests share one cluster, so each has its own stream. */
+@Timeout(300)
+class InputIdentityTest {
+  private static final ByteString UNKNOWN_CURSOR = ByteString.fromHex("7f00");
+
+  @RegisterExtension static final SmallCluster cluster = new SmallCluster();
+
+  private final String config = cluster.getConfigOption();
+  private long firstOffset;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void recordFirstOffset() throws InterruptedException {
+    firstOffset = cluster.countEvents();
+  }
+
+  @Test
+  void refusesAKnownPathAfterAnyEditOfItsCommittedRows() throws Exception {
+    Path input = writeInput("a.csv", "edit", "1,1.25", "2,2.25", "3,3.25", "4,4.25");
+    Path link = Files.createSymbolicLink(directory.resolve("link.csv"), input);
+    runSuccessfully("produce", config, input);
+
+    for (String rows :
+        List.of(
+            "1,1.3 2,2.3 3,3.3 4,4.3",
+            "3,3.25 4,4.25",
+            "8,8 9,9 1,1.25 2,2.25 3,3.25 4,4.25",
+            "4,4.25 3,3.25 2,2.25 1,1.25")) {
+      writeInput("a.csv", "edit", rows.split(" ", -1));
+      for (Path path : List.of(input, link)) {
+        assertThat(runForFailure("produce", config, path))
+            .contains("does not start with the 4 events", "unused --producer-id");
+      }
+    }
+    assertEventCount(4);
+
+    runSuccessfully("produce", config, "--producer-id=edit", input);
+    assertEventCount(8);
+  }
+
+  @Test
+  void resumesKnownContentUnderAnotherPathAndThenKnowsThatPath() throws Exception {
+    runSuccessfully("produce", config, writeInput("a.csv", "copy", "1,1", "2,2"));
+    runSuccessfully("produce", config, writeInput("b.csv", "copy", "1,1", "2,2"));
+    runForFailure("produce", config, writeInput("b.csv", "copy", "1,8", "2,9"));
+
+    runSuccessfully("produce", config, writeInput("c.csv", "copy", "5,5"));
+    runSuccessfully("produce", config, writeInput("c.csv", "copy", "1,1", "2,2", "3,3"));
+    assertEventCount(4);
+  }
+
+  @Test
+  void recognizesCorrectedContentAfterSkipCommitted() throws Exception {
+    runSuccessfully("produce", config, writeInput("a.csv", "skip", "1,1", "2,2"));
+    runSuccessfully(
+        "produce", config, "--skip-committed", writeInput("a.csv", "skip", "1,8", "2,9", "3,3"));
+    runSuccessfully("produce", config, writeInput("b.csv", "skip", "1,8", "2,9", "3,3"));
+    assertEventCount(3);
+  }
+
+  @Test
+  void refusesAnEditedFileAfterItsProducerIdsWereDeleted() throws Exception {
+    List<String> producerIds = produceAndListNewIds(writeInput("a.csv", "deleted", "1,1", "2,2"));
+    Path edited = writeInput("a.csv", "deleted", "1,9", "2,2");
+    for (String producerId : producerIds) {
+      runSuccessfully("producer", "delete", config, producerId);
+      assertThat(runForFailure("produce", config, edited)).contains("--producer-id");
+    }
+    assertEventCount(2);
+
+    for (String producerId : producerIds) {
+      runSuccessfully("producer", "delete", config, "--allow-reuse", producerId);
+    }
+    runSuccessfully("produce", config, edited);
+    assertEventCount(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverSkipsEventsWhoseIdsDifferInLeadingZeros(boolean isPaddedFirst) throws Exception {
+    Path padded = writeInput("a.csv", "zeros-" + isPaddedFirst, "001,1", "002,2");
+    Path plain = writeInput("b.csv", "zeros-" + isPaddedFirst, "1,1", "2,2");
+    for (int runCount = 0; runCount < 2; runCount++) {
+      runSuccessfully("produce", config, isPaddedFirst ? padded : plain);
+    }
+    assertThat(runForFailure("produce", config, isPaddedFirst ? plain : padded))
+        .contains("event_id", "unused --producer-id");
+    assertEventCount(2);
+  }
+
+  @Test
+  void refusesEveryCursorOfAnUnknownVersion() throws Exception {
+    for (int index = 0; index < 3; index++) {
+      Path input = writeInput(index + ".csv", "version-" + index, "1,1", "2,2");
+      String producerId = produceAndListNewIds(input).get(index);
+      try (Producer producer = cluster.openProducer(producerId)) {
+        producer.commitCursor(UNKNOWN_CURSOR);
+      }
+      writeInput(index + ".csv", "version-" + index, "1,1", "2,2", "3,3");
+      assertThat(runForFailure("produce", config, "--skip-committed", input))
+          .contains(producerId, "format version 127");
+    }
+    assertEventCount(6);
+  }
+
+  @Test
+  void refusesAnUnknownCursorWithoutEventsAndEventsWithoutACursor() throws Exception {
+    Path input = writeInput("a.csv", "foreign", "1,1", "2,2");
+    try (Producer cursorOnly = cluster.openProducer("cursor-only");
+        Producer eventsOnly = cluster.openProducer("events-only")) {
+      cursorOnly.commitCursor(UNKNOWN_CURSOR);
+      eventsOnly.send(Event.createUnlabelled("foreign", 1, 1, 5)).get();
+    }
+    assertThat(runForFailure("produce", config, "--producer-id=cursor-only", input))
+        .contains("format version 127");
+    assertThat(runForFailure("produce", config, "--producer-id=events-only", input))
+        .contains("--skip-committed");
+    assertEventCount(1);
+  }
+
+  private List<String> produceAndListNewIds(Path input) throws IOException {
+    List<String> earlierIds = listProducerIds();
+    runSuccessfully("produce", config, input);
+    List<String> producerIds = new ArrayList<>(listProducerIds());
+    producerIds.removeAll(earlierIds);
+    return producerIds;
+  }
+
+  private List<String> listProducerIds() throws IOException {
+    String json = runSuccessfully("producer", "list", config, "--json").output();
+    return new ObjectMapper().readTree(json).findValuesAsText("id");
+  }
+
+  private void assertEventCount(int expectedCount) throws InterruptedException {
+    assertThat(cluster.countEvents() - firstOffset).isEqualTo(expectedCount);
+  }
+
+  /** Each of {@code rows} has the fields event_id and x. */
+  private Path writeInput(String fileName, String stream, String... rows) throws IOException {
+    StringBuilder content = new StringBuilder("stream,event_id,x,y\n");
+    for (String row : rows) {
+      content.append(stream).append(',').append(row).append(",5\n");
+    }
+    return Files.writeString(directory.resolve(fileName), content);
+  }
+}
