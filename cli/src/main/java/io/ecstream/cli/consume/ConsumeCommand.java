@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Write results as CSV as they arrive.",
       "Starts at the subscription's position. Killed and run again, it continues --output with no"
-          + " gap or repeat. To rotate that file, rename it."
+          + " gap or repeat, also if that file was rotated."
     })
 public final class ConsumeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -123,16 +123,28 @@ public final class ConsumeCommand implements Callable<Integer> {
   private void copyToFile(
       ClientConfig config, Subscription initialSubscription, Path path, ProgressReporter progress)
       throws IOException, InterruptedException, ExecutionException {
+    if (path.toString().endsWith(".gz")) {
+      throw new IllegalArgumentException(
+          "--output %s: results are written uncompressed; choose a name without .gz"
+              .formatted(path));
+    }
     long endOffset = getEndOffset(initialSubscription);
     Subscription subscription = initialSubscription;
     while (true) {
-      try (Subscriber subscriber = openSubscriber(config, subscription);
-          StopSignal stopSignal = new StopSignal();
-          ResultFile file = ResultFile.open(path, subscription, getFormat())) {
-        ResultCopier copier = new ResultCopier(subscriber, file, getFormat());
-        if (copier.copyResults(endOffset, stopSignal, progress) >= endOffset
-            || stopSignal.isReceived()) {
-          return;
+      try (OutputState state = OutputState.open(path)) {
+        state.selectOwner(config.clusterId(), subscription);
+        subscription = completeRotation(config, subscription, state);
+        try (Subscriber subscriber = openSubscriber(config, subscription);
+            StopSignal stopSignal = new StopSignal();
+            ResultFile file = ResultFile.tryOpen(path, state, subscription, getFormat())) {
+          if (file != null) {
+            ResultCopier copier = new ResultCopier(subscriber, file, getFormat());
+            boolean isAtEnd = copier.copyResults(endOffset, stopSignal, progress) >= endOffset;
+            boolean isErased = file.finishWrites();
+            if ((isAtEnd && !isErased) || stopSignal.isReceived()) {
+              return;
+            }
+          }
         }
       }
       subscription = fetchSubscription(config);
@@ -141,6 +153,26 @@ public final class ConsumeCommand implements Callable<Integer> {
               "%s was renamed, removed or modified; reopening it at offset %s.%n",
               path, subscription.getPosition());
     }
+  }
+
+  /** Returns the subscription, whose position then follows the rows of the rotated file. */
+  private Subscription completeRotation(
+      ClientConfig config, Subscription subscription, OutputState state)
+      throws IOException, InterruptedException {
+    RotationRecovery recovery = new RotationRecovery(state, subscription);
+    if (!recovery.isNeeded()) {
+      return subscription;
+    }
+    long offset = recovery.completeRotation();
+    if (offset > subscription.getPosition()) {
+      getErrors().printf("The rotated file has the rows below offset %s.%n", offset);
+      try (Subscriber subscriber = Subscriber.open(config, subscription.getName(), offset)) {
+        subscriber.commit(offset);
+      }
+      subscription = fetchSubscription(config);
+    }
+    state.clearRows();
+    return subscription;
   }
 
   private static Subscriber openSubscriber(ClientConfig config, Subscription subscription)

@@ -43,8 +43,9 @@ final class ResultCopier {
   }
 
   /**
-   * Copies the results below {@code endOffset}, and returns the first unwritten offset. That is
-   * below {@code endOffset} only if the output was rotated or {@code stopSignal} was received.
+   * Copies and commits the results below {@code endOffset}, and returns the first unwritten offset.
+   * That is below {@code endOffset} only if the output was rotated or {@code stopSignal} was
+   * received.
    */
   long copyResults(long endOffset, StopSignal stopSignal, ProgressReporter progress)
       throws IOException, InterruptedException, ExecutionException {
@@ -73,11 +74,9 @@ final class ResultCopier {
       }
     }
     commit.get();
-    long deliveredOffset;
-    while ((deliveredOffset = output.confirmDelivery()) < writtenOffset) {
-      tryCommit(deliveredOffset);
+    while (committedOffset < writtenOffset) {
+      tryCommit(output.confirmDelivery());
     }
-    subscriber.commit(writtenOffset);
     return nextOffset;
   }
 
@@ -110,11 +109,12 @@ final class ResultCopier {
     return task;
   }
 
-  private long tryCommit(long offset) throws InterruptedException {
+  private long tryCommit(long offset) throws IOException, InterruptedException {
     if (offset > committedOffset) {
       try {
         subscriber.commit(offset);
         committedOffset = offset;
+        output.recordCommit(offset);
       } catch (UnknownOutcomeException _) {
         // The cluster is unreachable. The next attempt repeats the commit.
       }

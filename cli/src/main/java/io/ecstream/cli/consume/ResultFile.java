@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file of {@code consume --output}, written from the subscription's position.
@@ -27,8 +28,7 @@ import java.util.Arrays;
  * another cluster. Nothing is modified until they have all matched.
  *
  * <p>The file is rotated once its path names another file or none, or another process has changed
- * its size. It then accepts no more rows. If it was truncated or deleted, {@link #close} restores
- * the rows that its copy lacks.
+ * its size. It then accepts no more rows. {@link RotationRecovery} starts the next file.
  */
 final class ResultFile implements ResultOutput, Closeable {
   private final Path file;
@@ -36,32 +36,34 @@ final class ResultFile implements ResultOutput, Closeable {
   private final FileChannel channel;
   private final FileIdentity identity;
   private final Path realPath;
-  private final ErasedRowRestorer restorer;
+  private final OutputState state;
+  private final ResultFormat format;
   private long completeBytes;
   private long expectedFileBytes;
   private volatile long writtenOffset;
 
-  private ResultFile(Path file, Subscription subscription, ResultFormat format, FileChannel channel)
+  private ResultFile(
+      Path file,
+      OutputState state,
+      Subscription subscription,
+      ResultFormat format,
+      FileChannel channel)
       throws IOException {
     this.file = file;
+    this.state = state;
+    this.format = format;
     this.subscriptionName = subscription.getName();
     this.channel = channel;
     this.identity = new FileIdentity(file);
     this.expectedFileBytes = channel.size();
     this.writtenOffset = subscription.getPosition();
     this.realPath = file.toRealPath();
-    seekPosition(subscription, format);
-    this.restorer = new ErasedRowRestorer(realPath, format, readHead());
   }
 
-  /** Opens or creates {@code file}, and locks it. */
-  static ResultFile open(Path file, Subscription subscription, ResultFormat format)
+  /** Opens or creates {@code file}, and locks it. Returns null if it was rotated meanwhile. */
+  static @Nullable ResultFile tryOpen(
+      Path file, OutputState state, Subscription subscription, ResultFormat format)
       throws IOException {
-    if (file.toString().endsWith(".gz")) {
-      throw new IllegalArgumentException(
-          "--output %s: results are written uncompressed; choose a name without .gz"
-              .formatted(file));
-    }
     FileChannel channel =
         FileChannel.open(
             file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
@@ -69,16 +71,19 @@ final class ResultFile implements ResultOutput, Closeable {
       if (channel.tryLock() == null) {
         throw new IOException("another process is writing to %s; stop it first".formatted(file));
       }
-      ResultFile resultFile = new ResultFile(file, subscription, format, channel);
-      FileSync.syncPath(resultFile.realPath.resolveSibling("."));
-      return resultFile;
+      ResultFile resultFile = new ResultFile(file, state, subscription, format, channel);
+      if (resultFile.trySeekPosition(subscription)) {
+        return resultFile;
+      }
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
     }
+    channel.close();
+    return null;
   }
 
-  private void seekPosition(Subscription subscription, ResultFormat format) throws IOException {
+  private boolean trySeekPosition(Subscription subscription) throws IOException {
     // The skipped offsets have no row, so a file must reach only the offset before them.
     long position = subscription.getPosition() - subscription.getSkippedCount();
     long resultCount = subscription.getPosition() + subscription.getLag();
@@ -102,22 +107,20 @@ final class ResultFile implements ResultOutput, Closeable {
               .formatted(layout.nextOffset() - 1, resultCount));
     }
     completeBytes = layout.completeBytes();
+    if (completeBytes == 0 && state.hasRows()) {
+      return false;
+    }
     channel.position(layout.committedBytes());
     dropTornTailIfVerified();
     if (completeBytes == 0) {
       appendBytes(StandardCharsets.UTF_8.encode(format.getHeaderLine()));
       // Synced before any row, so that the header identifies the file after a power loss.
       channel.force(false);
+      long offset = layout.firstOffset();
+      layout = new ResultFileLayout(offset, offset, expectedFileBytes, expectedFileBytes);
     }
-  }
-
-  /** Returns the first bytes of the header and the complete rows. */
-  private byte[] readHead() throws IOException {
-    long headBytes = Math.max(completeBytes, channel.position());
-    ByteBuffer head =
-        ByteBuffer.allocate(Math.clamp(headBytes, 0, ErasedRowRestorer.MAX_HEAD_BYTES));
-    int byteCount = channel.read(head, 0);
-    return Arrays.copyOf(head.array(), Math.max(0, byteCount));
+    FileSync.syncPath(realPath.resolveSibling("."));
+    return state.tryLoadOutput(channel, layout, subscription.getPosition());
   }
 
   @Override
@@ -126,16 +129,15 @@ final class ResultFile implements ResultOutput, Closeable {
       return false;
     }
     int matchedBytes = verifyExistingRows(rows);
-    appendBytes(ByteBuffer.wrap(rows, matchedBytes, rows.length - matchedBytes));
+    ByteBuffer newRows = ByteBuffer.wrap(rows, matchedBytes, rows.length - matchedBytes);
+    if (newRows.hasRemaining()) {
+      state.recordRows(format.getHeaderLine(), newRows, nextOffset);
+      appendBytes(newRows);
+    }
     if (isHeaderErased()) {
       // A truncation raced with this write, which left at most a hole followed by these rows.
       channel.truncate(0);
       return false;
-    }
-    if (matchedBytes < rows.length) {
-      restorer.recordRows(
-          matchedBytes == 0 ? rows : Arrays.copyOfRange(rows, matchedBytes, rows.length),
-          expectedFileBytes);
     }
     writtenOffset = nextOffset;
     return true;
@@ -149,21 +151,34 @@ final class ResultFile implements ResultOutput, Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    try (channel) {
-      if (isErased()) {
-        restorer.restoreRows();
+  public void recordCommit(long offset) throws IOException {
+    state.recordCommit(offset);
+  }
+
+  /**
+   * Call this once the written rows are committed. Returns whether the file was truncated or
+   * deleted, so that rows may have to be restored.
+   */
+  boolean finishWrites() throws IOException {
+    try {
+      state.recordEnd(false);
+      return identity.verifyPath().size() == 0;
+    } catch (FileLostException _) {
+      if (isDeleted()) {
+        state.recordEnd(true);
+        return true;
       }
+      // The renamed file can still have uncommitted rows of a killed run.
+      if (!state.mayHaveRowsFrom(writtenOffset)) {
+        state.clearRows();
+      }
+      return false;
     }
   }
 
-  /** Returns whether the file was truncated, or deleted and not replaced by other content. */
-  private boolean isErased() throws IOException {
-    try {
-      return identity.verifyPath().size() == 0;
-    } catch (FileLostException _) {
-      return isDeleted() && (!Files.exists(realPath) || Files.size(realPath) == 0);
-    }
+  @Override
+  public void close() throws IOException {
+    channel.close();
   }
 
   /** The link of an open descriptor follows a rename, and has this suffix after an unlink. */

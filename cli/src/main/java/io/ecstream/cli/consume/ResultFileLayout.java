@@ -17,6 +17,10 @@ import java.util.Arrays;
 record ResultFileLayout(
     long firstOffset, long nextOffset, long committedBytes, long completeBytes) {
 
+  boolean hasRows() {
+    return nextOffset > firstOffset;
+  }
+
   /**
    * Scans the whole file, since only a forward scan can tell a quoted line break from a row's end.
    *

@@ -18,4 +18,7 @@ interface ResultOutput {
 
   /** Returns the offset below which every row is delivered, and may be committed. May block. */
   long confirmDelivery() throws IOException;
+
+  /** Called once {@code offset} is committed. */
+  default void recordCommit(long offset) throws IOException {}
 }

@@ -8,15 +8,27 @@ import static org.awaitility.Awaitility.await;
 
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.Main;
+import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.cli.csv.ResultFormat;
+import io.ecstream.client.AdminClient;
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.Subscriber;
+import io.ecstream.config.NodeRole;
+import io.ecstream.launcher.ClientConfigs;
+import io.ecstream.launcher.LocalCluster;
+import io.ecstream.protocol.v1.Subscription;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +47,12 @@ class ConsumeCommandTest {
     COPY_AND_REMOVE,
     RENAME,
     RENAME_AND_CREATE
+  }
+
+  enum Interruption {
+    NONE,
+    SIGKILL,
+    RESTART
   }
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -58,8 +76,7 @@ class ConsumeCommandTest {
   void continuesInANewFileAfterARotation(Rotation rotation) throws Exception {
     Path file = directory.resolve("results.csv");
     Path archive = directory.resolve("results.csv.1");
-    try (var _ =
-        JavaProcess.startCommand(directory.resolve("log"), "consume", config, "--output", file)) {
+    try (var _ = startFileConsume(file)) {
       produceEvents();
       awaitCommit();
       rotateFile(rotation, file, archive);
@@ -72,20 +89,58 @@ class ConsumeCommandTest {
     assertRows(Files.readString(file), firstOffset + ROW_COUNT);
   }
 
-  @Test
-  void restoresTheRowsWrittenBetweenACopyAndTheTruncation() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void restoresTheRowsWrittenBetweenACopyAndTheTruncation(Interruption interruption)
+      throws Exception {
     Path file = directory.resolve("results.csv");
     Path archive = directory.resolve("results.csv.1");
-    try (var _ =
-        JavaProcess.startCommand(directory.resolve("log"), "consume", config, "--output", file)) {
+    try (JavaProcess first = startFileConsume(file)) {
       produceEvents();
       awaitCommit();
       Files.copy(file, archive);
       produceEvents();
       awaitCommit();
-      Files.writeString(file, "");
-      await().atMost(TIMEOUT).until(() -> Files.readString(file).lines().count() > ROW_COUNT);
+      switch (interruption) {
+        case NONE -> truncateAndAwaitRows(file, ROW_COUNT);
+        case SIGKILL -> {
+          first.close();
+          Files.writeString(file, "");
+        }
+        case RESTART -> {
+          first.process().destroy();
+          first.process().waitFor();
+          try (var _ = startFileConsume(file)) {
+            produceEvents();
+            awaitCommit();
+            truncateAndAwaitRows(file, 2 * ROW_COUNT);
+          }
+        }
+      }
     }
+    runSuccessfully("consume", config, "--output", file, "--until-end");
+
+    assertRows(Files.readString(archive), firstOffset);
+    assertRows(Files.readString(file), firstOffset + ROW_COUNT, cluster.countEvents());
+  }
+
+  @Test
+  void continuesAfterTheUncommittedRowsOfARenamedFile() throws Exception {
+    Path file = directory.resolve("results.csv");
+    Path archive = directory.resolve("archive.csv");
+    runSuccessfully("subscription", "create", config, "--at-end", "other");
+    produceEvents();
+    runSuccessfully("consume", config, "--subscription=other", "--until-end", "--output", file);
+    runSuccessfully("subscription", "delete", config, "other");
+    // Leaves the state of a run that wrote these rows and was killed before its commit.
+    Subscription subscription = fetchDefaultSubscription();
+    try (OutputState state = OutputState.open(file)) {
+      state.selectOwner(cluster.getCluster().getConfig().clusterId(), subscription);
+      Objects.requireNonNull(ResultFile.tryOpen(file, state, subscription, ResultFormat.DEFAULT))
+          .close();
+    }
+    Files.move(file, archive);
+    produceEvents();
     runSuccessfully("consume", config, "--output", file, "--until-end");
 
     assertRows(Files.readString(archive), firstOffset);
@@ -93,11 +148,49 @@ class ConsumeCommandTest {
   }
 
   @Test
+  void repeatsTheLastCommitOfARotatedFileUntilAnOutageEnds() throws Exception {
+    produceEvents();
+    LocalCluster nodes = cluster.getCluster();
+    List<String> sinkIds =
+        nodes.getConfig().getNodes(NodeRole.SINK).stream().map(node -> node.id()).toList();
+    ClientConfig clientConfig =
+        ClientConfigs.create(nodes.getConfig()).withTimeout(Duration.ofSeconds(5));
+    AtomicInteger attemptCount = new AtomicInteger();
+    ResultOutput output =
+        new ResultOutput() {
+          @Override
+          public boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException {
+            if (nextOffset == firstOffset + 1) {
+              nodes.pauseNodes(sinkIds);
+            }
+            return true;
+          }
+
+          @Override
+          public long confirmDelivery() throws IOException {
+            if (attemptCount.incrementAndGet() == 3) {
+              nodes.resumeNodes(sinkIds);
+            }
+            return firstOffset + 1;
+          }
+        };
+    try (Subscriber subscriber = Subscriber.open(clientConfig, "default");
+        StopSignal stopSignal = new StopSignal();
+        ProgressReporter progress =
+            new ProgressReporter(new PrintWriter(Writer.nullWriter()), "")) {
+      new ResultCopier(subscriber, output, ResultFormat.DEFAULT)
+          .copyResults(firstOffset + 1, stopSignal, progress);
+    } finally {
+      nodes.resumeNodes(sinkIds);
+    }
+    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset + 1);
+  }
+
+  @Test
   void commitsTheWrittenRowsAfterSigterm() throws Exception {
     Path file = directory.resolve("results.csv");
     produceEvents();
-    try (JavaProcess consume =
-        JavaProcess.startCommand(directory.resolve("log"), "consume", config, "--output", file)) {
+    try (JavaProcess consume = startFileConsume(file)) {
       await()
           .atMost(TIMEOUT)
           .pollInterval(Duration.ofMillis(1))
@@ -146,6 +239,22 @@ class ConsumeCommandTest {
     }
   }
 
+  private static void truncateAndAwaitRows(Path file, int rowCount) throws IOException {
+    Files.writeString(file, "");
+    await().atMost(TIMEOUT).until(() -> Files.readString(file).lines().count() > rowCount);
+  }
+
+  private static Subscription fetchDefaultSubscription() throws InterruptedException {
+    try (AdminClient admin =
+        new AdminClient(ClientConfigs.create(cluster.getCluster().getConfig()))) {
+      return admin.listSubscriptions().getSubscriptions(0);
+    }
+  }
+
+  private JavaProcess startFileConsume(Path file) throws IOException {
+    return JavaProcess.startCommand(directory.resolve("log"), "consume", config, "--output", file);
+  }
+
   private JavaProcess startConsume(String output) throws IOException {
     List<String> arguments = List.of("consume", config, "--until-end", "--output", output);
     return new JavaProcess(
@@ -174,8 +283,12 @@ class ConsumeCommandTest {
   }
 
   private static void assertRows(String content, long startOffset) {
+    assertRows(content, startOffset, startOffset + ROW_COUNT);
+  }
+
+  private static void assertRows(String content, long startOffset, long endOffset) {
     assertThat(content).startsWith(ResultFormat.DEFAULT.getHeaderLine());
     assertThat(content.lines().skip(1).map(line -> Long.valueOf(line.split(",", -1)[0])))
-        .isEqualTo(LongStream.range(startOffset, startOffset + ROW_COUNT).boxed().toList());
+        .isEqualTo(LongStream.range(startOffset, endOffset).boxed().toList());
   }
 }

@@ -7,20 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.zip.GZIPOutputStream;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ResultFileTest {
-  private static final List<String> ROWS =
+  static final List<String> ROWS =
       List.of(
           "0,0,0,a,10,1,0.5\n",
           "1,0,0,\"'=b\n2,0,0,c,12,,0.5\n\"\"\",11,,0.5\n",
@@ -83,55 +78,7 @@ class ResultFileTest {
     assertRefusal(joinRows(2).replace("0.5", "0.6") + "2,1", 0, "differs from the cluster's");
   }
 
-  @ParameterizedTest
-  @CsvSource({"results.csv.1, false", "results.csv.1.gz, false", "results.csv-20270108, true"})
-  void restoresTheRowsThatACopyLacks(String copyName, boolean deletesFile) throws IOException {
-    String complete = joinRows(ROWS.size());
-    Files.writeString(directory.resolve("results.csv.2"), joinRows(0) + "9" + complete);
-    Files.writeString(directory.resolve("another-subscription.csv"), complete);
-    for (int rowCount = 1; rowCount <= ROWS.size(); rowCount++) {
-      int maxTornLength = rowCount < ROWS.size() ? ROWS.get(rowCount).length() - 1 : 0;
-      for (int tornLength = 0; tornLength <= maxTornLength; tornLength++) {
-        int length = joinRows(rowCount).length() + tornLength;
-        Path copy = directory.resolve(copyName);
-        try (OutputStream bytes = Files.newOutputStream(copy);
-            OutputStream content = copyName.endsWith(".gz") ? new GZIPOutputStream(bytes) : bytes) {
-          content.write(complete.substring(0, length).getBytes(UTF_8));
-        }
-        assertThat(writeAndEraseFile(deletesFile))
-            .hasContent(joinRows(0) + complete.substring(joinRows(rowCount).length()));
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void savesTheRecentRowsAndFailsIfNoCopyIsFound(boolean deletesFile) throws IOException {
-    assertThatThrownBy(() -> writeAndEraseFile(deletesFile))
-        .hasMessageContainingAll("truncated or deleted", "recovered-");
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "recovered-*")) {
-      assertThat(Files.readString(files.iterator().next()))
-          .isEqualTo(joinRows(0) + String.join("", ROWS.subList(1, ROWS.size())));
-    }
-  }
-
-  /** Continues a file of one row with the other rows, and then truncates or deletes it. */
-  private Path writeAndEraseFile(boolean deletesFile) throws IOException {
-    Path file = Files.writeString(directory.resolve("results.csv"), joinRows(1));
-    try (ResultFile output = ResultFile.open(file, createSubscription(1), ResultFormat.DEFAULT)) {
-      output.tryWriteRows((ROWS.get(1) + ROWS.get(2)).getBytes(UTF_8), 3);
-      output.tryWriteRows(ROWS.get(3).getBytes(UTF_8), 4);
-      if (deletesFile) {
-        Files.delete(file);
-      } else {
-        Files.writeString(file, "");
-      }
-      assertThat(output.isRotated()).isTrue();
-    }
-    return file;
-  }
-
-  private static Subscription createSubscription(int position) {
+  static Subscription createSubscription(int position) {
     return Subscription.newBuilder()
         .setName("default")
         .setPosition(position)
@@ -148,14 +95,18 @@ class ResultFileTest {
   private String continueFile(String content, int position) throws IOException {
     Path file = Files.writeString(directory.resolve("results.csv"), content);
     Subscription subscription = createSubscription(position);
-    try (ResultFile output = ResultFile.open(file, subscription, ResultFormat.DEFAULT)) {
+    Files.deleteIfExists(directory.resolve(".results.csv.state"));
+    try (OutputState state = OutputState.open(file);
+        ResultFile output =
+            Objects.requireNonNull(
+                ResultFile.tryOpen(file, state, subscription, ResultFormat.DEFAULT))) {
       byte[] rows = String.join("", ROWS.subList(position, ROWS.size())).getBytes(UTF_8);
       assertThat(output.tryWriteRows(rows, ROWS.size())).isTrue();
     }
     return Files.readString(file);
   }
 
-  private static String joinRows(int rowCount) {
+  static String joinRows(int rowCount) {
     return ResultFormat.DEFAULT.getHeaderLine() + String.join("", ROWS.subList(0, rowCount));
   }
 }
