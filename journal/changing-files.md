@@ -85,3 +85,42 @@ A copy must have the file's name as a prefix, because the output of another subs
 
 For a pipe, `FIONREAD` gives the unread bytes. That alone is insufficient: `head` reads a block and
 discards most of it. So a row counts only if the reader has the pipe open 100 ms after reading it.
+
+## Recognizing a file by its path
+
+The leading events missed every edit of both: a file that was rounded, trimmed, prepended to or reversed was sent again,
+with exit code 0. The first table rejected the path as the only identity. As a second one it has no such gap, and
+its cost is a refusal: an export that overwrites one path needs a `--producer-id` each time.
+
+| Option | Assessment |
+| --- | --- |
+| The file's name without its directory | Refuses `DATE/events.csv` on the second day |
+| The path as the producer id, and no aliases | The least code. But 0.3.0 looks only for the leading events, so it would send every such file again |
+| A producer id that maps the real path to the input's id (chosen) | 344 more bytes of metadata per path. The id and the alias stay where 0.3.0 finds them |
+| Also record the path under `--producer-id` | Programs that delete their own ids would fill the metadata with paths |
+
+The hashes read `001` as 1, because 0.2.0 did, so a file with the ids 1 and 2 counted as sent. Derived ids keep that
+hash, for 0.3.0 to find them. Cursor version 9 adds a hash of the exact text ids. Writing version 6 for files without such ids does
+not work, since it could not be told from 0.3.0's cursor of a file with them. A cursor of 0.3.0 or 0.2.0 stays ambiguous until its next commit.
+
+The check of a last line without a line break is unchanged. Its two errors exclude each other, because a cut file and a
+complete one can have the same bytes, and each of the two simple rules has already failed, as described above.
+
+## Rotation across a restart
+
+The recent rows were in memory, so a restart between logrotate's copy and its truncation lost them, and nothing told
+a new process which rows a renamed file had. A final commit that timed out also ended the process with such rows.
+
+| Option | Assessment |
+| --- | --- |
+| Load the recent rows from the file at the start | Covers a restart, but not a truncation while no process runs |
+| A hard link to the output, to find it after a rename | gzip skips a file that has a second link |
+| A state file with offsets only | Detects the loss, but cannot repair it. The least code |
+| A state file with the first rows, the offsets and a ring buffer of the last 64 MiB (chosen) | Each row is written twice, and the second write is not synced. One code path serves a running and a restarted process |
+
+Skipping the rows of an archive is the dangerous step, since a new cluster that gets the same input has the same bytes. So
+the state counts only for the same cluster id and creation token, and only while the position is not below its last commit, which
+excludes a restored backup. The boot id tells a kill, after which the unsynced ring buffer is intact, from a power loss.
+
+A first version took a zero byte in an archive for a hole, as after a power loss. Stream names can contain one, so it
+repeated the rows from there on.

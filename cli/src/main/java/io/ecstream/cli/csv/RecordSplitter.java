@@ -17,7 +17,7 @@ final class RecordSplitter {
   record TextBlock(String text, long firstLine, int rowCount, long unterminatedLine) {}
 
   private static final int READ_CHARS = 1 << 16;
-  private static final int MAX_RECORD_CHARS = 8 << 20;
+  private static final int MAX_RECORD_CHARS = BoundedLineReader.MAX_LINE_CHARS;
   private static final int MAX_BLOCK_CHARS = 16 << 20;
 
   private final TextInput input;

@@ -59,7 +59,8 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
               .get();
     }
     try {
-      return new TextInput(name, decodeBytes(decompressBytes(name, bytes), encoding), regularFile);
+      return new TextInput(
+          name, decodeBytes(name, decompressBytes(name, bytes), encoding), regularFile);
     } catch (IOException e) {
       bytes.close();
       throw new IOException("%s is truncated or damaged (%s)".formatted(name, e), e);
@@ -127,7 +128,7 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
         .orElse(defaultEncoding);
   }
 
-  private static BufferedReader decodeBytes(InputStream bytes, Charset encoding)
+  private static BufferedReader decodeBytes(String name, InputStream bytes, Charset encoding)
       throws IOException {
     BufferedInputStream buffered = new BufferedInputStream(bytes);
     Charset unmarkedEncoding = detectUtf16(peekSignature(buffered), encoding);
@@ -147,7 +148,7 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
             .onMalformedInput(CodingErrorAction.REPLACE)
             .onUnmappableCharacter(CodingErrorAction.REPLACE)
             .replaceWith(MALFORMED_INPUT_MARKER);
-    return new BufferedReader(new InputStreamReader(content, decoder));
+    return new BoundedLineReader(name, new InputStreamReader(content, decoder));
   }
 
   /** Closes a regular file. A pipe stays open, since closing would wait for a blocked read. */

@@ -35,6 +35,14 @@ class TextInputTest extends CsvReaderFixture {
   }
 
   @Test
+  void refusesAnOverlongLineAboveOrInPlaceOfTheHeader() {
+    String line = "x".repeat((8 << 20) + 1);
+    assertThatThrownBy(() -> readEvents(line)).hasMessageContaining("line 1: the line exceeds");
+    assertThatThrownBy(() -> readEvents("title\r\n" + line + "\n" + CLEAN))
+        .hasMessageContaining("line 2: the line exceeds");
+  }
+
+  @Test
   void refusesUndecodableStreamUnlessTheEncodingIsGiven() throws Exception {
     assertThatThrownBy(() -> readEvents(CLEAN.getBytes(ISO_8859_1)))
         .hasMessageContainingAll("line 2", "column 'stream'", "--encoding");
