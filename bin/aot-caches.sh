@@ -1,9 +1,8 @@
 # shellcheck shell=bash
-# Sourced by bin/ecstream. Creates the JDK's ahead-of-time caches, one per role and three for the
-# commands, by running a small cluster under load (journal/start-time.md).
+# Sourced by bin/ecstream and by AotCacheCreator. Creates the JDK's ahead-of-time caches, one per
+# role and three for the commands, by running a small cluster under load (journal/cache-training.md).
 
-# On fewer cores, the training cluster takes minutes.
-MIN_TRAINING_CORE_COUNT=8
+TRAINING_TIMEOUT_SECONDS=600
 
 # Prints the cache directory for the jars in $1. Its name depends on all that invalidates a cache:
 # the JDK, and the jars with their paths and order.
@@ -39,8 +38,8 @@ print_training_events() {
 run_training_cluster() {
   local ecstream=$1 output_directory=$2 heap_options='-Xms512m -Xmx512m'
   local cluster=$output_directory/cluster
-  # shellcheck disable=SC2064
-  trap "$(printf '%q cluster stop %q; rm -rf %q' "$ecstream" "$cluster" "$cluster")" EXIT
+  # Cached machine code crashes on a CPU that lacks one of its instructions (JDK-8388703).
+  export JDK_AOT_VM_OPTIONS='-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching -XX:-AOTStubCaching'
   export ECSTREAM_AOT_CACHES=off ECSTREAM_JAVA_OPTIONS='' \
     ECSTREAM_CONTROLLER_JAVA_OPTIONS='-Xms128m -Xmx128m' ECSTREAM_PROCESSOR_JAVA_OPTIONS='' \
     ECSTREAM_SOURCE_JAVA_OPTIONS=$heap_options ECSTREAM_SINK_JAVA_OPTIONS=$heap_options
@@ -58,32 +57,57 @@ run_training_cluster() {
     "$ecstream" bench --config "$cluster/cluster.yaml" --rate 50000 --warm-up 0 --duration 2
   wait $!
   wait "$run_pid"
-  rm events.csv
   terminate_training_nodes "$cluster"
 }
 
-# Creates cache directory $2 with the ecstream script $1, unless another process does so first.
-# After a failure the directory holds only a log, so that no later command tries again.
-create_caches() (
-  local cache_directory=$2 training_directory
-  mkdir -p "${cache_directory%/*}"
-  exec 9>"${cache_directory%/*}/lock"
-  flock 9
-  [[ -d $cache_directory ]] && return
-  echo "ecstream: creating ahead-of-time caches, once per build and JDK" >&2
-  training_directory=$(mktemp -d "$cache_directory.XXXXXX")
-  trap 'rm -rf "$training_directory"' EXIT
-  export -f print_training_events run_training_cluster terminate_training_nodes
-  if ! timeout --foreground 300 bash -ec 'run_training_cluster "$@"' bash "$1" "$training_directory" \
-    </dev/null >"$training_directory/training.log" 2>&1 9>&-; then
-    rm -f "$training_directory"/*.aot*
-    echo "ecstream: continuing without the caches; see $cache_directory/training.log," \
-      "and delete that directory to try again" >&2
-  fi
+# Run by the leader of the training's process group. Kills the group when standard input closes,
+# and fails the training at its timeout.
+start_training_watchdog() {
+  {
+    read -r -t "$TRAINING_TIMEOUT_SECONDS" || (($? > 128)) || kill -KILL 0
+    echo "the training timed out after $TRAINING_TIMEOUT_SECONDS s"
+    kill -TERM 0
+  } <&0 &
+}
+
+# Kills process group $1, and waits until it is gone. The wait is bounded, because zombies count.
+kill_process_group() {
+  local attempt
+  # The redirection also hides the shell's notice of the killed job.
+  for ((attempt = 0; attempt < 100; attempt++)); do
+    kill -KILL -- "-$1" || return 0
+    sleep 0.05
+  done 2>/dev/null
+}
+
+# Creates cache directory $2 with the ecstream script $1. Needs a shell of its own, whose caller
+# holds the lock and keeps standard input open. After a failure the directory holds only a log, so
+# that no later command tries again unasked. An interruption leaves nothing, and exits with 130.
+create_caches() {
+  local cache_directory=$2 parent_directory=${2%/*} exit_code=0
+  rm -rf "$cache_directory" "$parent_directory"/training.*
+  trap 'exit 130' INT TERM HUP
+  trap 'trap "" INT TERM HUP; [[ -z $! ]] || kill_process_group $!; rm -rf "$training_directory"' EXIT
+  training_directory=$(mktemp -d "$parent_directory/training.XXXXXX")
+  export TRAINING_TIMEOUT_SECONDS
+  export -f print_training_events run_training_cluster terminate_training_nodes \
+    start_training_watchdog
+  # Job control gives the training a process group, which its nodes and their child JVMs share.
+  set -m
+  bash -ec 'start_training_watchdog; run_training_cluster "$@" </dev/null' \
+    bash "$1" "$training_directory" >"$training_directory/training.log" 2>&1 &
+  set +m
+  wait $! 2>/dev/null || exit_code=$?
+  kill_process_group $!
+  # SIGKILL, from the watchdog.
+  ((exit_code != 137)) || exit 130
+  rm -rf "$training_directory"/{cluster,events.csv}
+  ((exit_code == 0)) || rm -f "$training_directory"/*.aot*
   sync "$training_directory"/*
   chmod -R a+rX "$training_directory"
   mv "$training_directory" "$cache_directory"
   # The previous directory stays, so that two JDKs in alternating use are each trained once.
-  find "${cache_directory%/*}" -mindepth 1 -maxdepth 1 -type d ! -samefile "$cache_directory" \
+  find "$parent_directory" -mindepth 1 -maxdepth 1 -type d ! -samefile "$cache_directory" \
     -printf '%T@ %p\0' | sort -zrn | tail -zn +2 | cut -zd ' ' -f 2- | xargs -0r rm -rf
-)
+  ((exit_code == 0))
+}

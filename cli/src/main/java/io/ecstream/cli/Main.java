@@ -4,6 +4,7 @@ import io.ecstream.cli.bench.BenchCommand;
 import io.ecstream.cli.bench.ChaosCommand;
 import io.ecstream.cli.bench.DemoCommand;
 import io.ecstream.cli.cluster.ClusterCommand;
+import io.ecstream.cli.cluster.CreateCachesCommand;
 import io.ecstream.cli.cluster.NodeCommand;
 import io.ecstream.cli.consume.ConsumeCommand;
 import io.ecstream.cli.job.JobCommand;
@@ -41,6 +42,7 @@ public final class Main {
           JobCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
+          CreateCachesCommand.class,
           ProduceCommand.class,
           ConsumeCommand.class,
           SubscriptionCommand.class,

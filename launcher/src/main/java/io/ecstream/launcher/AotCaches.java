@@ -16,9 +16,13 @@ final class AotCaches {
   static final String DIRECTORY_PROPERTY = "ecstream.aot.directory";
 
   /** True while the cluster that creates the caches is started. */
-  static final String TRAINING_PROPERTY = "ecstream.aot.training";
+  private static final String TRAINING_PROPERTY = "ecstream.aot.training";
 
   private AotCaches() {}
+
+  static boolean isTraining() {
+    return Boolean.getBoolean(TRAINING_PROPERTY);
+  }
 
   /** In training, the first node of each role writes the role's cache when it is terminated. */
   static List<String> createOptions(ClusterConfig config, NodeConfig node) {
@@ -27,7 +31,7 @@ final class AotCaches {
       return List.of();
     }
     Path file = Path.of(directory, EnumNames.format(node.role()) + ".aot");
-    if (Boolean.getBoolean(TRAINING_PROPERTY)) {
+    if (isTraining()) {
       boolean isFirstOfRole = config.getNodes(node.role()).getFirst().equals(node);
       return isFirstOfRole ? List.of("-XX:AOTCacheOutput=" + file) : List.of();
     }

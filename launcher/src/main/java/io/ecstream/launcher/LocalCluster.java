@@ -9,6 +9,7 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.Settings;
 import io.ecstream.config.SettingsFormat;
+import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.launcher.process.ProcessSet;
 import io.ecstream.launcher.process.Signal;
 import java.io.IOException;
@@ -124,9 +125,7 @@ public final class LocalCluster {
         getConfigFile());
   }
 
-  /**
-   * Calls {@link #startNodes} for every node; {@code progress} receives a status line every 2 s.
-   */
+  /** Calls {@link #startNodes} for every node; {@code progress} receives status lines. */
   public void startStoppedNodes(Consumer<String> progress)
       throws IOException, InterruptedException {
     // A process that does not answer may be exiting, so its existence alone does not count.
@@ -154,12 +153,15 @@ public final class LocalCluster {
   }
 
   /**
-   * Returns when every node has reported itself healthy.
+   * Returns when every node has reported itself healthy. Meanwhile, {@code progress} receives the
+   * state of those that have not.
    *
    * @throws IOException with the node's error output if one has no process or {@code timeout} ends
    */
-  public void waitUntilServing(Duration timeout) throws IOException, InterruptedException {
+  public void waitUntilServing(Duration timeout, Consumer<String> progress)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    StartProgress startProgress = new StartProgress(progress);
     List<LocalNode> pendingNodes = nodes;
     while (true) {
       List<LocalNode> queriedNodes = pendingNodes;
@@ -181,7 +183,26 @@ public final class LocalCluster {
       if (pendingNodes.isEmpty()) {
         return;
       }
+      startProgress.reportPendingNodes(
+          statuses.stream().filter(status -> status.state() != NodeState.RUNNING).toList());
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Throws if a node is suspended by SIGSTOP, which no wait would change. */
+  public void requireNoPausedNode() throws IOException {
+    List<LocalNode> pausedNodes =
+        nodes.stream()
+            .filter(node -> node.findProcess().filter(DetachedProcess::isPaused).isPresent())
+            .toList();
+    if (!pausedNodes.isEmpty()) {
+      throw new IOException(
+          "paused by SIGSTOP: %s; resume with 'kill -CONT %s', and repeat the command"
+              .formatted(
+                  pausedNodes.stream().map(LocalNode::getId).collect(Collectors.joining(", ")),
+                  findProcesses(pausedNodes).members().stream()
+                      .map(process -> Long.toString(process.pid()))
+                      .collect(Collectors.joining(" "))));
     }
   }
 

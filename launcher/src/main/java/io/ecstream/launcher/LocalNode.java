@@ -50,7 +50,13 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
         StandardOpenOption.APPEND);
     List<String> rotatingCommand = new ArrayList<>(command);
     rotatingCommand.add(1, "-D" + LogRotator.LOG_FILE_PROPERTY + "=" + logFile.toAbsolutePath());
-    DetachedProcess.start(rotatingCommand, logFile, directory.getPidFile(getId()));
+    Path pidFile = directory.getPidFile(getId());
+    if (AotCaches.isTraining()) {
+      // bin/aot-caches.sh kills that group, which also reaches a node that has no pid file yet.
+      DetachedProcess.startInCurrentGroup(rotatingCommand, logFile, pidFile);
+    } else {
+      DetachedProcess.start(rotatingCommand, logFile, pidFile);
+    }
   }
 
   NodeStatus queryStatus() {

@@ -20,7 +20,6 @@ import java.util.function.Consumer;
  */
 final class NodeStarter {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   /** Beside nodes that may be under load, one JVM starts at a time per this many cores. */
@@ -32,11 +31,9 @@ final class NodeStarter {
   private final ClusterDirectory directory;
   private final ClusterConfig config;
   private final List<LocalNode> nodes;
-  private final Consumer<String> progress;
+  private final StartProgress progress;
   private final List<StartingNode> startingNodes = new ArrayList<>();
-  private long lastProgressNanos = System.nanoTime();
 
-  /** {@code progress} receives a status line every 2 s. */
   NodeStarter(
       ClusterDirectory directory,
       ClusterConfig config,
@@ -45,7 +42,7 @@ final class NodeStarter {
     this.directory = directory;
     this.config = config;
     this.nodes = nodes;
-    this.progress = progress;
+    this.progress = new StartProgress(progress);
   }
 
   /**
@@ -68,7 +65,7 @@ final class NodeStarter {
     for (int index = 0; index < processors.size(); index++) {
       waitForStartingCount(computeConcurrency(mayBeUnderLoad) - 1);
       startingNodes.add(startIfStopped(processors.get(index)));
-      reportProgress("starting processor " + (index + 1) + " of " + processors.size());
+      progress.reportLine("starting processor " + (index + 1) + " of " + processors.size());
     }
     waitForStartingCount(0);
   }
@@ -80,13 +77,6 @@ final class NodeStarter {
     }
     double cpuLoad = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
     return cpuLoad > MAX_CPU_LOAD ? 1 : Math.max(1, coreCount / CORES_PER_RESTART);
-  }
-
-  private void reportProgress(String line) {
-    if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
-      lastProgressNanos = System.nanoTime();
-      progress.accept(line);
-    }
   }
 
   private StartingNode startIfStopped(LocalNode node) throws IOException {
@@ -103,6 +93,7 @@ final class NodeStarter {
   private void waitForStartingCount(int maxCount) throws IOException, InterruptedException {
     while (startingNodes.size() > maxCount) {
       Thread.sleep(POLL_INTERVAL);
+      List<NodeStatus> pendingStatuses = new ArrayList<>();
       for (ListIterator<StartingNode> iterator = startingNodes.listIterator();
           iterator.hasNext(); ) {
         StartingNode starting = iterator.next();
@@ -112,8 +103,11 @@ final class NodeStarter {
         } else if (starting.hasAnswered(status)) {
           iterator.remove();
           pinIdleThreads(starting.node());
+        } else {
+          pendingStatuses.add(status);
         }
       }
+      progress.reportPendingNodes(pendingStatuses);
     }
   }
 

@@ -46,7 +46,7 @@ public final class TemporaryCluster implements AutoCloseable {
   public void startNodes() throws IOException, InterruptedException {
     progress.accept("starting " + cluster.getConfig().nodes().size() + " nodes in " + directory);
     cluster.startStoppedNodes(progress);
-    cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT);
+    cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, progress);
   }
 
   public void discardLogs() {

@@ -42,7 +42,7 @@ final class ClusterProbe {
 
   /** Waits until every node is healthy and holds all the data that it should. */
   void awaitRecovery() throws IOException, ExecutionException, InterruptedException {
-    cluster.waitUntilServing(Liveness.TIMEOUT);
+    cluster.waitUntilServing(Liveness.TIMEOUT, _ -> {});
     for (NodeConfig node : cluster.getConfig().nodes()) {
       awaitCopies(node);
     }

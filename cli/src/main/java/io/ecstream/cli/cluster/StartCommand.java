@@ -4,11 +4,14 @@ import io.ecstream.client.AdminClient;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.JobFile;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.launcher.AotCacheCreator;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.ClusterDirectory;
+import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,18 +39,16 @@ final class StartCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     boolean isNew =
         selection.host == null && !new ClusterDirectory(selection.directory).hasConfigFile();
-    LocalCluster cluster =
-        isNew
-            ? LocalCluster.create(selection.directory, specOptions.createSpec(usesTls))
-            : openExistingCluster();
     PrintWriter errors = spec.commandLine().getErr();
+    LocalCluster cluster = isNew ? createCluster(errors) : openExistingCluster();
     try {
       cluster.startStoppedNodes(errors::println);
+      cluster.requireNoPausedNode();
       if (selection.host != null) {
         errors.println("The nodes of host " + selection.host + " are started.");
         return 0;
       }
-      cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT);
+      cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, errors::println);
     } catch (IOException e) {
       if (isNew) {
         cluster.stop();
@@ -75,6 +76,16 @@ final class StartCommand implements Callable<Integer> {
                 .formatted(cluster.getConfigFile()));
       }
     }
+  }
+
+  private LocalCluster createCluster(PrintWriter errors) throws IOException, InterruptedException {
+    ClusterSpec clusterSpec = specOptions.createSpec(usesTls);
+    // Before the ports are chosen, because another process could take them during the training.
+    Optional<AotCacheCreator> cacheCreator = AotCacheCreator.findForInstallation();
+    if (cacheCreator.isPresent()) {
+      cacheCreator.get().createCachesIfAffordable(errors::println);
+    }
+    return LocalCluster.create(selection.directory, clusterSpec);
   }
 
   private LocalCluster openExistingCluster() throws IOException {

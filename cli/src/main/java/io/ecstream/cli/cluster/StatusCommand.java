@@ -37,7 +37,7 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LocalCluster cluster = selection.openCluster();
     if (waitsUntilServing) {
-      cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT);
+      cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, spec.commandLine().getErr()::println);
     }
     PrintWriter output = spec.commandLine().getOut();
     if (printsJson) {

@@ -121,6 +121,10 @@ class ClusterEndToEndTest {
                     .isEqualTo(!id.equals("processor-0") && !id.equals("sink-1")));
     cluster.pauseNodes(List.of("processor-1"));
     assertThat(queryState("processor-1")).isEqualTo("paused");
+    assertThat(runner.runExpectingFailure("cluster start cluster"))
+        .contains("paused by SIGSTOP: processor-1")
+        .contains(
+            "kill -CONT " + Objects.requireNonNull(originalNodes.get("processor-1")).get("pid"));
     runner.runSuccessfully("produce" + CONFIG + "first.csv");
     runner.runSuccessfully("consume" + CONFIG + "--output results.csv --count " + FILE_EVENT_COUNT);
     runner.runSuccessfully("replay --job job.yaml --input first.csv --results results.csv");

@@ -22,21 +22,32 @@ public record DetachedProcess(long pid, long startTicks) {
       Pattern.compile("([0-9]{1,9}) ([0-9]{1,18}) (\\S+)\n");
   private static final String BOOT_ID = readBootId();
 
-  /**
-   * Starts a background job in its own process group, which terminal signals do not reach. It is
-   * not a new session: Linux's autogroup scheduling divides CPU time equally between sessions, so
-   * all threads of a source together would have the weight of one processor.
-   */
   private static final String START_SCRIPT =
-      "set -m; log=$1; shift; \"$@\" </dev/null >>\"$log\" 2>&1 & echo $!";
+      "log=$1; shift; \"$@\" </dev/null >>\"$log\" 2>&1 & echo $!";
 
-  /** Starts {@code command} with its output appended to {@code logFile}. */
+  /**
+   * Starts {@code command} with its output appended to {@code logFile}, in its own process group,
+   * which terminal signals do not reach. It is not a new session: Linux's autogroup scheduling
+   * divides CPU time equally between sessions, so all threads of a source together would have the
+   * weight of one processor.
+   */
   public static DetachedProcess start(List<String> command, Path logFile, Path pidFile)
       throws IOException {
+    return runStartScript("set -m; " + START_SCRIPT, command, logFile, pidFile);
+  }
+
+  /** Like {@link #start}, but the process stays in the process group of this JVM. */
+  public static DetachedProcess startInCurrentGroup(
+      List<String> command, Path logFile, Path pidFile) throws IOException {
+    return runStartScript(START_SCRIPT, command, logFile, pidFile);
+  }
+
+  private static DetachedProcess runStartScript(
+      String script, List<String> command, Path logFile, Path pidFile) throws IOException {
     Files.createDirectories(logFile.getParent());
     Files.createDirectories(pidFile.getParent());
     List<String> shellCommand =
-        new ArrayList<>(List.of("bash", "-c", START_SCRIPT, "bash", logFile.toString()));
+        new ArrayList<>(List.of("bash", "-c", script, "bash", logFile.toString()));
     shellCommand.addAll(command);
     Process shell =
         new ProcessBuilder(shellCommand).redirectError(Redirect.appendTo(logFile.toFile())).start();
