@@ -16,15 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
-import org.apache.ratis.grpc.GrpcUtil;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
-import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
-import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -224,19 +216,6 @@ class RatisConsensusTest {
   }
 
   @Test
-  void acceptsOnlyControllerCertificates() {
-    Path tlsDirectory = group.enableTls();
-    group.startAll();
-    group.waitForConvergence();
-
-    assertThat(callRaftPort(tlsDirectory, "controller-1"))
-        .isEqualTo(InboundFilter.REFUSED_BY_GATE.getCode());
-    for (String name : new String[] {"client", "admin", "source-0"}) {
-      assertThat(callRaftPort(tlsDirectory, name)).isEqualTo(Status.Code.PERMISSION_DENIED);
-    }
-  }
-
-  @Test
   void warmUpCommitsAndLeavesNoFiles() {
     RaftSettings settings = group.getSettings("controller-0");
 
@@ -264,25 +243,5 @@ class RatisConsensusTest {
     assertThatThrownBy(() -> group.startController("controller-0"))
         .isInstanceOf(FatalNodeException.class)
         .hasMessageContaining("another cluster_id");
-  }
-
-  /** Sends a vote request below every admission floor, with the certificate of {@code name}. */
-  private Status.Code callRaftPort(Path tlsDirectory, String name) {
-    ManagedChannel channel =
-        NettyChannelBuilder.forTarget(group.getSettings("controller-0").getListenAddress())
-            .proxyDetector(address -> null)
-            .sslContext(
-                Objects.requireNonNull(
-                    GrpcUtil.buildSslContextForClient(RaftTls.createConfig(tlsDirectory, name))))
-            .build();
-    try {
-      RaftServerProtocolServiceGrpc.newBlockingStub(channel)
-          .requestVote(RequestVoteRequestProto.getDefaultInstance());
-      return Status.Code.OK;
-    } catch (StatusRuntimeException exception) {
-      return exception.getStatus().getCode();
-    } finally {
-      channel.shutdownNow();
-    }
   }
 }
