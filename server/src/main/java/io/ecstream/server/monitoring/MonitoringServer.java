@@ -20,7 +20,8 @@ public final class MonitoringServer {
   /**
    * Serves {@code endpoints}, keyed by path, until {@code group} shuts down.
    *
-   * @param tls the server context, or null for plaintext
+   * @param tls the server context, or null for plaintext. With it, a client that has no certificate
+   *     gets only the status of {@code /health}.
    */
   public static void start(
       EventLoopGroup group,

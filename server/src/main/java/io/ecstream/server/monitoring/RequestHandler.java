@@ -1,5 +1,6 @@
 package io.ecstream.server.monitoring;
 
+import io.ecstream.config.certificates.Identity;
 import io.ecstream.server.monitoring.Endpoint.Response;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,25 +12,48 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Routes the requests of one HTTP connection. A request that arrives while the previous response is
  * unsent closes the connection, which keeps responses in order and their memory bounded.
+ *
+ * <p>A TLS client without a certificate is anonymous. It gets one response, which reveals at most
+ * whether the node is healthy.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
+  private static final String HEALTH_PATH = "/health";
+
+  /** From the end of its handshake, so that a slow request cannot hold a connection. */
+  private static final int ANONYMOUS_TIMEOUT_SECONDS = 10;
+
   private final Map<String, Endpoint> endpoints;
   private boolean isResponsePending;
 
   RequestHandler(Map<String, Endpoint> endpoints) {
     this.endpoints = endpoints;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == SslHandshakeCompletionEvent.SUCCESS && isAnonymous(context)) {
+      Future<?> timer =
+          context
+              .executor()
+              .schedule(() -> context.close(), ANONYMOUS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      context.channel().closeFuture().addListener(closed -> timer.cancel(false));
+    }
   }
 
   @Override
@@ -42,8 +66,9 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
         return;
       }
       isResponsePending = true;
-      Future<Response> response = routeRequest(request, context.executor());
-      response.addListener(completed -> writeResponse(context, response.getNow()));
+      boolean isAnonymous = isAnonymous(context);
+      Future<Response> response = routeRequest(request, isAnonymous, context.executor());
+      response.addListener(completed -> writeResponse(context, response.getNow(), isAnonymous));
     }
   }
 
@@ -52,8 +77,21 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     context.close();
   }
 
-  private Future<Response> routeRequest(HttpRequest request, EventExecutor eventLoop) {
-    Endpoint endpoint = endpoints.get(new QueryStringDecoder(request.uri()).rawPath());
+  private static boolean isAnonymous(ChannelHandlerContext context) {
+    SslHandler tls = context.pipeline().get(SslHandler.class);
+    return tls != null && Identity.fromSession(tls.engine().getSession()).isEmpty();
+  }
+
+  private Future<Response> routeRequest(
+      HttpRequest request, boolean isAnonymous, EventExecutor eventLoop) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    if (isAnonymous && !path.equals(HEALTH_PATH)) {
+      return eventLoop.newSucceededFuture(
+          Response.ofText(
+              HttpResponseStatus.FORBIDDEN,
+              "every path except " + HEALTH_PATH + " requires a client certificate"));
+    }
+    Endpoint endpoint = endpoints.get(path);
     if (endpoint == null) {
       return eventLoop.newSucceededFuture(
           Response.ofText(
@@ -67,7 +105,16 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     return endpoint.createResponse(eventLoop);
   }
 
-  private void writeResponse(ChannelHandlerContext context, Response response) {
+  /** The body of a 503 can name other nodes and their errors. */
+  private static Response removeCause(Response response) {
+    return response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
+        ? Response.ofText(response.status(), "unhealthy")
+        : response;
+  }
+
+  private void writeResponse(
+      ChannelHandlerContext context, Response fullResponse, boolean isAnonymous) {
+    Response response = isAnonymous ? removeCause(fullResponse) : fullResponse;
     byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
     FullHttpResponse message =
         new DefaultFullHttpResponse(
@@ -76,6 +123,8 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
         .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    // HttpServerKeepAliveHandler then closes the connection.
+    HttpUtil.setKeepAlive(message, !isAnonymous);
     context.writeAndFlush(message).addListener(written -> isResponsePending = false);
   }
 }

@@ -117,7 +117,7 @@ final class NodeProcess {
         // A scrape may delay one processor, which the code masks, but no other node's traffic.
         node.role() == NodeRole.PROCESSOR ? transportGroup : EventLoops.createGroup("http", 1),
         httpAddress,
-        tlsFiles == null ? null : TlsContexts.createServerContext(tlsFiles),
+        tlsFiles == null ? null : TlsContexts.createOptionalAuthServerContext(tlsFiles),
         endpoints);
   }
 }

@@ -8,12 +8,20 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import javax.net.ssl.SSLException;
 
-/** Creates BoringSSL contexts for TLS 1.3 in which both sides present a certificate. */
+/** Creates BoringSSL contexts for TLS 1.3, by default with a certificate on both sides. */
 public final class TlsContexts {
   private TlsContexts() {}
 
   public static SslContext createServerContext(TlsFiles files) {
     return buildContext(prepareServerContext(files));
+  }
+
+  /**
+   * Returns a context that also admits a client without a certificate, so the protocol must check
+   * the session. A certificate that is presented must still be valid.
+   */
+  public static SslContext createOptionalAuthServerContext(TlsFiles files) {
+    return buildContext(prepareServerContext(files).clientAuth(ClientAuth.OPTIONAL));
   }
 
   /** Returns a server configuration to which a protocol can add its own settings. */

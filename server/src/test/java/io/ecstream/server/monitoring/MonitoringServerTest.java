@@ -26,10 +26,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,8 @@ class MonitoringServerTest {
   private final HttpClient client = HttpClient.newHttpClient();
   private volatile boolean isHealthy = true;
   private volatile Optional<String> failure = Optional.empty();
+
+  @TempDir Path directory;
 
   @AfterEach
   void stopServer() {
@@ -85,28 +89,74 @@ class MonitoringServerTest {
   }
 
   @Test
-  void tlsRequiresACertificate(@TempDir Path directory) throws Exception {
-    CertificateGenerator.writeCertificates(createConfig(directory, createNode("sink-0", address)));
-    startServer(
-        Runnable::run, TlsContexts.createServerContext(TlsFiles.locate(directory, "sink-0")));
-    TlsFiles files = TlsFiles.locate(directory, "client");
-    SslContextBuilder tls =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(files.authorityFile().toFile());
-    try (HttpClient anonymous = createTlsClient(tls);
-        HttpClient authenticated =
-            createTlsClient(
-                tls.keyManager(files.certificateFile().toFile(), files.keyFile().toFile()))) {
-      assertThat(sendGet(authenticated, "https", "/health").statusCode()).isEqualTo(200);
-      assertThatThrownBy(() -> sendGet(anonymous, "https", "/health"))
-          .isInstanceOf(IOException.class);
-      assertThatThrownBy(() -> sendGet(client, "http", "/health")).isInstanceOf(IOException.class);
+  void aTlsClientWithoutACertificateLearnsOnlyTheHealth() throws Exception {
+    startTlsServer();
+    try (HttpClient anonymous = createTlsClient(null)) {
+      assertThat(sendGet(anonymous, "https", "/health").body()).isEqualTo("healthy\n");
+      failure = Optional.of("sink-1 has another job");
+      HttpResponse<String> response = sendGet(anonymous, "https", "/health");
+      assertThat(response.statusCode()).isEqualTo(503);
+      assertThat(response.body()).isEqualTo("unhealthy\n");
+      assertThat(response.headers().firstValue("connection")).contains("close");
+
+      for (String path : List.of("/metrics", "/", "/other", "/health/../metrics")) {
+        response = sendGet(anonymous, "https", path);
+        assertThat(response.statusCode()).isEqualTo(403);
+        assertThat(response.body()).doesNotContain("metrics");
+      }
+    }
+    assertThatThrownBy(() -> sendGet(client, "http", "/health")).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aTlsClientWithACertificateReadsEverythingOnEachConnection() throws Exception {
+    startTlsServer();
+    failure = Optional.of("sink-1 has another job");
+    SSLContext tls = createClientContext(TlsFiles.locate(directory, "client"));
+    // The later connections may resume the first one's session.
+    for (int index = 0; index < 3; index++) {
+      try (HttpClient authenticated = HttpClient.newBuilder().sslContext(tls).build()) {
+        assertThat(sendGet(authenticated, "https", "/health").body()).contains("another job");
+        assertThat(sendGet(authenticated, "https", "/metrics").statusCode()).isEqualTo(200);
+      }
     }
   }
 
-  private static HttpClient createTlsClient(SslContextBuilder tls) throws IOException {
-    return HttpClient.newBuilder().sslContext(((JdkSslContext) tls.build()).context()).build();
+  @Test
+  void refusesTheCertificateOfAnotherAuthority(@TempDir Path otherDirectory) throws Exception {
+    startTlsServer();
+    writeCertificates(otherDirectory);
+    try (HttpClient foreign = createTlsClient(TlsFiles.locate(otherDirectory, "client"))) {
+      assertThatThrownBy(() -> sendGet(foreign, "https", "/metrics"))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  private void startTlsServer() {
+    writeCertificates(directory);
+    startServer(
+        Runnable::run,
+        TlsContexts.createOptionalAuthServerContext(TlsFiles.locate(directory, "sink-0")));
+  }
+
+  private void writeCertificates(Path tlsDirectory) {
+    CertificateGenerator.writeCertificates(
+        createConfig(tlsDirectory, createNode("sink-0", address)));
+  }
+
+  private HttpClient createTlsClient(@Nullable TlsFiles identity) throws IOException {
+    return HttpClient.newBuilder().sslContext(createClientContext(identity)).build();
+  }
+
+  private SSLContext createClientContext(@Nullable TlsFiles identity) throws IOException {
+    SslContextBuilder tls =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(TlsFiles.locate(directory, "client").authorityFile().toFile());
+    if (identity != null) {
+      tls.keyManager(identity.certificateFile().toFile(), identity.keyFile().toFile());
+    }
+    return ((JdkSslContext) tls.build()).context();
   }
 
   private void startServer(Executor roleExecutor, @Nullable SslContext tls) {
