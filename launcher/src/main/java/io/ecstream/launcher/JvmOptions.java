@@ -1,15 +1,12 @@
 package io.ecstream.launcher;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Job;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 
 /** The JVM options of each role. journal/jvm-options.md has the measurements behind them. */
 final class JvmOptions {
@@ -43,18 +40,10 @@ final class JvmOptions {
           // the whole host when many processors exit at once.
           "-XX:ArchiveRelocationMode=0");
 
-  private static final Set<NodeRole> DATA_ROLES = Set.of(NodeRole.SOURCE, NodeRole.SINK);
-
   /** With this many cores, a source or sink has all of its transport and worker threads. */
   private static final int FULL_SHARE_CORE_COUNT = 8;
 
   private static final int MIN_SHARE_CORE_COUNT = 2;
-
-  private static final long MIN_HEAP_MIB = 768;
-  private static final long MAX_HEAP_MIB = 3072;
-
-  /** The heaps of a host's sources and sinks together get at most 1/4 of its memory. */
-  private static final int MEMORY_PER_HEAP_RATIO = 4;
 
   /**
    * The young generation (16), the code's own objects (12), waiting pieces (24), frames that are
@@ -74,36 +63,49 @@ final class JvmOptions {
   private JvmOptions() {}
 
   /** Returns the options for {@code node}, then those of {@code ECSTREAM_<ROLE>_JAVA_OPTIONS}. */
-  static List<String> createOptions(ClusterConfig config, NodeConfig node) {
-    List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    if (node.role() != NodeRole.PROCESSOR) {
-      options.addAll(LOW_LATENCY_OPTIONS);
-      options.addAll(
-          createThreadPoolOptions(
-              Runtime.getRuntime().availableProcessors(),
-              countNodesOnHost(config, node, DATA_ROLES)));
-    }
-    options.addAll(
-        switch (node.role()) {
-          case CONTROLLER ->
-              List.of(
-                  "-Xms512m",
-                  "-Xmx512m",
-                  // Ratis's long, rarely run paths would keep the optimizing compiler busy for
-                  // minutes.
-                  "-XX:TieredStopAtLevel=1");
-          case SOURCE, SINK -> createDataNodeOptions(config, node);
-          case PROCESSOR -> createProcessorOptions(config, node);
-        });
+  static List<String> createOptions(ClusterConfig config, NodeConfig node, ResourceLimits limits) {
+    List<String> options = createDefaultOptions(config, node, limits);
     options.addAll(getOverrides(node.role()));
     return options;
   }
 
+  /** Assumes that all nodes with the host name of {@code node} share {@code limits}. */
+  static List<String> createDefaultOptions(
+      ClusterConfig config, NodeConfig node, ResourceLimits limits) {
+    MemoryBudget budget = new MemoryBudget(limits.memoryMib(), listNodesOnHost(config, node));
+    List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    if (node.role() != NodeRole.PROCESSOR) {
+      options.addAll(LOW_LATENCY_OPTIONS);
+      options.addAll(createThreadPoolOptions(limits.coreCount(), budget.countDataNodes()));
+    }
+    options.addAll(
+        switch (node.role()) {
+          case CONTROLLER -> createControllerOptions(budget.computeHeapMib(node.role()));
+          case SOURCE, SINK -> createDataNodeOptions(budget.computeHeapMib(node.role()));
+          case PROCESSOR -> createProcessorOptions(config, node, limits);
+        });
+    return options;
+  }
+
   /** Returns whether {@code node} is a processor on a host with more processors than cores. */
-  static boolean isSharingCores(ClusterConfig config, NodeConfig node) {
+  static boolean isSharingCores(ClusterConfig config, NodeConfig node, ResourceLimits limits) {
     return node.role() == NodeRole.PROCESSOR
-        && countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR))
-            > Runtime.getRuntime().availableProcessors();
+        && countProcessorsOnHost(config, node) > limits.coreCount();
+  }
+
+  /**
+   * Throws if {@code nodes} exceed the memory limit. One whose heap the user sets is not counted.
+   */
+  static void requireMemory(List<NodeConfig> nodes) {
+    new MemoryBudget(
+            ResourceLimits.readCurrent().memoryMib(),
+            nodes.stream()
+                .filter(
+                    node ->
+                        getOverrides(node.role()).stream()
+                            .noneMatch(option -> option.startsWith("-Xmx")))
+                .toList())
+        .requireFit();
   }
 
   static List<String> getOverrides(NodeRole role) {
@@ -124,12 +126,15 @@ final class JvmOptions {
         : List.of();
   }
 
-  private static List<String> createDataNodeOptions(ClusterConfig config, NodeConfig node) {
-    long memoryMib =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    long nodeCount = countNodesOnHost(config, node, DATA_ROLES);
-    long heapMib =
-        Math.clamp(memoryMib / (MEMORY_PER_HEAP_RATIO * nodeCount), MIN_HEAP_MIB, MAX_HEAP_MIB);
+  private static List<String> createControllerOptions(long heapMib) {
+    return List.of(
+        "-Xms" + heapMib + "m",
+        "-Xmx" + heapMib + "m",
+        // Ratis's long, rarely run paths would keep the optimizing compiler busy for minutes.
+        "-XX:TieredStopAtLevel=1");
+  }
+
+  private static List<String> createDataNodeOptions(long heapMib) {
     return List.of(
         "--add-modules=jdk.incubator.vector",
         // The start waits for the compilation of these kernels.
@@ -141,10 +146,9 @@ final class JvmOptions {
         "-Xmx" + heapMib + "m");
   }
 
-  private static List<String> createProcessorOptions(ClusterConfig config, NodeConfig node) {
-    long processorCount = countNodesOnHost(config, node, Set.of(NodeRole.PROCESSOR));
-    int hostCoreCount = Runtime.getRuntime().availableProcessors();
-    long coreCount = Math.max(1, hostCoreCount / processorCount);
+  private static List<String> createProcessorOptions(
+      ClusterConfig config, NodeConfig node, ResourceLimits limits) {
+    long coreCount = Math.max(1, limits.coreCount() / countProcessorsOnHost(config, node));
     List<String> options = new ArrayList<>();
     Collections.addAll(
         options,
@@ -166,7 +170,7 @@ final class JvmOptions {
         "-XX:TrimNativeHeapInterval=10000",
         "-XX:ReservedCodeCacheSize=48m");
     options.addAll(createProcessorCompilerOptions());
-    if (isSharingCores(config, node)) {
+    if (isSharingCores(config, node, limits)) {
       options.addAll(SHARED_CORE_OPTIONS);
     }
     return options;
@@ -194,10 +198,14 @@ final class JvmOptions {
         .orElse(List.of());
   }
 
-  private static long countNodesOnHost(ClusterConfig config, NodeConfig node, Set<NodeRole> roles) {
-    String host = node.getHost();
-    return config.nodes().stream()
-        .filter(other -> roles.contains(other.role()) && other.getHost().equals(host))
+  private static long countProcessorsOnHost(ClusterConfig config, NodeConfig node) {
+    return listNodesOnHost(config, node).stream()
+        .filter(other -> other.role() == NodeRole.PROCESSOR)
         .count();
+  }
+
+  private static List<NodeConfig> listNodesOnHost(ClusterConfig config, NodeConfig node) {
+    String host = node.getHost();
+    return config.nodes().stream().filter(other -> other.getHost().equals(host)).toList();
   }
 }

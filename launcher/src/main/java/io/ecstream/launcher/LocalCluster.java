@@ -239,6 +239,7 @@ public final class LocalCluster {
 
   private void launchNodes(List<LocalNode> selectedNodes, Consumer<String> progress)
       throws IOException, InterruptedException {
+    JvmOptions.requireMemory(nodes.stream().map(LocalNode::config).toList());
     boolean mayBeUnderLoad =
         nodes.stream()
             .anyMatch(

@@ -113,7 +113,8 @@ final class NodeStarter {
 
   private void pinIdleThreads(LocalNode node) throws IOException {
     Optional<DetachedProcess> process = node.findProcess();
-    if (process.isPresent() && JvmOptions.isSharingCores(config, node.config())) {
+    if (process.isPresent()
+        && JvmOptions.isSharingCores(config, node.config(), ResourceLimits.readCurrent())) {
       IdleThreads.pinThreads(process.get());
     }
   }
