@@ -53,3 +53,13 @@ One sink's clock, 2 hours ahead for a moment, expired 42 of 43 periodic versions
 
 The clock starts at the last wall time that 0.3.0 stored, so stored expiry times keep their meaning. A clock that is
 behind also made `--at` select a newer version than requested. The list cannot show which of two clocks was wrong, so that is refused.
+
+## Differing configurations
+
+With one processor on another job, and one controller and a third source on a file that the others lacked, all 11 nodes of 0.3.0 were healthy.
+
+| Option | Consequence |
+| --- | --- |
+| Refuse the handshake | A source with another job would wait instead of exiting with its message, and neither side knows which is wrong |
+| Record the nodes in the metadata | Processors do not follow it, and earlier clusters have no record |
+| **Compare digests in the handshake, and let the minority fail `/health`** | No effect on the data path. Processors do not count, or a fleet would outnumber the other nodes |

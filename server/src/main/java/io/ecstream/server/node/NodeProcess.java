@@ -22,9 +22,7 @@ import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What every role runs on: threads, network, metrics and the HTTP server. */
@@ -107,10 +105,7 @@ final class NodeProcess {
 
   private void startMonitoring(Role role, String httpAddress, Map<String, Endpoint> roleEndpoints) {
     Map<String, Endpoint> endpoints = new HashMap<>(roleEndpoints);
-    // The other roles are unhealthy without their peers; a processor would only be idle.
-    Supplier<Optional<String>> failureCheck =
-        node.role() == NodeRole.PROCESSOR ? network::findRejection : Optional::empty;
-    endpoints.put("/health", new HealthEndpoint(role, executors.role(), failureCheck));
+    endpoints.put("/health", new HealthEndpoint(role, executors.role(), network::findRejection));
     endpoints.put("/metrics", new MetricsEndpoint(registry));
     TlsFiles tlsFiles = getTlsFiles();
     MonitoringServer.start(

@@ -2,6 +2,7 @@ package io.ecstream.server.transport;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -120,9 +121,16 @@ public final class NettyNetwork implements Network {
         : nodeId.equals(localNode.id()) || acceptor.getSendQueue(nodeId) != null;
   }
 
-  /** Returns the cause if at least half of the peers that dial this node fail the handshake. */
+  /** Returns the cause if this node's configuration does not match that of its peers. */
   public Optional<String> findRejection() {
-    return acceptor.findRejection();
+    // The other roles are unhealthy without their peers; a processor would only be idle.
+    return pipelineBuilder
+        .findConfigMismatch()
+        .or(
+            () ->
+                localNode.role() == NodeRole.PROCESSOR
+                    ? acceptor.findRejection()
+                    : Optional.empty());
   }
 
   private void deliverMessage(String senderId, NodeMessage message) {

@@ -55,6 +55,7 @@ final class PipelineBuilder {
       ThreadLocal.withInitial(() -> new PartialFrames(12 << 20));
 
   private final boolean isProcessor;
+  private final ConfigComparison configComparison;
   private final Handshake handshake;
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
@@ -71,11 +72,13 @@ final class PipelineBuilder {
       BiConsumer<String, NodeMessage> messageHandler,
       TransportMetrics metrics) {
     this.isProcessor = config.getNode(nodeId).role() == NodeRole.PROCESSOR;
+    this.configComparison = new ConfigComparison(config, nodeId);
     this.handshake =
         Handshake.newBuilder()
             .setProtocolVersion(HandshakeHandler.PROTOCOL_VERSION)
             .setClusterId(config.clusterId())
             .setSenderId(nodeId)
+            .setConfig(configComparison.getDigest())
             .build();
     TlsFiles tlsFiles = TlsFiles.findFiles(config, nodeId);
     this.serverTls = tlsFiles == null ? null : TlsContexts.createServerContext(tlsFiles);
@@ -87,13 +90,15 @@ final class PipelineBuilder {
     this.errorHandler = new ConnectionErrorHandler(metrics);
   }
 
+  Optional<String> findConfigMismatch() {
+    return configComparison.findMismatch();
+  }
+
   void startAcceptedHandshake(Channel channel, HandshakeHandler.Completion completion) {
     if (serverTls != null) {
       channel.pipeline().addLast(serverTls.newHandler(channel.alloc()));
     }
-    startHandshake(
-        channel,
-        new HandshakeHandler(handshake, identity, ACCEPTED_HANDSHAKE_TIMEOUT_MILLIS, completion));
+    startHandshake(channel, handshake, ACCEPTED_HANDSHAKE_TIMEOUT_MILLIS, completion);
   }
 
   void startDialedHandshake(
@@ -110,11 +115,23 @@ final class PipelineBuilder {
     }
     Handshake indexed =
         handshake.toBuilder().setReceiverId(peerId).setConnectionIndex(connectionIndex).build();
-    startHandshake(
-        channel, new HandshakeHandler(indexed, identity, type.handshakeTimeoutMillis, completion));
+    startHandshake(channel, indexed, type.handshakeTimeoutMillis, completion);
   }
 
-  private void startHandshake(Channel channel, HandshakeHandler handler) {
+  private void startHandshake(
+      Channel channel,
+      Handshake localHandshake,
+      int timeoutMillis,
+      HandshakeHandler.Completion completion) {
+    HandshakeHandler handler =
+        new HandshakeHandler(
+            localHandshake,
+            identity,
+            timeoutMillis,
+            peer -> {
+              configComparison.recordHandshake(peer);
+              completion.acceptPeer(peer);
+            });
     channel
         .config()
         .setRecvByteBufAllocator(

@@ -11,8 +11,6 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.CertificateGenerator;
-import io.ecstream.core.model.Feature;
-import io.ecstream.core.model.Job;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.wire.Handshake;
 import java.io.DataInputStream;
@@ -45,17 +43,6 @@ class HandshakeTest {
   @Test
   void refusesAnotherCluster() {
     assertRefused(createConfig("other", JOB, null, sourceNode, processorNode), plaintextConfig);
-  }
-
-  @Test
-  void acceptsAnotherJob() {
-    Job otherJob = Job.withDefaults(List.of(new Feature("distance_km", 0, 2)));
-    ClusterConfig otherConfig = createConfig("test", otherJob, null, sourceNode, processorNode);
-    try (NetworkNode processor = new NetworkNode(otherConfig, "processor-0");
-        NetworkNode _ = new NetworkNode(plaintextConfig, "source-0")) {
-      processor.waitForConnection("source-0");
-      assertThat(processor.network.findRejection()).isEmpty();
-    }
   }
 
   @Test
