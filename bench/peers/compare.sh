@@ -67,8 +67,9 @@ delete_cluster() {
 trap delete_cluster EXIT
 
 # Arguments: the rate, the warm-up in seconds and the duration in seconds.
+# With --unique-ids, the producers pack every request, as those of the peer compress every one.
 run_bench() {
-  "$ecstream" bench --config "$directory/cluster" --data "$data" --label-share "$label_share" \
+  "$ecstream" bench --config "$directory/cluster" --unique-ids --data "$data" --label-share "$label_share" \
     --fault none --json --rate "$1" --warm-up "$2" --duration "$3" 2>>"$directory/commands.log"
 }
 

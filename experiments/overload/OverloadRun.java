@@ -91,7 +91,13 @@ public final class OverloadRun {
     Violations violations = new Violations();
     StartState start = StartState.createInitial(cluster.job());
     ResultChecker checker =
-        new ResultChecker(workload, ReferenceKind.FORMULA, PRODUCER_COUNT + 1, start, violations);
+        new ResultChecker(
+            workload,
+            ReferenceKind.FORMULA,
+            PRODUCER_COUNT + 1,
+            EventIds.UNIQUE_ID_PERIOD,
+            start,
+            violations);
     ExecutorService threads = Executors.newCachedThreadPool();
     ExecutorService checkerThread = Executors.newSingleThreadExecutor();
     for (int index = 0; index <= PRODUCER_COUNT; index++) {

@@ -1,12 +1,8 @@
 package io.ecstream.bench.load;
 
-import io.ecstream.bench.load.LoadTarget.Acknowledgement;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
-import io.ecstream.client.Producer;
-import io.ecstream.client.ProducerOptions;
 import io.ecstream.client.Subscriber;
-import io.ecstream.client.UnknownOutcomeException;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
@@ -18,28 +14,21 @@ import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.verify.check.StartState;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A running cluster, reached through the Java client with fresh producer ids. Nothing else may
  * produce to it meanwhile, because the checker cannot regenerate other events.
  */
 public final class ClusterTarget implements LoadTarget {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterTarget.class);
-
   private final StartState startState;
   private final CommittingSubscriber subscriber;
-  private final List<Producer> producers = new ArrayList<>();
+  private final ClusterProducers producers;
 
-  private ClusterTarget(StartState startState, Subscriber subscriber) {
+  private ClusterTarget(StartState startState, Subscriber subscriber, ClusterProducers producers) {
     this.startState = startState;
     this.subscriber = new CommittingSubscriber(subscriber);
+    this.producers = producers;
   }
 
   /**
@@ -47,23 +36,17 @@ public final class ClusterTarget implements LoadTarget {
    *
    * @param subscription must have consumed every earlier result, since the run advances it
    */
-  public static ClusterTarget connect(ClusterConfig config, String subscription, int producerCount)
+  public static ClusterTarget connect(
+      ClusterConfig config, String subscription, List<Integer> producerIndexes)
       throws InterruptedException {
     StartState start = readStartState(config, subscription);
     ClientConfig clientConfig = ClientConfigs.create(config);
-    ClusterTarget target =
-        new ClusterTarget(start, Subscriber.open(clientConfig, subscription, start.nextOffset()));
+    Subscriber subscriber = Subscriber.open(clientConfig, subscription, start.nextOffset());
     try {
-      String idPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
-      for (int index = 0; index < producerCount; index++) {
-        ProducerOptions options =
-            ProducerOptions.DEFAULTS.withPreferredSourceIndex(
-                index % clientConfig.sourceAddresses().size());
-        target.producers.add(Producer.open(clientConfig, idPrefix + index, options));
-      }
-      return target;
+      return new ClusterTarget(
+          start, subscriber, ClusterProducers.open(clientConfig, producerIndexes));
     } catch (RuntimeException | InterruptedException e) {
-      target.close();
+      subscriber.close();
       throw e;
     }
   }
@@ -73,19 +56,9 @@ public final class ClusterTarget implements LoadTarget {
     return startState;
   }
 
-  /** A request counts as refused if its producer saw any refusal while it was uncommitted. */
   @Override
-  public CompletableFuture<Acknowledgement> sendRequest(int producerIndex, EventColumns events)
-      throws InterruptedException {
-    Producer producer = producers.get(producerIndex);
-    long refusalCount = producer.getStatus().refusalCount();
-    return producer
-        .send(events)
-        .thenApply(
-            _ ->
-                producer.getStatus().refusalCount() == refusalCount
-                    ? Acknowledgement.ACCEPTED
-                    : Acknowledgement.ACCEPTED_AFTER_REFUSAL);
+  public Request prepareRequest(int producer, EventColumns events) {
+    return producers.prepareRequest(producer, events);
   }
 
   @Override
@@ -95,14 +68,7 @@ public final class ClusterTarget implements LoadTarget {
 
   @Override
   public void close() {
-    for (Producer producer : producers) {
-      try {
-        producer.close(Duration.ZERO);
-      } catch (UnknownOutcomeException e) {
-        LOGGER.warn(e.getMessage());
-      }
-    }
-
+    producers.close();
     subscriber.close();
   }
 

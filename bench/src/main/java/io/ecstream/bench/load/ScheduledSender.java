@@ -25,23 +25,36 @@ public record ScheduledSender(
     void sendRequest(long firstSequence, EventColumns events) throws InterruptedException;
   }
 
+  /** Takes the sequence ranges of one producer's requests, and may block. */
+  interface RangeConsumer {
+    void sendRange(long firstSequence, int eventCount) throws InterruptedException;
+  }
+
   /** Sends every event of {@code producer}. */
   public void sendEvents(int producer, RequestConsumer consumer) throws InterruptedException {
+    sendRanges(
+        producer,
+        (sequence, eventCount) ->
+            consumer.sendRequest(sequence, generateEvents(producer, sequence, eventCount)));
+  }
+
+  EventColumns generateEvents(int producer, long firstSequence, int eventCount) {
+    return EventGenerator.generateEvents(
+        workload, EventIds.createEventId(producer, firstSequence), eventCount);
+  }
+
+  void sendRanges(int producer, RangeConsumer consumer) throws InterruptedException {
     long endSequence = schedule.countEventsBefore(producer, schedule.getDurationNanos());
-    long nextSendNanos = -schedule.getWarmUpNanos();
+    long nextSendNanos = -schedule.getWarmUpNanos() + sendInterval.toNanos();
     long sequence = 0;
     while (sequence < endSequence) {
       long fullSequence = Math.min(sequence + requestEvents, endSequence);
       long firstDueNanos = schedule.getSendNanos(producer, sequence);
       long fullNanos = schedule.getSendNanos(producer, fullSequence - 1);
-      clock.sleepUntil(Math.min(fullNanos, Math.max(firstDueNanos, nextSendNanos)));
-      long nowNanos = clock.getNanos();
+      long nowNanos = clock.sleepUntil(Math.min(fullNanos, Math.max(firstDueNanos, nextSendNanos)));
       long dueSequence =
           nowNanos >= fullNanos ? fullSequence : schedule.countEventsBefore(producer, nowNanos + 1);
-      long firstEventId = EventIds.createEventId(producer, sequence);
-      consumer.sendRequest(
-          sequence,
-          EventGenerator.generateEvents(workload, firstEventId, (int) (dueSequence - sequence)));
+      consumer.sendRange(sequence, (int) (dueSequence - sequence));
       sequence = dueSequence;
       nextSendNanos = nowNanos + sendInterval.toNanos();
     }

@@ -49,10 +49,11 @@ public final class SingleProcessTarget implements LoadTarget {
   }
 
   @Override
-  public CompletableFuture<Acknowledgement> sendRequest(int producer, EventColumns events)
-      throws InterruptedException {
-    requests.put(events);
-    return CompletableFuture.completedFuture(Acknowledgement.ACCEPTED);
+  public Request prepareRequest(int producer, EventColumns events) {
+    return () -> {
+      requests.put(events);
+      return CompletableFuture.completedFuture(Acknowledgement.ACCEPTED);
+    };
   }
 
   @Override

@@ -55,7 +55,7 @@ public final class ProcessUsage {
   }
 
   /** Reads /proc/PID/stat through the JDK, which is empty for a process that has exited. */
-  private static Optional<Long> readCpuNanos(long pid) {
+  public static Optional<Long> readCpuNanos(long pid) {
     return ProcessHandle.of(pid)
         .flatMap(process -> process.info().totalCpuDuration())
         .map(Duration::toNanos);

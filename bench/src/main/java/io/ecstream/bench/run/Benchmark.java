@@ -2,8 +2,12 @@ package io.ecstream.bench.run;
 
 import static io.ecstream.bench.run.BenchReport.roundFigure;
 
+import io.ecstream.bench.generator.RemoteGenerators;
 import io.ecstream.bench.load.ClusterTarget;
+import io.ecstream.bench.load.LoadGenerator;
+import io.ecstream.bench.load.LoadSpec;
 import io.ecstream.bench.load.LoadTarget;
+import io.ecstream.bench.load.LocalGenerator;
 import io.ecstream.bench.load.SingleProcessTarget;
 import io.ecstream.bench.load.TaskGroup;
 import io.ecstream.bench.measure.DiskRoofline;
@@ -28,9 +32,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one load against a cluster or a single process, and collects the figures.
  *
+ * @param generators null sends the load from this process
  * @param marksFile read after the load; see {@link Mark#readMarks}
  */
-public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String> progress) {
+public record Benchmark(
+    LoadSpec load,
+    RemoteGenerators.@Nullable Spec generators,
+    @Nullable Path marksFile,
+    Consumer<String> progress) {
   private static final Duration ROOFLINE_DURATION = Duration.ofSeconds(5);
 
   /** Event id, label, stream length and a typical stream name. */
@@ -39,7 +48,7 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
   public BenchReport measureSingleProcess(Job job) throws ExecutionException, InterruptedException {
     ResourceMonitor resources = new ResourceMonitor(/* expectsOutage= */ false);
     try (LoadTarget target = new SingleProcessTarget(job)) {
-      LoadOutcome outcome = runLoad(job, target, resources);
+      LoadOutcome outcome = runLocalLoad(load.createWorkload(job), target, resources);
       resources.takeLastSample();
       BenchReport report = createReport(outcome, job, List.of());
       resources.addFigures(report, Map.of());
@@ -49,17 +58,14 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
 
   /** Measures a cluster whose nodes this machine does not manage: no faults. */
   public BenchReport measureRemoteCluster(ClusterConfig config, String subscription)
-      throws ExecutionException, InterruptedException {
+      throws ExecutionException, InterruptedException, IOException {
     ClusterMonitor monitor = new ClusterMonitor(config, _ -> true);
     monitor.scrapeAllNodes();
     ResourceMonitor resources = new ResourceMonitor(/* expectsOutage= */ false);
-    try (LoadTarget target = ClusterTarget.connect(config, subscription, load.producerCount())) {
+    try (LoadTarget target = connectToCluster(config, subscription)) {
       LoadOutcome outcome =
-          runLoad(
-              config.job(),
-              target,
-              resources,
-              clock -> monitor.scrapeRepeatedly(clock, load.duration()));
+          runClusterLoad(
+              config, target, resources, clock -> monitor.scrapeRepeatedly(clock, load.duration()));
       resources.takeLastSample();
       BenchReport report = createReport(outcome, config.job(), List.of());
       resources.addFigures(
@@ -82,10 +88,10 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
     ResourceMonitor resources = new ResourceMonitor(fault.stopsOutput(config));
     resources.addNodes(cluster.getStatus());
     LoadOutcome outcome;
-    try (LoadTarget target = ClusterTarget.connect(config, subscription, load.producerCount())) {
+    try (LoadTarget target = connectToCluster(config, subscription)) {
       outcome =
-          runLoad(
-              config.job(),
+          runClusterLoad(
+              config,
               target,
               resources,
               clock -> faults.injectFaults(clock, load.duration()),
@@ -118,12 +124,40 @@ public record Benchmark(LoadSpec load, @Nullable Path marksFile, Consumer<String
     void run(RunClock clock) throws IOException, InterruptedException;
   }
 
-  private LoadOutcome runLoad(
-      Job job, LoadTarget target, ResourceMonitor resources, TimedTask... timedTasks)
+  private LoadTarget connectToCluster(ClusterConfig config, String subscription)
+      throws InterruptedException {
+    return ClusterTarget.connect(
+        config, subscription, generators == null ? load.selectProducers(0, 1) : List.of());
+  }
+
+  private LoadOutcome runClusterLoad(
+      ClusterConfig config, LoadTarget target, ResourceMonitor resources, TimedTask... timedTasks)
+      throws ExecutionException, InterruptedException, IOException {
+    Workload workload = load.createWorkload(config.job());
+    if (generators == null) {
+      return runLocalLoad(workload, target, resources, timedTasks);
+    }
+    try (RemoteGenerators remote =
+        RemoteGenerators.awaitGenerators(
+            generators, config.clusterId(), load, workload, progress)) {
+      LoadOutcome outcome =
+          runLoad(new LoadRun(load, workload, target, remote, progress), resources, timedTasks);
+      return outcome.withGenerators(remote.endRun());
+    }
+  }
+
+  private LoadOutcome runLocalLoad(
+      Workload workload, LoadTarget target, ResourceMonitor resources, TimedTask... timedTasks)
       throws ExecutionException, InterruptedException {
-    LoadRun run =
-        new LoadRun(
-            load, new Workload(job, load.data(), load.seed(), load.labelShare()), target, progress);
+    try (LoadGenerator local =
+        new LocalGenerator(load, workload, target, load.selectProducers(0, 1))) {
+      return runLoad(new LoadRun(load, workload, target, local, progress), resources, timedTasks);
+    }
+  }
+
+  private static LoadOutcome runLoad(
+      LoadRun run, ResourceMonitor resources, TimedTask... timedTasks)
+      throws ExecutionException, InterruptedException {
     RunClock clock = run.startClock();
     try (TaskGroup tasks = new TaskGroup();
         TaskGroup sampling = new TaskGroup()) {

@@ -2,12 +2,19 @@ package io.ecstream.bench.run;
 
 import static io.ecstream.bench.run.BenchReport.roundFigure;
 
+import io.ecstream.bench.generator.RemoteGenerators;
+import io.ecstream.bench.load.LoadSpec;
 import io.ecstream.bench.measure.LatencyDistribution;
 import io.ecstream.bench.measure.OutputRecorder;
 import io.ecstream.config.EnumNames;
 import io.ecstream.verify.check.ResultChecker;
 import io.ecstream.verify.check.Violations;
+import io.ecstream.verify.workload.EventIds;
 import java.math.BigDecimal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** What the clients observed during a completed {@link LoadRun}. */
 record LoadOutcome(
@@ -18,10 +25,24 @@ record LoadOutcome(
     ProducerRecorder producers,
     OutputRecorder output,
     ResultChecker checker,
-    Violations violations) {
+    Violations violations,
+    List<RemoteGenerators.Figures> generators) {
+
+  LoadOutcome withGenerators(List<RemoteGenerators.Figures> generators) {
+    return new LoadOutcome(
+        spec,
+        poolRowCount,
+        startEpochSeconds,
+        maxCheckLagNanos,
+        producers,
+        output,
+        checker,
+        violations,
+        generators);
+  }
 
   /** Returns the number of results of events that were due after the warm-up. */
-  long getMeasuredCount() {
+  private long getMeasuredCount() {
     return output.getLatencies().getCount();
   }
 
@@ -82,8 +103,27 @@ record LoadOutcome(
     report.putFigure("label_share", spec.labelShare());
     report.putFigure("producer_count", spec.producerCount());
     report.putFigure("request_events", spec.requestEvents());
+    report.putFigure("unique_ids", spec.getIdPeriod(poolRowCount) == EventIds.UNIQUE_ID_PERIOD);
     report.putFigure("seed", spec.seed());
     report.putFigure("core_count", Runtime.getRuntime().availableProcessors());
+    if (!generators.isEmpty()) {
+      addGeneratorFigures(report);
+    }
     return report;
+  }
+
+  private void addGeneratorFigures(BenchReport report) {
+    Map<Integer, Map<String, Object>> figuresByIndex = new TreeMap<>();
+    double maxErrorMillis = 0;
+    for (RemoteGenerators.Figures generator : generators) {
+      Map<String, Object> figures = new LinkedHashMap<>();
+      figures.put("host", generator.host());
+      figures.put("clock_error_ms", roundFigure(generator.clockErrorMillis()));
+      figures.put("cpu_cores", roundFigure(generator.cpuCores()));
+      figuresByIndex.put(figuresByIndex.size(), figures);
+      maxErrorMillis = Math.max(maxErrorMillis, generator.clockErrorMillis());
+    }
+    report.putFigure("max_clock_error_ms", roundFigure(maxErrorMillis));
+    report.putFigure("generators", figuresByIndex);
   }
 }

@@ -1,35 +1,38 @@
 package io.ecstream.bench.run;
 
+import io.ecstream.bench.load.LoadGenerator;
+import io.ecstream.bench.load.LoadSpec;
 import io.ecstream.bench.load.LoadTarget;
+import io.ecstream.bench.load.PolledQueue;
 import io.ecstream.bench.load.ResultReceiver;
-import io.ecstream.bench.load.ScheduledSender;
 import io.ecstream.bench.load.TaskGroup;
 import io.ecstream.bench.measure.OutputRecorder;
 import io.ecstream.bench.measure.RunClock;
-import io.ecstream.protocol.Columns;
-import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.verify.check.Invariant;
 import io.ecstream.verify.check.ResultChecker;
 import io.ecstream.verify.check.Violations;
-import io.ecstream.verify.workload.EventIds;
 import io.ecstream.verify.workload.SendSchedule;
 import io.ecstream.verify.workload.Workload;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 
 /** Offers one open-loop load to a target, and measures and checks what comes back. */
 final class LoadRun {
-  /** Events that are still unsent this long after the schedule's end count as missing. */
-  private static final Duration SEND_OVERTIME = Duration.ofSeconds(10);
-
   static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
   private static final long PROGRESS_INTERVAL_NANOS = 2_000_000_000L;
 
+  private static final int MAX_PENDING_CHECKS = 2048;
+
+  private record PendingCheck(long receiptNanos, ResultChecker.PendingBatch batch) {}
+
+  private final PolledQueue<PendingCheck> pendingChecks = new PolledQueue<>(MAX_PENDING_CHECKS);
   private final LoadSpec spec;
   private final Workload workload;
   private final LoadTarget target;
+  private final LoadGenerator generator;
   private final Consumer<String> progress;
   private final SendSchedule schedule;
   private final Violations violations = new Violations();
@@ -41,23 +44,34 @@ final class LoadRun {
   private long progressNanos;
   private long progressCount;
 
-  LoadRun(LoadSpec spec, Workload workload, LoadTarget target, Consumer<String> progress) {
+  LoadRun(
+      LoadSpec spec,
+      Workload workload,
+      LoadTarget target,
+      LoadGenerator generator,
+      Consumer<String> progress) {
     this.spec = spec;
     this.workload = workload;
     this.target = target;
+    this.generator = generator;
     this.progress = progress;
     schedule = spec.createSchedule();
     producers = new ProducerRecorder(schedule);
     output = new OutputRecorder(schedule);
     checker =
         new ResultChecker(
-            workload, spec.reference(), spec.producerCount(), target.getStartState(), violations);
+            workload,
+            spec.reference(),
+            spec.producerCount(),
+            spec.getIdPeriod(workload.getRowCount()),
+            target.getStartState(),
+            violations);
     progressNanos = -schedule.getWarmUpNanos();
   }
 
-  /** Returns a clock at which the warm-up starts in a moment, once the threads are running. */
+  /** Returns a clock at which the warm-up starts in a moment, once every generator knows it. */
   RunClock startClock() {
-    return RunClock.startAfter(schedule.getWarmUpNanos() + 100_000_000);
+    return RunClock.startAfter(schedule.getWarmUpNanos() + 300_000_000);
   }
 
   long getReceivedCount() {
@@ -67,21 +81,14 @@ final class LoadRun {
   LoadOutcome runLoad(RunClock clock, Duration stallTimeout)
       throws ExecutionException, InterruptedException {
     long endNanos;
-    try (TaskGroup consumers = new TaskGroup();
-        TaskGroup senders = new TaskGroup()) {
+    try (TaskGroup consumers = new TaskGroup()) {
       consumers.startTask("result-receiver", () -> receiver.receiveResults(target, clock));
-      consumers.startTask(
-          "result-checker",
-          () -> receiver.consumeReceipts(receipt -> processReceipt(receipt, clock)));
-      for (int index = 0; index < spec.producerCount(); index++) {
-        int producer = index;
-        senders.startTask("sender-" + producer, () -> sendEvents(producer, clock));
-      }
-      long sendDeadlineNanos = spec.duration().plus(SEND_OVERTIME).toNanos();
-      while (senders.isRunning() && consumers.isRunning() && clock.getNanos() < sendDeadlineNanos) {
+      consumers.startTask("event-checker", this::checkEvents);
+      consumers.startTask("prediction-checker", () -> checkPredictions(clock));
+      generator.startSending(clock, producers);
+      while (generator.isSending() && consumers.isRunning()) {
         reportProgress(clock);
       }
-      senders.cancelTasks();
       awaitResults(consumers, clock, stallTimeout);
       endNanos = clock.getNanos();
       receiver.requestStop();
@@ -107,36 +114,29 @@ final class LoadRun {
         producers,
         output,
         checker,
-        violations);
+        violations,
+        List.of());
   }
 
-  private void sendEvents(int producer, RunClock clock) throws InterruptedException {
-    new ScheduledSender(workload, schedule, clock, spec.requestEvents(), spec.sendInterval())
-        .sendEvents(producer, (sequence, events) -> sendRequest(producer, sequence, events, clock));
+  private void checkEvents() throws InterruptedException {
+    receiver.consumeReceipts(
+        receipt -> {
+          long modelVersion = checker.getModelVersion();
+          ResultChecker.PendingBatch batch = checker.checkEvents(receipt.batch());
+          output.recordBatch(
+              receipt.timeNanos(), batch.getUniqueIds(), checker.getModelVersion() > modelVersion);
+          pendingChecks.addItem(new PendingCheck(receipt.timeNanos(), batch));
+        });
+    pendingChecks.markComplete();
   }
 
-  /** A request that fails is never acknowledged, which {@link #awaitResults} reports. */
-  private void sendRequest(int producer, long sequence, EventColumns events, RunClock clock)
-      throws InterruptedException {
-    int eventCount = Columns.countEvents(events);
-    var _ =
-        target
-            .sendRequest(producer, events)
-            .thenAccept(
-                outcome ->
-                    producers.recordAcknowledgement(
-                        producer, sequence, eventCount, outcome, clock.getNanos()));
-    producers.recordSend(producer, eventCount);
-  }
-
-  private void processReceipt(ResultReceiver.Receipt receipt, RunClock clock) {
-    maxCheckLagNanos = Math.max(maxCheckLagNanos, clock.getNanos() - receipt.timeNanos());
-    long modelVersion = checker.getModelVersion();
-    checker.checkBatch(receipt.batch());
-    output.recordBatch(
-        receipt.timeNanos(),
-        EventIds.readEventIds(receipt.batch()),
-        checker.getModelVersion() > modelVersion);
+  /** The model's updates are serial, so their thread does nothing else. */
+  private void checkPredictions(RunClock clock) throws InterruptedException {
+    pendingChecks.consumeItems(
+        check -> {
+          maxCheckLagNanos = Math.max(maxCheckLagNanos, clock.getNanos() - check.receiptNanos());
+          checker.checkPredictions(check.batch());
+        });
   }
 
   private void awaitResults(TaskGroup consumers, RunClock clock, Duration stallTimeout)
@@ -160,6 +160,7 @@ final class LoadRun {
                     receivedCount));
         return;
       }
+      generator.throwIfFailed();
       reportProgress(clock);
     }
   }

@@ -1,13 +1,14 @@
 package io.ecstream.bench.run;
 
-import io.ecstream.bench.load.LoadTarget.Acknowledgement;
+import io.ecstream.bench.load.LoadGenerator;
+import io.ecstream.bench.load.RequestTarget.Acknowledgement;
 import io.ecstream.bench.measure.LatencyDistribution;
 import io.ecstream.bench.measure.Timeline;
 import io.ecstream.verify.workload.SendSchedule;
 import java.util.Arrays;
 
 /** What the producers sent, and when it was acknowledged. Thread-safe. */
-final class ProducerRecorder {
+final class ProducerRecorder implements LoadGenerator.Listener {
   private final SendSchedule schedule;
   private final long[] sentCounts;
   private final long[] acknowledgedCounts;
@@ -22,20 +23,25 @@ final class ProducerRecorder {
     timeline = new Timeline(-schedule.getWarmUpNanos());
   }
 
-  synchronized void recordSend(int producer, int eventCount) {
+  @Override
+  public synchronized void recordSend(int producer, long eventCount) {
     sentCounts[producer] += eventCount;
   }
 
   /** Every event of the request gets the latency of its first. */
-  synchronized void recordAcknowledgement(
-      int producer, long firstSequence, int eventCount, Acknowledgement outcome, long timeNanos) {
+  @Override
+  public synchronized void recordAcknowledgement(LoadGenerator.AcknowledgedRequest request) {
+    int producer = request.producer();
+    long firstSequence = request.firstSequence();
+    int eventCount = request.eventCount();
+    long timeNanos = request.timeNanos();
     acknowledgedCounts[producer] += eventCount;
     long dueNanos = schedule.getSendNanos(producer, firstSequence);
     timeline.recordArrival(timeNanos, dueNanos);
     if (schedule.getSendNanos(producer, firstSequence + eventCount - 1) >= 0) {
       latencies.recordLatency(timeNanos - dueNanos, eventCount);
       timeline.recordLatency(timeNanos - dueNanos, eventCount);
-      if (outcome != Acknowledgement.ACCEPTED) {
+      if (request.outcome() != Acknowledgement.ACCEPTED) {
         refusedCount += eventCount;
         timeline.recordRefusal(eventCount);
       }

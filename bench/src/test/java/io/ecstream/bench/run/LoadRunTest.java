@@ -2,8 +2,10 @@ package io.ecstream.bench.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.bench.load.LoadSpec;
 import io.ecstream.bench.load.LoadTarget;
-import io.ecstream.bench.load.LoadTarget.Acknowledgement;
+import io.ecstream.bench.load.LocalGenerator;
+import io.ecstream.bench.load.RequestTarget.Acknowledgement;
 import io.ecstream.bench.load.SingleProcessTarget;
 import io.ecstream.core.model.Job;
 import io.ecstream.protocol.v1.EventColumns;
@@ -15,8 +17,8 @@ import io.ecstream.verify.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LoadRunTest {
@@ -33,7 +35,8 @@ class LoadRunTest {
           7,
           1,
           500,
-          LoadSpec.DEFAULT_SEND_INTERVAL);
+          LoadSpec.DEFAULT_SEND_INTERVAL,
+          /* requiresUniqueIds= */ false);
 
   @Test
   void stalledSenderCountsAsLatencyOfEveryEventThatWasDue() throws Exception {
@@ -74,10 +77,47 @@ class LoadRunTest {
     assertThat((Long) figures.get("events_per_second")).isPositive();
   }
 
+  @Test
+  void fullRequestsArePreparedOnceAndCheckedInEveryPeriod() throws Exception {
+    LoadSpec load =
+        new LoadSpec(
+            SyntheticData.GAUSSIAN,
+            ReferenceKind.FORMULA,
+            1_000_100,
+            1000,
+            Duration.ZERO,
+            Duration.ofSeconds(1),
+            0.5,
+            7,
+            1,
+            500,
+            LoadSpec.DEFAULT_SEND_INTERVAL,
+            /* requiresUniqueIds= */ false);
+    try (FaultyTarget target = new FaultyTarget(Duration.ZERO, Acknowledgement.ACCEPTED)) {
+      BenchReport report = createReport(load, target, LoadRun.STALL_TIMEOUT);
+      assertThat(report.getViolations()).isEmpty();
+      assertThat(report.getFigures())
+          .containsEntry("unique_ids", false)
+          .containsEntry("checked_count", 1_000_100L)
+          .containsEntry("missing_count", 0L);
+      // One period of 700 requests, and the last request, which is not full.
+      assertThat(target.preparedCount).hasValue(701);
+    }
+  }
+
   private static BenchReport createReport(LoadTarget target, Duration stallTimeout)
       throws ExecutionException, InterruptedException {
-    LoadRun run = new LoadRun(LOAD, new Workload(JOB, LOAD.seed(), 1), target, _ -> {});
-    return run.runLoad(run.startClock(), stallTimeout).createReport();
+    return createReport(LOAD, target, stallTimeout);
+  }
+
+  private static BenchReport createReport(LoadSpec load, LoadTarget target, Duration stallTimeout)
+      throws ExecutionException, InterruptedException {
+    Workload workload = load.createWorkload(JOB);
+    try (LocalGenerator generator =
+        new LocalGenerator(load, workload, target, load.selectProducers(0, 1))) {
+      LoadRun run = new LoadRun(load, workload, target, generator, _ -> {});
+      return run.runLoad(run.startClock(), stallTimeout).createReport();
+    }
   }
 
   private static Map<String, Object> measureLoad(Duration firstDelay, Acknowledgement firstOutcome)
@@ -94,7 +134,7 @@ class LoadRunTest {
     private final LoadTarget target = new SingleProcessTarget(JOB);
     private final Duration firstDelay;
     private final Acknowledgement firstOutcome;
-    private boolean hasSent;
+    final AtomicInteger preparedCount = new AtomicInteger();
 
     FaultyTarget(Duration firstDelay, Acknowledgement firstOutcome) {
       this.firstDelay = firstDelay;
@@ -107,14 +147,15 @@ class LoadRunTest {
     }
 
     @Override
-    public CompletableFuture<Acknowledgement> sendRequest(int producer, EventColumns events)
-        throws InterruptedException {
-      if (hasSent) {
-        return target.sendRequest(producer, events);
+    public Request prepareRequest(int producer, EventColumns events) {
+      Request request = target.prepareRequest(producer, events);
+      if (preparedCount.getAndIncrement() > 0) {
+        return request;
       }
-      hasSent = true;
-      Thread.sleep(firstDelay);
-      return target.sendRequest(producer, events).thenApply(_ -> firstOutcome);
+      return () -> {
+        Thread.sleep(firstDelay);
+        return request.sendEvents().thenApply(_ -> firstOutcome);
+      };
     }
 
     @Override

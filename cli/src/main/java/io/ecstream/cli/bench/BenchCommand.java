@@ -1,9 +1,10 @@
 package io.ecstream.cli.bench;
 
+import io.ecstream.bench.generator.GeneratorProcess;
+import io.ecstream.bench.load.LoadSpec;
 import io.ecstream.bench.run.BenchReport;
 import io.ecstream.bench.run.Benchmark;
 import io.ecstream.bench.run.FaultSpec;
-import io.ecstream.bench.run.LoadSpec;
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.config.ClusterConfig;
@@ -17,6 +18,7 @@ import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.TemporaryCluster;
+import io.ecstream.verify.workload.Dataset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
@@ -43,11 +46,24 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
   private static final List<String> CLUSTER_OPTIONS =
       List.of("--processors", "--code", "--set", "--tls", "--directory", "--disk-roofline");
+  private static final List<String> CHECKER_OPTIONS =
+      List.of(
+          "--generators",
+          "--listen",
+          "--data",
+          "--subscription",
+          "--timeline",
+          "--marks",
+          "--json",
+          "--print-job",
+          "--single-process",
+          "--disk-roofline");
 
   @Spec private CommandSpec spec;
   @Mixin private LoadOptions loadOptions;
   @Mixin private DataOptions dataOptions;
   @Mixin private FaultOptions faultOptions;
+  @Mixin private GeneratorOptions generatorOptions;
   @Mixin private TemporaryClusterOptions clusterOptions;
 
   @Option(
@@ -106,7 +122,14 @@ public final class BenchCommand implements Callable<Integer> {
       rejectOptions(
           "--pause-all", List.of("--fault", "--fault-count", "--rejoin-at", "--single-process"));
     }
-    if (printsJob) {
+    if (configFile == null) {
+      rejectOptions(
+          "a temporary cluster or a single process",
+          List.of("--generators", "--listen", "--checker"));
+    }
+    if (configFile != null && generatorOptions.checkerAddress != null) {
+      generateLoad(ConfigOption.resolveFile(configFile), generatorOptions.checkerAddress);
+    } else if (printsJob) {
       rejectOptions("--print-job", List.of("--config"));
       StandardOutput.writeText(JobFile.format(createJob()));
     } else if (isSingleProcess) {
@@ -114,7 +137,7 @@ public final class BenchCommand implements Callable<Integer> {
       rejectOptions("--single-process", List.of("--config", "--fault-count", "--fault-node"));
       Job job = createJob();
       LoadSpec load = createLoad(job, clusterOptions.sourceCount);
-      printReport(new Benchmark(load, marksFile, this::printProgress).measureSingleProcess(job));
+      printReport(createBenchmark(load).measureSingleProcess(job));
     } else if (configFile != null) {
       rejectOptions("--config", CLUSTER_OPTIONS);
       rejectOptions("--config", List.of("--sources", "--features"));
@@ -130,7 +153,7 @@ public final class BenchCommand implements Callable<Integer> {
     LoadSpec load = createLoad(clusterSpec.job(), clusterSpec.sourceCount());
     FaultSpec fault =
         faultOptions.createSpec(FaultSpec.Kind.KILL, clusterSpec.code(), load.duration());
-    Benchmark benchmark = new Benchmark(load, marksFile, this::printProgress);
+    Benchmark benchmark = createBenchmark(load);
     try (TemporaryCluster temporary =
         new TemporaryCluster(clusterOptions.parentDirectory, clusterSpec, this::printProgress)) {
       LocalCluster cluster = temporary.getCluster();
@@ -152,7 +175,7 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     ClusterConfig config = ClusterConfigFile.read(file);
     LoadSpec load = createLoad(config.job(), config.getNodes(NodeRole.SOURCE).size());
-    Benchmark benchmark = new Benchmark(load, marksFile, this::printProgress);
+    Benchmark benchmark = createBenchmark(load);
     Path absoluteFile = file.toAbsolutePath().normalize();
     Path directory = Objects.requireNonNull(absoluteFile.getParent());
     if (new ClusterDirectory(directory).getConfigFile().equals(absoluteFile)
@@ -172,12 +195,31 @@ public final class BenchCommand implements Callable<Integer> {
     return benchmark.measureRemoteCluster(config, subscription);
   }
 
+  private void generateLoad(Path file, String checkerAddress)
+      throws IOException, InterruptedException, ExecutionException {
+    for (String mixinName : List.of("loadOptions", "faultOptions", "clusterOptions")) {
+      CommandSpec mixin = Objects.requireNonNull(spec.mixins().get(mixinName));
+      rejectOptions("--checker", mixin.options().stream().map(OptionSpec::longestName).toList());
+    }
+    rejectOptions("--checker", CHECKER_OPTIONS);
+    ClusterConfig config = ClusterConfigFile.read(file);
+    Dataset csvData =
+        dataOptions.inputFile == null ? null : dataOptions.selectDataset(config.job());
+    new GeneratorProcess(config, csvData, this::printProgress)
+        .generateLoad(GeneratorOptions.parseAddress(checkerAddress));
+  }
+
+  private Benchmark createBenchmark(LoadSpec load) {
+    return new Benchmark(load, generatorOptions.createSpec(), marksFile, this::printProgress);
+  }
+
   private Job createJob() throws IOException, InterruptedException {
     return dataOptions.createJob(clusterOptions.featureCount, spec.commandLine().getErr());
   }
 
   private LoadSpec createLoad(Job job, int sourceCount) throws IOException, InterruptedException {
-    return loadOptions.createSpec(dataOptions.selectDataset(job), job, sourceCount);
+    return loadOptions.createSpec(
+        dataOptions.selectDataset(job), job, sourceCount, generatorOptions.getGeneratorCount());
   }
 
   private void printReport(BenchReport report) throws IOException {

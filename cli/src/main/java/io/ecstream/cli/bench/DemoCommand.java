@@ -1,9 +1,9 @@
 package io.ecstream.cli.bench;
 
+import io.ecstream.bench.load.LoadSpec;
 import io.ecstream.bench.run.BenchReport;
 import io.ecstream.bench.run.Benchmark;
 import io.ecstream.bench.run.FaultSpec;
-import io.ecstream.bench.run.LoadSpec;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.LocalCluster;
@@ -73,7 +73,8 @@ public final class DemoCommand implements Callable<Integer> {
             LoadOptions.createSeed(),
             LoadSpec.chooseProducerCount(eventsPerSecond, clusterSpec.sourceCount()),
             clusterSpec.job().getBatchEventLimit(),
-            SEND_INTERVAL);
+            SEND_INTERVAL,
+            /* requiresUniqueIds= */ true);
     FaultSpec fault =
         new FaultSpec(
             FaultSpec.Kind.KILL,
@@ -96,7 +97,7 @@ public final class DemoCommand implements Callable<Integer> {
       LocalCluster cluster = temporary.getCluster();
       printProgress("Dashboard: " + cluster.getDashboardUrl());
       BenchReport report =
-          new Benchmark(load, /* marksFile= */ null, this::printProgress)
+          new Benchmark(load, /* generators= */ null, /* marksFile= */ null, this::printProgress)
               .measureLocalCluster(cluster, "default", fault);
       FigurePrinter.requireNoViolation(report.getViolations(), load.seed());
       printSummary(report.getFigures());

@@ -1,6 +1,6 @@
 package io.ecstream.cli.bench;
 
-import io.ecstream.bench.run.LoadSpec;
+import io.ecstream.bench.load.LoadSpec;
 import io.ecstream.core.model.Job;
 import io.ecstream.verify.check.ReferenceKind;
 import io.ecstream.verify.workload.Dataset;
@@ -62,6 +62,13 @@ final class LoadOptions {
   private @Nullable Integer requestEvents;
 
   @Option(
+      names = "--unique-ids",
+      description =
+          "Pack every request, as a real producer does. By default, a producer whose requests are"
+              + " full repeats them, event ids included, which halves this command's CPU time.")
+  boolean requiresUniqueIds;
+
+  @Option(
       names = "--reference",
       paramLabel = "formula|exact",
       description =
@@ -78,12 +85,17 @@ final class LoadOptions {
     return Duration.ofMillis(Math.round(seconds * 1000));
   }
 
-  LoadSpec createSpec(Dataset data, Job job, int sourceCount) {
+  LoadSpec createSpec(Dataset data, Job job, int sourceCount, int generatorCount) {
     int maxEvents = job.getBatchEventLimit();
     if (requestEvents != null && requestEvents > maxEvents) {
       throw new IllegalArgumentException(
           "--request-events is %d, but a micro-batch of this job has at most %d events"
               .formatted(requestEvents, maxEvents));
+    }
+    if (producerCount != null && producerCount < generatorCount) {
+      throw new IllegalArgumentException(
+          "--producers is %d; expected at least %d, one per generator"
+              .formatted(producerCount, generatorCount));
     }
     double warmUpRate = Objects.requireNonNullElse(warmUpEventsPerSecond, eventsPerSecond);
     return new LoadSpec(
@@ -96,8 +108,12 @@ final class LoadOptions {
         labelShare,
         seed,
         Objects.requireNonNullElse(
-            producerCount, LoadSpec.chooseProducerCount(eventsPerSecond, sourceCount)),
+            producerCount,
+            Math.max(
+                LoadSpec.chooseProducerCount(eventsPerSecond, sourceCount),
+                Math.ceilDiv(generatorCount, sourceCount) * sourceCount)),
         Objects.requireNonNullElse(requestEvents, maxEvents),
-        LoadSpec.DEFAULT_SEND_INTERVAL);
+        LoadSpec.DEFAULT_SEND_INTERVAL,
+        requiresUniqueIds);
   }
 }

@@ -21,7 +21,10 @@ final class FormulaReference implements Reference {
 
   private final Workload workload;
   private final OptimizerSettings optimizer;
-  private final double[] standardizedRows;
+
+  /** An array per row, because the JIT vectorizes only loops whose arrays share the index. */
+  private final double[][] standardizedRows;
+
   private final double[] clipFactors;
   private final double[] weights;
   private final double[] gradient;
@@ -39,7 +42,7 @@ final class FormulaReference implements Reference {
     weights = Arrays.copyOf(coefficients, job.getFeatureCount());
     intercept = coefficients[weights.length];
     gradient = new double[weights.length];
-    standardizedRows = new double[workload.getRowCount() * weights.length];
+    standardizedRows = new double[workload.getRowCount()][weights.length];
     clipFactors = new double[workload.getRowCount()];
     standardizePool();
   }
@@ -56,7 +59,7 @@ final class FormulaReference implements Reference {
         double label = workload.getLabel(row);
         if (!Double.isNaN(label)) {
           double error = (predictions[range.batchIndex() + index] - label) * clipFactors[row];
-          accumulateGradient(row * weights.length, error);
+          accumulateGradient(standardizedRows[row], error);
           errorSum += error;
           labelledCount++;
         }
@@ -80,14 +83,14 @@ final class FormulaReference implements Reference {
 
   private void standardizePool() {
     ByteBuffer values = Columns.viewColumn(workload.viewRows(0, clipFactors.length).getFeatures());
-    int index = 0;
     for (int row = 0; row < clipFactors.length; row++) {
+      int index = 0;
       double maxMagnitude = 0;
       for (Feature feature : workload.getJob().features()) {
         double value = values.getDouble();
         double standardized =
             Double.isNaN(value) ? 0 : (value - feature.offset()) / feature.scale();
-        standardizedRows[index++] = standardized;
+        standardizedRows[row][index++] = standardized;
         maxMagnitude = Math.max(maxMagnitude, Math.abs(standardized));
       }
       clipFactors[row] = Math.min(1, optimizer.gradientClip() / maxMagnitude);
@@ -97,24 +100,24 @@ final class FormulaReference implements Reference {
   private void predictRange(EventRange range, double[] predictions) {
     int start = range.batchIndex();
     for (int index = 0; index < range.eventCount(); index++) {
-      predictions[start + index] = computeMargin((range.poolIndex() + index) * weights.length);
+      predictions[start + index] = computeMargin(standardizedRows[range.poolIndex() + index]);
     }
     for (int index = start; index < start + range.eventCount(); index++) {
       predictions[index] = 1 / (1 + Math.exp(-predictions[index]));
     }
   }
 
-  private double computeMargin(int rowOffset) {
+  private double computeMargin(double[] row) {
     double margin = intercept;
     for (int feature = 0; feature < weights.length; feature++) {
-      margin += weights[feature] * standardizedRows[rowOffset + feature];
+      margin += weights[feature] * row[feature];
     }
     return margin;
   }
 
-  private void accumulateGradient(int rowOffset, double error) {
+  private void accumulateGradient(double[] row, double error) {
     for (int feature = 0; feature < gradient.length; feature++) {
-      gradient[feature] += error * standardizedRows[rowOffset + feature];
+      gradient[feature] += error * row[feature];
     }
   }
 }

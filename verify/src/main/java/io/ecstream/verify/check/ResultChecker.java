@@ -1,23 +1,25 @@
 package io.ecstream.verify.check;
 
+import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.verify.workload.EventGenerator;
 import io.ecstream.verify.workload.EventIds;
 import io.ecstream.verify.workload.Workload;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Checks the order, stream, label, model version and prediction of every result of a {@link
- * Workload}. One thread checks; any thread may read the counts.
+ * Workload}. One thread takes each step; any thread may read the counts.
  */
 public final class ResultChecker {
   private final Workload workload;
   private final Violations violations;
   private final RowChecker rowChecker;
   private final int maxBatchEvents;
+  private final long idPeriod;
   private final long[] nextSequences;
   private final AtomicLong checkedCount = new AtomicLong();
   private final AtomicLong wrongCount = new AtomicLong();
@@ -28,16 +30,20 @@ public final class ResultChecker {
   /** Compares predictions bit for bit. */
   public ResultChecker(
       Workload workload, int producerCount, StartState start, Violations violations) {
-    this(workload, ReferenceKind.EXACT, producerCount, start, violations);
+    this(
+        workload, ReferenceKind.EXACT, producerCount, EventIds.UNIQUE_ID_PERIOD, start, violations);
   }
 
+  /** The id of a producer's event holds its sequence number modulo {@code idPeriod}. */
   public ResultChecker(
       Workload workload,
       ReferenceKind reference,
       int producerCount,
+      long idPeriod,
       StartState start,
       Violations violations) {
     this.workload = workload;
+    this.idPeriod = idPeriod;
     this.violations = violations;
     rowChecker = new RowChecker(reference.createReference(workload, start), violations);
     modelVersion = start.modelVersion();
@@ -46,22 +52,52 @@ public final class ResultChecker {
     nextOffset = start.nextOffset();
   }
 
+  /** A micro-batch whose predictions remain to be checked. */
+  public static final class PendingBatch {
+    private final ResultBatch batch;
+    private final long[] eventIds;
+    private final long[] uniqueIds;
+    private final BitSet wrongRows;
+
+    private PendingBatch(ResultBatch batch, long[] eventIds, long[] uniqueIds, BitSet wrongRows) {
+      this.batch = batch;
+      this.eventIds = eventIds;
+      this.uniqueIds = uniqueIds;
+      this.wrongRows = wrongRows;
+    }
+
+    /** Returns the event ids with their whole sequence numbers. */
+    public long[] getUniqueIds() {
+      return uniqueIds;
+    }
+  }
+
   /** Checks the next micro-batch, which must be complete. */
   public void checkBatch(ResultBatch batch) {
+    checkPredictions(checkEvents(batch));
+  }
+
+  /** The first step of {@link #checkBatch}: everything but the predictions. */
+  public PendingBatch checkEvents(ResultBatch batch) {
     long[] eventIds = EventIds.readEventIds(batch);
     BitSet wrongRows = new BitSet();
     if (!checkHeader(batch, eventIds.length)) {
       wrongRows.set(0, eventIds.length);
     }
-    checkSequences(batch, eventIds, wrongRows);
+    long[] uniqueIds = checkSequences(batch, eventIds, wrongRows);
     EventColumns expectedEvents = EventGenerator.generateEvents(workload, eventIds);
     rowChecker.checkAttributes(batch, expectedEvents, wrongRows);
-    rowChecker.checkPredictions(batch, eventIds, wrongRows);
-    if (Arrays.stream(eventIds).anyMatch(this::isLabelled)) {
+    if (hasLabel(expectedEvents)) {
       modelVersion++;
     }
-    wrongCount.addAndGet(wrongRows.cardinality());
-    checkedCount.addAndGet(eventIds.length);
+    return new PendingBatch(batch, eventIds, uniqueIds, wrongRows);
+  }
+
+  /** The second step of {@link #checkBatch}, which another thread may take in the same order. */
+  public void checkPredictions(PendingBatch pending) {
+    rowChecker.checkPredictions(pending.batch, pending.eventIds, pending.wrongRows);
+    wrongCount.addAndGet(pending.wrongRows.cardinality());
+    checkedCount.addAndGet(pending.eventIds.length);
   }
 
   /** Checks that the results of {@code producer} so far cover its acknowledged and sent events. */
@@ -90,8 +126,14 @@ public final class ResultChecker {
     return wrongCount.get();
   }
 
-  private boolean isLabelled(long eventId) {
-    return !Double.isNaN(workload.getLabel(workload.getRowIndex(eventId)));
+  private static boolean hasLabel(EventColumns events) {
+    ByteBuffer labels = Columns.viewColumn(events.getLabels());
+    while (labels.hasRemaining()) {
+      if (!Double.isNaN(labels.getDouble())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean checkHeader(ResultBatch batch, int eventCount) {
@@ -122,7 +164,9 @@ public final class ResultChecker {
     return isValid;
   }
 
-  private void checkSequences(ResultBatch batch, long[] eventIds, BitSet wrongRows) {
+  private long[] checkSequences(ResultBatch batch, long[] eventIds, BitSet wrongRows) {
+    long[] uniqueIds = eventIds.clone();
+    long periodStart = 0;
     for (int row = 0; row < eventIds.length; row++) {
       int producer = EventIds.getProducer(eventIds[row]);
       long sequence = EventIds.getSequence(eventIds[row]);
@@ -135,6 +179,13 @@ public final class ResultChecker {
         continue;
       }
       long expected = nextSequences[producer];
+      if (periodStart + sequence != expected) {
+        // Of the events that have this id, the result is taken to be of the nearest one.
+        periodStart =
+            Math.max(0, Math.floorDiv(expected - sequence + idPeriod / 2, idPeriod)) * idPeriod;
+      }
+      sequence += periodStart;
+      uniqueIds[row] += periodStart;
       if (sequence != expected) {
         wrongRows.set(row);
         violations.addViolation(
@@ -146,5 +197,6 @@ public final class ResultChecker {
       }
       nextSequences[producer] = Math.max(expected, sequence + 1);
     }
+    return uniqueIds;
   }
 }

@@ -7,6 +7,9 @@ import io.ecstream.protocol.v1.ResultBatch;
 public final class EventIds {
   private static final int SEQUENCE_BITS = 40;
 
+  /** The id period of a producer that never repeats an id. */
+  public static final long UNIQUE_ID_PERIOD = 1L << SEQUENCE_BITS;
+
   private EventIds() {}
 
   public static long createEventId(int producer, long sequence) {

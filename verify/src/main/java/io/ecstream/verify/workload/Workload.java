@@ -9,7 +9,9 @@ import io.ecstream.protocol.v1.EventColumns;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
 
 /**
  * Events as a pure function of a seed and an event id, so that a checker stores nothing about the
@@ -102,6 +104,15 @@ public final class Workload {
             streamNames.substring(streamNameOffsets[startIndex], streamNameOffsets[endIndex]))
         .setLabels(wrapColumn(labels).substring(startIndex * Double.BYTES, endIndex * Double.BYTES))
         .setFeatures(features.substring(startIndex * rowBytes, endIndex * rowBytes));
+  }
+
+  /** Returns a checksum of the pool, by which two processes compare their workloads. */
+  public long computeChecksum() {
+    CRC32C checksum = new CRC32C();
+    for (ByteString column : List.of(streamLengths, streamNames, wrapColumn(labels), features)) {
+      checksum.update(column.asReadOnlyByteBuffer());
+    }
+    return checksum.getValue();
   }
 
   static ByteString wrapColumn(ByteBuffer column) {

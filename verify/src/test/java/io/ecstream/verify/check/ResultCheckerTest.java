@@ -52,7 +52,12 @@ class ResultCheckerTest {
   void formulaFindsARelativeErrorAboveItsTolerance(double relativeError, long expectedWrongCount) {
     checker =
         new ResultChecker(
-            WORKLOAD, ReferenceKind.FORMULA, 1, StartState.createInitial(JOB), violations);
+            WORKLOAD,
+            ReferenceKind.FORMULA,
+            1,
+            EventIds.UNIQUE_ID_PERIOD,
+            StartState.createInitial(JOB),
+            violations);
     List<ResultBatch> results = computeResults(0, 1, 2);
     double[] predictions =
         LittleEndian.decodeDoubles(results.get(2).getPredictions().asReadOnlyByteBuffer());
@@ -117,6 +122,47 @@ class ResultCheckerTest {
     checkResults(computeResults(0, 1), 60);
     assertThat(violations.getViolatedInvariants())
         .containsExactly(Invariant.ACKNOWLEDGED_EVENTS_HAVE_RESULTS);
+  }
+
+  @Test
+  void restoresTheSequenceNumbersOfRepeatedIds() {
+    useIdPeriodOfFourRequests();
+    long[] lastIds = {};
+    for (ResultBatch batch : computeResults(0, 1, 2, 3, 0, 1, 2, 3, 0)) {
+      ResultChecker.PendingBatch pending = checker.checkEvents(batch);
+      checker.checkPredictions(pending);
+      lastIds = pending.getUniqueIds();
+    }
+    assertThat(violations.describeViolations()).isEmpty();
+    assertThat(lastIds).startsWith(160).endsWith(179);
+  }
+
+  @Test
+  void findsARepeatedAndASkippedRequestAtTheEndOfAnIdPeriod() {
+    useIdPeriodOfFourRequests();
+    checkResults(computeResults(0, 1, 2, 3, 3, 1), 120);
+    assertThat(violations.getViolatedInvariants())
+        .containsExactlyInAnyOrder(
+            Invariant.EVENTS_HAVE_ONE_RESULT, Invariant.PRODUCER_ORDER_IS_KEPT);
+  }
+
+  @Test
+  void findsALostIdPeriodByTheTotal() {
+    useIdPeriodOfFourRequests();
+    checkResults(computeResults(0, 1, 2, 3, 0), 180);
+    assertThat(violations.getViolatedInvariants())
+        .containsExactly(Invariant.ACKNOWLEDGED_EVENTS_HAVE_RESULTS);
+  }
+
+  private void useIdPeriodOfFourRequests() {
+    checker =
+        new ResultChecker(
+            WORKLOAD,
+            ReferenceKind.EXACT,
+            1,
+            4 * BATCH_EVENTS,
+            StartState.createInitial(JOB),
+            violations);
   }
 
   private void checkResults(List<ResultBatch> results, long acknowledgedCount) {

@@ -1,9 +1,14 @@
-package io.ecstream.bench.run;
+package io.ecstream.bench.load;
 
+import io.ecstream.core.model.Job;
 import io.ecstream.verify.check.ReferenceKind;
 import io.ecstream.verify.workload.Dataset;
+import io.ecstream.verify.workload.EventIds;
 import io.ecstream.verify.workload.SendSchedule;
+import io.ecstream.verify.workload.Workload;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The offered load of a benchmark.
@@ -11,6 +16,8 @@ import java.time.Duration;
  * @param warmUp an unmeasured but checked period before {@code duration}
  * @param requestEvents the most events in one request
  * @param sendInterval the time between requests that are not full
+ * @param requiresUniqueIds whether to pack every request, as a real producer does; see {@link
+ *     #getIdPeriod}
  */
 public record LoadSpec(
     Dataset data,
@@ -23,7 +30,8 @@ public record LoadSpec(
     long seed,
     int producerCount,
     int requestEvents,
-    Duration sendInterval) {
+    Duration sendInterval,
+    boolean requiresUniqueIds) {
   public static final Duration DEFAULT_SEND_INTERVAL = Duration.ofMillis(1);
 
   /** At this rate a producer fills a request of 500 events within the default send interval. */
@@ -31,6 +39,12 @@ public record LoadSpec(
 
   /** More producers would only add threads and send windows to an overload. */
   private static final int MAX_PRODUCERS_PER_SOURCE = 8;
+
+  /** Smaller requests would take too much memory per event to retain. */
+  private static final int MIN_REUSED_REQUEST_EVENTS = 100;
+
+  /** All producers together retain the packed requests of at most this many pools. */
+  private static final int MAX_RETAINED_POOL_COUNT = 4;
 
   public LoadSpec {
     requireArgument(
@@ -56,7 +70,36 @@ public record LoadSpec(
             MAX_PRODUCERS_PER_SOURCE);
   }
 
-  SendSchedule createSchedule() {
+  /**
+   * Returns the number of events after which a producer repeats its requests, event ids included,
+   * so that it packs each only once. Packing would otherwise take half of the load's CPU time
+   * (journal/load-generator.md). Only a rate that fills every request has a finite period.
+   */
+  public long getIdPeriod(int poolRowCount) {
+    double intervalEvents = eventsPerSecond / producerCount * sendInterval.toNanos() / 1e9;
+    if (requiresUniqueIds
+        || requestEvents < MIN_REUSED_REQUEST_EVENTS
+        || intervalEvents < requestEvents) {
+      return EventIds.UNIQUE_ID_PERIOD;
+    }
+    long eventCount =
+        Math.min(poolRowCount, MAX_RETAINED_POOL_COUNT * poolRowCount / producerCount);
+    return Math.max(2, eventCount / requestEvents) * requestEvents;
+  }
+
+  /** Returns the indexes of the producers of one of {@code generatorCount} generators. */
+  public List<Integer> selectProducers(int generatorIndex, int generatorCount) {
+    return IntStream.range(0, producerCount)
+        .filter(producer -> producer % generatorCount == generatorIndex)
+        .boxed()
+        .toList();
+  }
+
+  public Workload createWorkload(Job job) {
+    return new Workload(job, data, seed, labelShare);
+  }
+
+  public SendSchedule createSchedule() {
     return new SendSchedule(
         eventsPerSecond, warmUpEventsPerSecond, producerCount, warmUp, duration);
   }

@@ -1,0 +1,2 @@
+/** Spreads the producers of a load over generator processes, which report to one checker. */
+package io.ecstream.bench.generator;
