@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -76,6 +77,16 @@ public final class KafkaClients {
     consumer.beginningOffsets(partitions);
   }
 
+  /** Unlike a plain poll, this throws if the leader of an assigned partition stays unreachable. */
+  static ConsumerRecords<byte[], byte[]> pollOrFail(
+      Consumer<byte[], byte[]> consumer, Duration timeout) {
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+    if (records.isEmpty()) {
+      consumer.endOffsets(consumer.assignment());
+    }
+    return records;
+  }
+
   Producer<byte[], byte[]> createTransactionalProducer(String transactionalId) {
     Map<String, Object> settings = copyProperties();
     settings.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
@@ -123,15 +134,18 @@ public final class KafkaClients {
     return topic.partitions().stream().mapToInt(info -> info.replicas().size()).min().orElseThrow();
   }
 
+  static Future<String> requestCleanupPolicy(Admin admin, String topic) {
+    return admin
+        .describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)))
+        .all()
+        .thenApply(
+            configs ->
+                configs.values().iterator().next().get(TopicConfig.CLEANUP_POLICY_CONFIG).value());
+  }
+
   static String fetchCleanupPolicy(Admin admin, String topic) throws InterruptedException {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try {
-      return awaitResult(admin.describeConfigs(List.of(resource)).all())
-          .values()
-          .iterator()
-          .next()
-          .get(TopicConfig.CLEANUP_POLICY_CONFIG)
-          .value();
+      return awaitResult(requestCleanupPolicy(admin, topic));
     } catch (TopicAuthorizationException e) {
       throw new KafkaException(
           "cannot read cleanup.policy of topic '%s'; grant DescribeConfigs on it".formatted(topic),

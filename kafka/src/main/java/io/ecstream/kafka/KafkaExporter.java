@@ -2,14 +2,15 @@ package io.ecstream.kafka;
 
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
-import io.ecstream.client.Result;
+import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.Subscription;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,98 +23,162 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaExporter {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
-  private final String topic;
-  private final String subscription;
+  private final ClientConfig cluster;
+  private final ExportOptions options;
+  private final SubscriptionSelector selector;
   private final PositionTopic positionTopic;
   private final ConnectorListener listener;
 
-  /** The last result that Kafka had committed at the start. */
-  private byte @Nullable [] lastResult;
-
-  /** The offset of the first result that Kafka has not committed. */
-  private long nextOffset;
-
-  public KafkaExporter(String topic, String subscription, ConnectorListener listener) {
-    this.topic = topic;
-    this.subscription = subscription;
-    this.positionTopic = new PositionTopic(topic, subscription);
+  /** {@code adminConfig} is called only if the export must create its subscription. */
+  public KafkaExporter(
+      ClientConfig cluster,
+      Supplier<ClientConfig> adminConfig,
+      ExportOptions options,
+      ConnectorListener listener) {
+    this.cluster = cluster;
+    this.options = options;
+    this.selector = new SubscriptionSelector(options, adminConfig, listener);
+    this.positionTopic = new PositionTopic(options.topic(), selector.getPositionName());
     this.listener = listener;
   }
 
-  /**
-   * Fences earlier exporters, and returns once the results below {@code endOffset} are in Kafka.
-   */
-  public void exportResults(KafkaClients kafka, ClientConfig cluster, long endOffset)
-      throws IOException, InterruptedException {
+  /** Fences earlier exporters, and returns once the results below the end offset are in Kafka. */
+  public void exportResults(KafkaClients kafka) throws InterruptedException {
     try (Admin admin = kafka.createAdmin();
         TransactionWriter writer =
             new TransactionWriter(
-                kafka, KafkaClients.describeTopic(admin, topic), subscription, positionTopic)) {
+                kafka,
+                KafkaClients.describeTopic(admin, options.topic()),
+                selector.getPositionName(),
+                positionTopic);
+        AdminClient client = new AdminClient(cluster)) {
+      CompactionCheck compactionCheck = new CompactionCheck(admin, options.topic());
+      compactionCheck.checkTopic();
+      PositionTopic.Position position;
       try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
         positionTopic.prepareTopic(admin, listener);
         writer.fenceEarlierWriters();
-        lastResult = positionTopic.readLastResult(admin, consumer);
+        position = positionTopic.readPosition(admin, consumer);
       }
-      try (Subscriber subscriber = Subscriber.open(cluster, subscription)) {
-        long position = subscriber.getNextOffset();
-        nextOffset = lastResult == null ? position : ResultJson.decodeOffset(lastResult) + 1;
-        checkPosition(cluster);
-        copyResults(subscriber, writer, endOffset);
+      byte[] lastResult = position.lastResult();
+      String name = selector.selectSubscription(client.listSubscriptions(), lastResult != null);
+      ListSubscriptionsResponse listing = client.listSubscriptions();
+      Subscription subscription = findSubscription(listing, name);
+      if (options.reconciles()) {
+        if (lastResult != null) {
+          reportGap(subscription, ResultJson.decodeOffset(lastResult) + 1);
+        }
+        long endOffset = Math.min(options.endOffset(), listing.getNextOffset());
+        new Reconciler(cluster, name, options.topic(), getCommittedOffset(subscription), endOffset)
+            .reconcileTopic(kafka, admin, writer, listener);
+        return;
+      }
+      long firstOffset =
+          lastResult == null
+              ? checkFirstStart(subscription, position)
+              : checkPosition(subscription, listing.getNextOffset(), lastResult);
+      try (Subscriber subscriber = Subscriber.open(cluster, name, firstOffset)) {
+        copyResults(subscriber, writer, compactionCheck);
       }
     }
   }
 
-  private void checkPosition(ClientConfig cluster) throws InterruptedException {
-    try (AdminClient admin = new AdminClient(cluster)) {
-      ListSubscriptionsResponse response = admin.listSubscriptions();
-      for (Subscription entry : response.getSubscriptionsList()) {
-        if (entry.getName().equals(subscription)
-            && entry.getPosition() - entry.getSkippedCount() > nextOffset) {
-          throw createMismatchException(
-              "another consumer has advanced the subscription to offset " + entry.getPosition());
+  private static Subscription findSubscription(ListSubscriptionsResponse listing, String name) {
+    return listing.getSubscriptionsList().stream()
+        .filter(subscription -> subscription.getName().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "subscription '%s' does not exist; see 'ecstream subscription list|create'"
+                        .formatted(name)));
+  }
+
+  /** Returns the position without the offsets that the cluster skipped for a stream filter. */
+  private static long getCommittedOffset(Subscription subscription) {
+    return subscription.getPosition() - subscription.getSkippedCount();
+  }
+
+  /** Returns the first offset to export. Subscriptions with filters may share a topic. */
+  private long checkFirstStart(Subscription subscription, PositionTopic.Position position) {
+    if (!subscription.hasFilter() && position.otherEndOffset() > subscription.getPosition()) {
+      throw new IllegalArgumentException(
+          "topic '%s' has the results of another subscription through offset %d, and '%s' starts at offset %d; to write only the results that the topic lacks, run the export once with --reconcile"
+              .formatted(
+                  options.topic(),
+                  position.otherEndOffset() - 1,
+                  subscription.getName(),
+                  subscription.getPosition()));
+    }
+    return subscription.getPosition();
+  }
+
+  /** Returns the first offset to export. */
+  private long checkPosition(Subscription subscription, long resultCount, byte[] lastResult)
+      throws InterruptedException {
+    long lastOffset = ResultJson.decodeOffset(lastResult);
+    long committedOffset = getCommittedOffset(subscription);
+    String restoreRemedy =
+        "After a restore, send the lost events again, and then run the export once with --reconcile. For a new cluster, do that before it has events";
+    String problem = null;
+    if (committedOffset > lastOffset + 1) {
+      problem =
+          "another consumer has advanced the subscription to offset %d. To continue without the results in between, run the export once with --reconcile"
+              .formatted(subscription.getPosition());
+    } else if (resultCount <= lastOffset) {
+      problem = "the cluster has only %d results. %s".formatted(resultCount, restoreRemedy);
+    } else if (committedOffset <= lastOffset
+        && !Arrays.equals(readResult(subscription.getName(), lastOffset), lastResult)) {
+      problem = "that result differs from the cluster's. " + restoreRemedy;
+    }
+    if (problem != null) {
+      throw new IllegalArgumentException(
+          "topic '%s' has the results of subscription '%s' through offset %d, but %s"
+              .formatted(options.topic(), subscription.getName(), lastOffset, problem));
+    }
+    return lastOffset + 1;
+  }
+
+  private void reportGap(Subscription subscription, long nextOffset) {
+    if (getCommittedOffset(subscription) > nextOffset) {
+      listener.onSkip(
+          "offsets %d to %d, which another consumer of subscription '%s' has read"
+              .formatted(nextOffset, getCommittedOffset(subscription) - 1, subscription.getName()));
+    }
+  }
+
+  /** Returns the subscription's first result from {@code offset} on, or null if none is there. */
+  private byte @Nullable [] readResult(String subscription, long offset)
+      throws InterruptedException {
+    try (Subscriber subscriber = Subscriber.open(cluster, subscription, offset)) {
+      while (subscriber.getNextOffset() <= offset) {
+        List<ResultColumns> batches = subscriber.poll(POLL_TIMEOUT);
+        if (!batches.isEmpty()) {
+          return ResultJson.encodeResult(batches.getFirst().getResult(0));
         }
       }
-      long resultCount = response.getNextOffset();
-      if (resultCount < nextOffset) {
-        throw createMismatchException("the cluster has only " + resultCount + " results");
-      }
+      return null;
     }
   }
 
   // A lost commit of the subscription only delays the release of results until the next one.
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void copyResults(Subscriber subscriber, TransactionWriter writer, long endOffset)
-      throws IOException, InterruptedException {
+  private void copyResults(
+      Subscriber subscriber, TransactionWriter writer, CompactionCheck compactionCheck)
+      throws InterruptedException {
+    long nextOffset = subscriber.getNextOffset();
+    subscriber.commitAsync(nextOffset);
     ResultRecords records =
-        new ResultRecords(
-            subscriber,
-            topic,
-            nextOffset,
-            endOffset,
-            result -> {
-              checkLastResult(result);
-              subscriber.commitAsync(nextOffset);
-            });
+        new ResultRecords(subscriber, options.topic(), options.endOffset(), _ -> false);
     while (!records.isExhausted()) {
+      compactionCheck.checkTopicPeriodically();
       if (records.pollRecords(POLL_TIMEOUT)) {
-        TransactionWriter.Transaction transaction = writer.writeTransaction(records);
+        TransactionWriter.Transaction transaction = writer.writeTransaction(records, true);
         nextOffset = ResultJson.decodeOffset(transaction.lastRecord().value()) + 1;
         listener.onCommit(transaction.recordCount());
         subscriber.commitAsync(nextOffset);
       }
     }
     subscriber.commit(nextOffset);
-  }
-
-  private void checkLastResult(Result result) {
-    if (!Arrays.equals(ResultJson.encodeResult(result), lastResult)) {
-      throw createMismatchException("that result differs from the cluster's");
-    }
-  }
-
-  private IllegalArgumentException createMismatchException(String reason) {
-    return new IllegalArgumentException(
-        "topic '%s' has the results of subscription '%s' through offset %d, but %s; export to a new topic, or from a new subscription"
-            .formatted(topic, subscription, nextOffset - 1, reason));
   }
 }

@@ -2,18 +2,17 @@ package io.ecstream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ecstream.kafka.format.ResultJson;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -35,6 +34,15 @@ final class PositionTopic {
   private static final int MIN_IN_SYNC_REPLICA_COUNT = 2;
 
   private static final long FIRST_SCAN_OFFSET_COUNT = 1_000;
+
+  /**
+   * What Kafka has committed.
+   *
+   * @param lastResult null if the subscription has no position
+   * @param otherEndOffset then, the offset after the last result of any other subscription, or 0
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Position(byte @Nullable [] lastResult, long otherEndOffset) {}
 
   private final String resultTopic;
   private final TopicPartition partition;
@@ -84,8 +92,8 @@ final class PositionTopic {
     return new ProducerRecord<>(partition.topic(), partition.partition(), key, lastResult);
   }
 
-  /** Returns the last committed result, or null. Call it after fencing the earlier exporters. */
-  byte @Nullable [] readLastResult(Admin admin, Consumer<byte[], byte[]> consumer)
+  /** Call this after fencing the earlier exporters. */
+  Position readPosition(Admin admin, Consumer<byte[], byte[]> consumer)
       throws InterruptedException {
     consumer.assign(List.of(partition));
     consumer.seekToBeginning(List.of(partition));
@@ -95,42 +103,42 @@ final class PositionTopic {
         KafkaClients.fetchOffsets(
                 admin, partition.topic(), 1, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)
             .getFirst();
+    long otherEndOffset = 0;
     // Kafka does not compact the active segment, of up to 1 GiB, so the scan starts at the end.
     for (long offsetCount = FIRST_SCAN_OFFSET_COUNT; endOffset > firstOffset; offsetCount *= 10) {
       long startOffset = Math.max(firstOffset, endOffset - offsetCount);
-      Optional<ConsumerRecord<byte[], byte[]>> last =
-          findLastRecord(consumer, startOffset, endOffset);
-      if (last.isPresent()) {
-        return last.get().value();
+      Position position = scanRecords(consumer, startOffset, endOffset);
+      if (position.lastResult() != null) {
+        return position;
       }
+      otherEndOffset = Math.max(otherEndOffset, position.otherEndOffset());
       endOffset = startOffset;
     }
     // Compaction never advances the first offset.
     if (firstOffset > 0) {
       throw new KafkaException(
-          "Kafka deleted offsets 0 to %d of topic '%s', which may have held the export's position; export to a new topic, or delete '%2$s' to continue at the subscription's position, which can repeat or omit results"
+          "Kafka deleted offsets 0 to %d of topic '%s', which may have held the export's position; delete '%2$s', and run the export once with --reconcile"
               .formatted(firstOffset - 1, partition.topic()));
     }
-    return null;
+    return new Position(null, otherEndOffset);
   }
 
-  private Optional<ConsumerRecord<byte[], byte[]>> findLastRecord(
+  private Position scanRecords(
       Consumer<byte[], byte[]> consumer, long startOffset, long endOffset) {
-    ConsumerRecord<byte[], byte[]> last = null;
+    byte[] lastResult = null;
+    long otherEndOffset = 0;
     consumer.seek(partition, startOffset);
     while (consumer.position(partition) < endOffset) {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-      if (records.isEmpty()) {
-        // Unlike a poll, this throws if the partition's leader stays unreachable.
-        consumer.endOffsets(List.of(partition));
-      }
-      for (ConsumerRecord<byte[], byte[]> record : records) {
+      for (ConsumerRecord<byte[], byte[]> record :
+          KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
         if (Arrays.equals(record.key(), key)) {
-          last = record;
+          lastResult = record.value();
+        } else if (ResultJson.isResult(record.value())) {
+          otherEndOffset = Math.max(otherEndOffset, ResultJson.decodeOffset(record.value()) + 1);
         }
       }
     }
-    return Optional.ofNullable(last);
+    return new Position(lastResult, otherEndOffset);
   }
 
   /** Returns whether this call created the topic. */

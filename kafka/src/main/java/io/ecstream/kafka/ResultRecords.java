@@ -15,38 +15,31 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
- * A subscriber's results from {@code firstOffset} up to {@code endOffset}, as records. Other
- * threads encode them ahead of the caller.
+ * A subscriber's results up to {@code endOffset}, as records. Other threads encode them ahead of
+ * the caller.
  */
 final class ResultRecords {
   private static final int MAX_ENCODED_BATCH_COUNT = 64;
 
   private final Subscriber subscriber;
   private final String topic;
-  private final long firstOffset;
   private final long endOffset;
-  private final Consumer<Result> onPrecedingResult;
+  private final Predicate<byte[]> isSkipped;
   private final Queue<ResultColumns> polledBatches = new ArrayDeque<>();
   private final Queue<Future<List<ProducerRecord<byte[], byte[]>>>> encodedBatches =
       new ArrayDeque<>();
   private Iterator<ProducerRecord<byte[], byte[]>> records = Collections.emptyIterator();
 
-  /** {@code onPrecedingResult} gets the result at {@code firstOffset - 1}, if that is polled. */
-  ResultRecords(
-      Subscriber subscriber,
-      String topic,
-      long firstOffset,
-      long endOffset,
-      Consumer<Result> onPrecedingResult) {
+  /** {@code isSkipped} gets the value of each record once, in order, on the caller's thread. */
+  ResultRecords(Subscriber subscriber, String topic, long endOffset, Predicate<byte[]> isSkipped) {
     this.subscriber = subscriber;
     this.topic = topic;
-    this.firstOffset = firstOffset;
     this.endOffset = endOffset;
-    this.onPrecedingResult = onPrecedingResult;
+    this.isSkipped = isSkipped;
   }
 
   /** Returns whether {@link #takeRecord} has a record. Each poll waits up to {@code timeout}. */
@@ -62,7 +55,9 @@ final class ResultRecords {
       if (encodedBatches.isEmpty()) {
         return false;
       }
-      records = KafkaClients.awaitResult(encodedBatches.remove()).iterator();
+      var encoded = KafkaClients.awaitResult(encodedBatches.remove());
+      encoded.removeIf(record -> isSkipped.test(record.value()));
+      records = encoded.iterator();
     }
     return true;
   }
@@ -72,18 +67,18 @@ final class ResultRecords {
   }
 
   boolean isExhausted() {
-    return !hasUnpolledResults() && encodedBatches.isEmpty() && !records.hasNext();
+    return !hasUnpolledResults()
+        && polledBatches.isEmpty()
+        && encodedBatches.isEmpty()
+        && !records.hasNext();
   }
 
   private boolean hasUnpolledResults() {
-    return subscriber.getNextOffset() < Math.max(firstOffset, endOffset);
+    return subscriber.getNextOffset() < endOffset;
   }
 
   private void addBatch(ResultColumns batch) {
-    if (batch.getFirstOffset() < firstOffset && firstOffset <= batch.getNextOffset()) {
-      onPrecedingResult.accept(batch.getResult(findRow(batch, firstOffset - 1)));
-    }
-    if (findRow(batch, firstOffset) < findRow(batch, endOffset)) {
+    if (findRow(batch, endOffset) > 0) {
       polledBatches.add(batch);
     }
   }
@@ -91,7 +86,7 @@ final class ResultRecords {
   private List<ProducerRecord<byte[], byte[]>> encodeBatch(ResultColumns batch) {
     List<ProducerRecord<byte[], byte[]>> encoded = new ArrayList<>(batch.getRowCount());
     int endRow = findRow(batch, endOffset);
-    for (int row = findRow(batch, firstOffset); row < endRow; row++) {
+    for (int row = 0; row < endRow; row++) {
       Result result = batch.getResult(row);
       encoded.add(
           new ProducerRecord<>(

@@ -28,11 +28,11 @@ final class TransactionWriter implements AutoCloseable {
   TransactionWriter(
       KafkaClients kafka,
       TopicDescription topic,
-      String subscription,
+      String positionName,
       PositionTopic positionTopic) {
     this.limit = new TransactionLimit(kafka.getTransactionTimeout());
     this.producer =
-        kafka.createTransactionalProducer("ecstream-export:" + topic.name() + ":" + subscription);
+        kafka.createTransactionalProducer("ecstream-export:" + topic.name() + ":" + positionName);
     this.sender = new ParallelSender(producer, topic.partitions().size());
     this.topic = topic.name();
     this.positionTopic = positionTopic;
@@ -47,7 +47,8 @@ final class TransactionWriter implements AutoCloseable {
    * Commits at least one of {@code records}. A commit stalls the writes for far longer than a flush
    * does, so a fast transaction has several segments.
    */
-  Transaction writeTransaction(ResultRecords records) throws InterruptedException {
+  Transaction writeTransaction(ResultRecords records, boolean writesPosition)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     int recordCount = 0;
     try {
@@ -60,7 +61,10 @@ final class TransactionWriter implements AutoCloseable {
         recordCount += segment.recordCount();
         segment = writeSegment(records);
       }
-      ParallelSender.sendRecord(producer, positionTopic.createRecord(segment.lastRecord().value()));
+      if (writesPosition) {
+        ParallelSender.sendRecord(
+            producer, positionTopic.createRecord(segment.lastRecord().value()));
+      }
       producer.commitTransaction();
       limit.recordSegment(segment.byteCount(), System.nanoTime() - segment.startNanos());
       return new Transaction(recordCount + segment.recordCount(), segment.lastRecord());
@@ -70,6 +74,12 @@ final class TransactionWriter implements AutoCloseable {
               .formatted(topic),
           e);
     }
+  }
+
+  void writePosition(byte[] lastResult) {
+    producer.beginTransaction();
+    ParallelSender.sendRecord(producer, positionTopic.createRecord(lastResult));
+    producer.commitTransaction();
   }
 
   /** Returns once the producer has accepted records up to the size limit. */

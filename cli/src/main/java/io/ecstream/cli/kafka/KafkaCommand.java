@@ -2,14 +2,11 @@ package io.ecstream.cli.kafka;
 
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ProgressReporter;
-import io.ecstream.cli.consume.SubscriptionOptions;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.client.ProducerOptions;
-import io.ecstream.kafka.ConnectorListener;
 import io.ecstream.kafka.ImportOptions;
 import io.ecstream.kafka.KafkaClients;
-import io.ecstream.kafka.KafkaExporter;
 import io.ecstream.kafka.KafkaImporter;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.JobDescription;
@@ -27,7 +24,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "kafka",
     description = "Import events from Kafka, export results and join late labels, exactly once.",
-    subcommands = JoinCommand.class,
+    subcommands = {ExportCommand.class, JoinCommand.class},
     synopsisSubcommandLabel = "COMMAND")
 public final class KafkaCommand {
   @Spec private CommandSpec spec;
@@ -75,53 +72,10 @@ public final class KafkaCommand {
     }
   }
 
-  @Command(
-      name = "export",
-      description = {
-        "Write results to a topic as JSON records, in transactions.",
-        "Killed and run again, it continues with no gap or repeat for read_committed consumers."
-      })
-  void exportResults(
-      @Mixin ConfigOption configOption,
-      @Mixin KafkaOptions kafkaOptions,
-      @Mixin SubscriptionOptions subscriptionOptions)
-      throws IOException, InterruptedException {
-    PrintWriter errors = spec.commandLine().getErr();
-    try (ProgressReporter progress = new ProgressReporter(errors, "results exported")) {
-      new KafkaExporter(
-              kafkaOptions.topic,
-              subscriptionOptions.getName(),
-              new PrintingListener(progress, errors))
-          .exportResults(
-              kafkaOptions.createClients(),
-              ClientConfigs.create(configOption.readConfig()),
-              subscriptionOptions.getEndOffset());
-      progress.printSummary();
-    }
-  }
-
   static List<JobDescription> fetchJobs(ConfigOption configOption) throws InterruptedException {
     try (ProducerInspector inspector =
         new ProducerInspector(ClientConfigs.create(configOption.readConfig()))) {
       return inspector.fetchJobs();
-    }
-  }
-
-  private record PrintingListener(ProgressReporter progress, PrintWriter errors)
-      implements ConnectorListener {
-    @Override
-    public void onCommit(long recordCount) {
-      progress.addCount(recordCount);
-    }
-
-    @Override
-    public void onSkip(String problem) {
-      errors.println("skipped: " + problem);
-    }
-
-    @Override
-    public void onWarning(String problem) {
-      errors.println("warning: " + problem);
     }
   }
 }

@@ -34,5 +34,8 @@ class KafkaCommandTest {
   class Export extends ExportCases {}
 
   @Nested
+  class ExportSafety extends ExportSafetyCases {}
+
+  @Nested
   class Join extends JoinCases {}
 }

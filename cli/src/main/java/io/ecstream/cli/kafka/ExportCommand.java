@@ -1,0 +1,71 @@
+package io.ecstream.cli.kafka;
+
+import io.ecstream.cli.ConfigOption;
+import io.ecstream.cli.ProgressReporter;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.kafka.ExportOptions;
+import io.ecstream.kafka.KafkaExporter;
+import io.ecstream.launcher.ClientConfigs;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code ecstream kafka export}. */
+@Command(
+    name = "export",
+    description = {
+      "Write results to a topic as JSON records, in transactions.",
+      "Killed and run again, it continues with no gap or repeat for read_committed consumers."
+    })
+final class ExportCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ConfigOption configOption;
+  @Mixin private KafkaOptions kafkaOptions;
+
+  @Option(
+      names = "--subscription",
+      paramLabel = "NAME",
+      description =
+          "The subscription to read and advance. Default: export:TOPIC, which the first start creates.")
+  private @Nullable String subscription;
+
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description =
+          "Exit once the results below offset N are in Kafka. Default: run until stopped.")
+  private long endOffset = Long.MAX_VALUE;
+
+  @Option(
+      names = "--reconcile",
+      description =
+          "After a restore, write the results whose events have none in the topic, and exit.")
+  private boolean reconciles;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (endOffset < 0) {
+      throw new ParameterException(
+          spec.commandLine(), "--count must not be negative, found " + endOffset);
+    }
+    ClusterConfig config = configOption.readConfig();
+    PrintWriter errors = spec.commandLine().getErr();
+    try (ProgressReporter progress = new ProgressReporter(errors, "results exported")) {
+      new KafkaExporter(
+              ClientConfigs.create(config),
+              () -> ClientConfigs.createAdmin(config),
+              new ExportOptions(kafkaOptions.topic, subscription, endOffset, reconciles),
+              new PrintingListener(progress, errors))
+          .exportResults(kafkaOptions.createClients());
+      progress.printSummary();
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,138 @@
+package io.ecstream.cli.kafka;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.cli.JavaProcess;
+import io.ecstream.client.Result;
+import io.ecstream.kafka.format.ResultJson;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** Topics, subscriptions and restores under which an export could lose or repeat results. */
+abstract class ExportSafetyCases extends KafkaFixture {
+  @Test
+  void refusesACompactedResultTopic() throws Exception {
+    produceEvents(1, ByteString.EMPTY);
+    Path log = directory.resolve("compacted-results.log");
+    try (var exporter = JavaProcess.startCommand(log, listExportArguments())) {
+      await().atMost(TIMEOUT).until(() -> cluster.getPosition(outputTopic) == firstOffset + 1);
+      setTopicConfig(outputTopic, Map.of("cleanup.policy", "compact,delete"));
+      await().atMost(TIMEOUT).until(() -> !exporter.process().isAlive());
+    }
+
+    assertThat(log).content().contains("has cleanup.policy=compact,delete");
+    assertThat(runForFailure(listExportArguments("--count=0")))
+        .contains("set cleanup.policy=delete");
+  }
+
+  @Test
+  void keepsItsResultsWhenConsumeReadsTheDefaultSubscription() throws Exception {
+    exportWithoutSubscription();
+    produceEvents(3, ByteString.EMPTY);
+    consumeResults("default");
+
+    exportWithoutSubscription();
+
+    assertThat(readEventIds()).containsExactly(0L, 1L, 2L);
+    assertThat(cluster.getPosition("export:" + outputTopic)).isEqualTo(firstOffset + 3);
+  }
+
+  @Test
+  void continuesAPositionOfTheDefaultSubscription() throws Exception {
+    consumeResults("default");
+    produceEvents(2, ByteString.EMPTY);
+    // Releases 0.2.0 and 0.3.0 stored this position without the option too.
+    runSuccessfully(
+        listArguments(
+            "export", outputTopic, "--subscription=default", "--count=" + (firstOffset + 1)));
+
+    assertThat(exportWithoutSubscription()).contains("continues to read subscription 'default'");
+    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset + 2);
+
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "export:" + outputTopic);
+    produceEvents(1, ByteString.EMPTY);
+    consumeResults("default");
+    exportWithoutSubscription();
+    assertThat(readEventIds()).containsExactly(0L, 1L, 0L);
+  }
+
+  @Test
+  void reconcilesEventsThatARestoredClusterScoresAgain() throws Exception {
+    runSuccessfully(listExportArguments("--count=0")); // Creates the position topic.
+    // Before the restore, the cluster scored these events in another order, and event 9 is lost.
+    List<Long> exportedIds = List.of(2L, 0L, 9L, 1L);
+    for (int index = 0; index < exportedIds.size(); index++) {
+      Result result =
+          new Result(
+              firstOffset + index, 0, 0, "stream-0", exportedIds.get(index), Double.NaN, 0.5);
+      String value = new String(ResultJson.encodeResult(result), UTF_8);
+      producer.send(new ProducerRecord<>(outputTopic, "stream-0", value)).get();
+      producer.send(new ProducerRecord<>(outputTopic + ".position", outputTopic, value)).get();
+    }
+    produceEvents(3, ByteString.EMPTY);
+    assertThat(runForFailure(listExportArguments())).contains("has only", "--reconcile");
+    produceEvents(4, ByteString.EMPTY);
+    assertThat(runForFailure(listExportArguments())).contains("differs", "--reconcile");
+
+    assertThat(runSuccessfully(listExportArguments("--reconcile")).errors())
+        .contains("skipped: 3 results", "has 1 results of events");
+    runSuccessfully(listExportArguments("--reconcile"));
+    produceEvents(1, ByteString.EMPTY);
+
+    assertThat(listEventIds(exportRemainingResults()))
+        .containsExactly(2L, 0L, 9L, 1L, 0L, 1L, 2L, 3L, 0L);
+  }
+
+  @Test
+  void writesNoResultAgainFromANewSubscription() throws Exception {
+    String subscription = outputTopic + "-new";
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", subscription);
+    produceEvents(3, ByteString.EMPTY);
+    runSuccessfully(listExportArguments("--count=" + (firstOffset + 2)));
+    Object[] arguments =
+        listArguments(
+            "export",
+            outputTopic,
+            "--subscription=" + subscription,
+            "--count=" + (firstOffset + 3));
+
+    assertThat(runForFailure(arguments)).contains("another subscription", "--reconcile");
+    runSuccessfully(Stream.concat(Stream.of(arguments), Stream.of("--reconcile")).toArray());
+    runSuccessfully(arguments);
+
+    assertThat(readEventIds()).containsExactly(0L, 1L, 2L);
+  }
+
+  /** Returns the standard error. */
+  private String exportWithoutSubscription() throws Exception {
+    return runSuccessfully(listArguments("export", outputTopic, "--count=" + cluster.countEvents()))
+        .errors();
+  }
+
+  private static void consumeResults(String subscription) throws Exception {
+    runSuccessfully(
+        "consume",
+        cluster.getConfigOption(),
+        "--subscription",
+        subscription,
+        "--count",
+        cluster.countEvents());
+  }
+
+  /** Returns the ids of the exported results of this test's events. */
+  private List<Long> readEventIds() throws Exception {
+    return listEventIds(
+        readValues(listPartitions(outputTopic)).stream()
+            .filter(result -> result.get("offset").asLong() >= firstOffset)
+            .toList());
+  }
+}

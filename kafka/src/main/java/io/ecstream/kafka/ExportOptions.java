@@ -1,0 +1,13 @@
+package io.ecstream.kafka;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The choices of a {@link KafkaExporter}.
+ *
+ * @param subscription null for the export's own
+ * @param endOffset return once the results below this offset are in Kafka
+ * @param reconciles replace the position in Kafka with a {@link Reconciler}, and return
+ */
+public record ExportOptions(
+    String topic, @Nullable String subscription, long endOffset, boolean reconciles) {}

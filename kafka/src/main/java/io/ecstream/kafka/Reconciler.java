@@ -1,0 +1,148 @@
+package io.ecstream.kafka;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.ImmutableLongArray;
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.Subscriber;
+import io.ecstream.kafka.format.ResultJson;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Writes those results from {@code firstOffset} up to {@code endOffset} whose events have none in
+ * the topic. After a restore, the cluster scores the lost events again at other offsets, so results
+ * are compared by stream, id and label, with their multiplicity.
+ *
+ * <p>The position in Kafka changes last. An interrupted run therefore finds its own records when it
+ * is repeated, and the ordinary export refuses to start until a run is complete.
+ */
+final class Reconciler {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+  private final ClientConfig cluster;
+  private final String subscription;
+  private final String topic;
+  private final long firstOffset;
+  private final long endOffset;
+
+  /** The hashes of the events of the cluster's results, sorted. */
+  private long[] eventHashes = {};
+
+  /** How many results in the topic have each hash, at the index that a binary search finds. */
+  private int[] exportedCounts = {};
+
+  private long skippedCount;
+
+  Reconciler(
+      ClientConfig cluster, String subscription, String topic, long firstOffset, long endOffset) {
+    this.cluster = cluster;
+    this.subscription = subscription;
+    this.topic = topic;
+    this.firstOffset = firstOffset;
+    this.endOffset = endOffset;
+  }
+
+  void reconcileTopic(
+      KafkaClients kafka, Admin admin, TransactionWriter writer, ConnectorListener listener)
+      throws InterruptedException {
+    byte[] lastResult = hashClusterResults();
+    long topicCount = countExportedResults(kafka, admin);
+    try (Subscriber subscriber = Subscriber.open(cluster, subscription, firstOffset)) {
+      ResultRecords records = new ResultRecords(subscriber, topic, endOffset, this::skipIfExported);
+      while (!records.isExhausted()) {
+        if (records.pollRecords(POLL_TIMEOUT)) {
+          listener.onCommit(writer.writeTransaction(records, false).recordCount());
+        }
+      }
+      writer.writePosition(lastResult);
+      subscriber.commit(ResultJson.decodeOffset(lastResult) + 1);
+    }
+    listener.onSkip(
+        String.format(Locale.ROOT, "%,d results, whose events have one in Kafka", skippedCount));
+    if (topicCount > skippedCount) {
+      listener.onWarning(
+          String.format(
+              Locale.ROOT,
+              "topic '%s' has %,d results of events that subscription '%s' lacks; if those events are sent again, each gets a second result",
+              topic,
+              topicCount - skippedCount,
+              subscription));
+    }
+  }
+
+  /** Returns the last result, as the value of a position. */
+  private byte[] hashClusterResults() throws InterruptedException {
+    byte[] lastResult = ResultJson.encodeOffset(firstOffset - 1);
+    ImmutableLongArray.Builder hashes = ImmutableLongArray.builder();
+    try (Subscriber subscriber = Subscriber.open(cluster, subscription, firstOffset)) {
+      ResultRecords records = new ResultRecords(subscriber, topic, endOffset, _ -> false);
+      while (!records.isExhausted()) {
+        if (records.pollRecords(POLL_TIMEOUT)) {
+          lastResult = records.takeRecord().value();
+          hashes.add(hashEvent(lastResult));
+        }
+      }
+    }
+    eventHashes = hashes.build().toArray();
+    Arrays.sort(eventHashes);
+    exportedCounts = new int[eventHashes.length];
+    return lastResult;
+  }
+
+  /** Reads the whole topic, and returns how many of its results are at or after firstOffset. */
+  private long countExportedResults(KafkaClients kafka, Admin admin) throws InterruptedException {
+    int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
+    var ends =
+        KafkaClients.fetchOffsets(
+            admin, topic, partitionCount, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    Map<TopicPartition, Long> unreachedEnds = new HashMap<>();
+    IntStream.range(0, partitionCount)
+        .forEach(index -> unreachedEnds.put(new TopicPartition(topic, index), ends.get(index)));
+    long resultCount = 0;
+    try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
+      consumer.assign(unreachedEnds.keySet());
+      consumer.seekToBeginning(unreachedEnds.keySet());
+      while (!unreachedEnds.isEmpty()) {
+        for (ConsumerRecord<byte[], byte[]> record :
+            KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
+          if (ResultJson.isResult(record.value())
+              && ResultJson.decodeOffset(record.value()) >= firstOffset) {
+            resultCount++;
+            int index = Arrays.binarySearch(eventHashes, hashEvent(record.value()));
+            if (index >= 0) {
+              exportedCounts[index]++;
+            }
+          }
+        }
+        unreachedEnds.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
+      }
+    }
+    return resultCount;
+  }
+
+  private boolean skipIfExported(byte[] result) {
+    int index = Arrays.binarySearch(eventHashes, hashEvent(result));
+    if (exportedCounts[index] == 0) {
+      return false;
+    }
+    exportedCounts[index]--;
+    skippedCount++;
+    return true;
+  }
+
+  private static long hashEvent(byte[] result) {
+    ByteBuffer fields = ResultJson.viewEventFields(result);
+    return Hashing.farmHashFingerprint64().hashBytes(fields).asLong();
+  }
+}

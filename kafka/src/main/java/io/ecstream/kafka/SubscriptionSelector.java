@@ -1,0 +1,71 @@
+package io.ecstream.kafka;
+
+import io.ecstream.client.AdminClient;
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.ClientException;
+import io.ecstream.protocol.v1.ListSubscriptionsResponse;
+import io.ecstream.protocol.v1.Subscription;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Selects the subscription of an export. Without a name in the options, that is "export:TOPIC",
+ * which no other consumer reads by default.
+ *
+ * @param adminConfig is called only to create that subscription
+ */
+record SubscriptionSelector(
+    ExportOptions options, Supplier<ClientConfig> adminConfig, ConnectorListener listener) {
+  private static final String DEFAULT_NAME = "default";
+
+  /**
+   * Returns the name under which Kafka stores the position and fences earlier exports. Releases up
+   * to 0.3.0 used "default" without a name in the options, so their position is found.
+   */
+  String getPositionName() {
+    String name = options.subscription();
+    return name == null ? DEFAULT_NAME : name;
+  }
+
+  String selectSubscription(ListSubscriptionsResponse listing, boolean hasPosition)
+      throws InterruptedException {
+    String name = options.subscription();
+    if (name != null) {
+      return name;
+    }
+    String ownName = "export:" + options.topic();
+    List<String> names =
+        listing.getSubscriptionsList().stream().map(Subscription::getName).toList();
+    if (names.contains(ownName)) {
+      return ownName;
+    }
+    // Nothing else may read "default", and it would fill the backlog if the export left it.
+    if (hasPosition && names.contains(DEFAULT_NAME)) {
+      listener.onWarning(
+          "the export continues to read subscription 'default', which 'ecstream consume' also advances; to separate them, run 'ecstream subscription create %s', restart the export, and delete 'default' unless something else reads it"
+              .formatted(ownName));
+      return DEFAULT_NAME;
+    }
+    long firstOffset = createSubscription(ownName);
+    listener.onWarning(
+        "created subscription '%s' at offset %d, the first retained result%s"
+            .formatted(
+                ownName,
+                firstOffset,
+                names.contains(DEFAULT_NAME)
+                    ? "; if nothing reads subscription 'default', run 'ecstream subscription delete default', or it fills the backlog"
+                    : ""));
+    return ownName;
+  }
+
+  private long createSubscription(String name) throws InterruptedException {
+    try (AdminClient admin = new AdminClient(adminConfig.get())) {
+      return admin.createSubscription(name, false).getPosition();
+    } catch (ClientException e) {
+      throw new IllegalArgumentException(
+          "cannot create the export's subscription; run 'ecstream subscription create %s' with the admin certificate"
+              .formatted(name),
+          e);
+    }
+  }
+}
