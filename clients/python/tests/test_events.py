@@ -41,7 +41,7 @@ def test_large_values_are_checked_against_their_own_feature() -> None:
         ({"wide": ["3", "far"]}, "column 'wide' must hold numbers"),
         ({"stream": ["a", "b" * 1025]}, "stream is 1025"),
         ({"stream": ["a", None]}, "every stream must be a str"),
-        ({"event_id": [1.5, 2]}, "event_ids must be .* int64"),
+        ({"event_id": [1.5, 2]}, "event 0: event_id is 1.5, expected an int64"),
         ({"event_id": ["a", None]}, "event 1: event_id is (nan|None), expected an int64 or"),
         ({"event_id": ["a", ""]}, "event 1: event_id is '', expected"),
         ({"event_id": ["a", 2**63]}, "event 1: event_id is 9223372036854775808"),

@@ -27,6 +27,10 @@ COLUMNS: dict[str, Any] = {
     "datetime": TIMESTAMPS,
     "datetime_with_zone": pd.Series(TIMESTAMPS).dt.tz_localize("UTC"),
     "categorical_datetime": pd.Series(TIMESTAMPS).astype("category"),
+    "big_endian_datetime": TIMESTAMPS.astype(">M8[s]"),
+    "big_endian_timedelta": np.array([5, "NaT"], ">m8[s]"),
+    "big_endian_float": np.array([5, np.nan], ">f8"),
+    "missing_value_as_text": ["5", "N/A"],
     "timedelta": np.array([5, "NaT"], "timedelta64[s]"),
 }
 

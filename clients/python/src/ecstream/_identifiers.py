@@ -42,12 +42,24 @@ def convert_event_ids(event_ids: EventIds) -> tuple[NDArray[np.int64], TextColum
     array = np.asarray(event_ids, object if has_text else None)
     if array.ndim == 1 and (array.size == 0 or np.can_cast(array.dtype, np.int64)):
         return array.astype("<i8", copy=False), None
-    if array.ndim == 1 and array.dtype.kind in "OTU":  # Objects and both text dtypes.
+    if array.ndim == 1 and array.dtype.kind == "f":
+        return _convert_float_ids(array), None
+    if array.ndim == 1 and array.dtype.kind in "OTUu":  # Objects, both text dtypes and uint64.
         return _convert_id_objects(array.tolist())
     raise InvalidEventError(
         "event_ids must be a one-dimensional array of int64 or str, "
         f"found dtype {array.dtype} and shape {array.shape}"
     )
+
+
+def _convert_float_ids(event_ids: NDArray[np.floating]) -> NDArray[np.int64]:
+    """Accepts whole numbers that are too small to have been rounded, such as 12.0."""
+    limit = 2.0 ** min(np.finfo(event_ids.dtype).nmant + 1, 53)
+    is_valid = (np.abs(event_ids) < limit) & (event_ids == np.trunc(event_ids))
+    if not is_valid.all():
+        row = int(np.argmin(is_valid))
+        raise _create_id_error(row, event_ids[row].item())
+    return event_ids.astype("<i8")
 
 
 def _convert_id_objects(event_ids: list[object]) -> tuple[NDArray[np.int64], TextColumn | None]:

@@ -1,10 +1,12 @@
 """Selects the job whose columns a frame has, for a cluster that has had job updates."""
 
+import warnings
 from collections.abc import Sequence
 from typing import Literal
 
 import pandas as pd
 
+from ecstream._frames import FrameColumns, normalize_name
 from ecstream._nodes import Nodes
 from ecstream.events import Events
 from ecstream.v1.ecstream_pb2 import GetJobRequest, JobDescription
@@ -27,19 +29,44 @@ def list_feature_names(job: JobDescription) -> list[str]:
 
 
 def convert_frame(
-    frame: pd.DataFrame, jobs: Sequence[JobDescription]
+    frame: pd.DataFrame, jobs: Sequence[JobDescription], allow_labels_without_features: bool = False
 ) -> tuple[Events, JobDescription]:
     """Converts `frame` for the last of `jobs` whose features it has, and returns that job too."""
-    columns = set(frame.columns)
+    columns = FrameColumns(frame)
     selected_job = next(
-        (job for job in reversed(jobs) if columns.issuperset(list_feature_names(job))), jobs[-1]
+        (job for job in reversed(jobs) if all(map(columns.has_column, list_feature_names(job)))),
+        jobs[-1],
     )
-    names = ["stream", "event_id", "label"]
-    for job in jobs:
-        for index, name in enumerate((job.stream_column, job.id_column, job.label_column)):
-            if name and name in columns:
-                names[index] = name
-    return Events.convert_frame(frame, list_feature_names(selected_job), *names), selected_job
+    feature_names = list_feature_names(selected_job)
+    if missing_names := sorted(set(list_feature_names(jobs[-1])).difference(feature_names)):
+        warnings.warn(
+            f"the frame has the features of an earlier job, so {missing_names} are missing",
+            stacklevel=3,
+        )
+    events = Events.convert_frame(
+        frame,
+        feature_names,
+        *_select_column_names(columns, jobs),
+        allow_labels_without_features=allow_labels_without_features,
+    )
+    return events, selected_job
+
+
+def _select_column_names(columns: FrameColumns, jobs: Sequence[JobDescription]) -> list[str]:
+    """Returns the names of the stream, the id and the label: the newest that the frame has."""
+    found_names: dict[int, str] = {}
+    used_names: set[str] = set()
+    for job in [*reversed(jobs), JobDescription()]:
+        used_names.update(map(normalize_name, list_feature_names(job)))
+        for field, name in enumerate(_list_column_names(job)):
+            if columns.has_column(name) and normalize_name(name) not in used_names:
+                found_names.setdefault(field, name)
+            used_names.add(normalize_name(name))
+    return [found_names.get(field, name) for field, name in enumerate(_list_column_names(jobs[-1]))]
+
+
+def _list_column_names(job: JobDescription) -> list[str]:
+    return [job.stream_column or "stream", job.id_column or "event_id", job.label_column or "label"]
 
 
 def _fetch_job(nodes: Nodes, job_epoch: int | Literal["latest"]) -> JobDescription:

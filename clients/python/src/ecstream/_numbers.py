@@ -1,15 +1,34 @@
 """Conversion of numpy, pandas and Python values to float64."""
 
+import math
+
 import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
+
+from ecstream.errors import InvalidEventError
+
+_VALUES_BY_WORD = {
+    **dict.fromkeys(("", "na", "n/a", "#n/a", "<na>", "null", "none", "?", "\\n"), math.nan),
+    **dict.fromkeys(("true", "t", "yes", "y"), 1.0),
+    **dict.fromkeys(("false", "f", "no", "n"), 0.0),
+}
+
+
+def convert_numbers(description: str, values: ArrayLike) -> NDArray[np.float64]:
+    """Like `convert_to_float64`, but raises an InvalidEventError that starts with `description`."""
+    try:
+        return convert_to_float64(values)
+    except (TypeError, ValueError, OverflowError) as error:
+        raise InvalidEventError(f"{description} must hold numbers: {error}") from error
 
 
 def convert_to_float64(values: ArrayLike) -> NDArray[np.float64]:
     """Returns `values` with NaN for each None, NA, NaT and masked element.
 
-    A datetime or timedelta becomes a count of its dtype's unit. `values` is never modified, and a
-    float64 array without a mask is not copied.
+    A datetime or timedelta becomes a count of its dtype's unit. Text may be a number, a boolean or
+    a missing value, as in a CSV. `values` is never modified, and a float64 array without a mask is
+    not copied.
 
     Raises:
         TypeError, ValueError, OverflowError: an element has no float64 value.
@@ -23,14 +42,28 @@ def convert_to_float64(values: ArrayLike) -> NDArray[np.float64]:
     array = np.asarray(values)
     if array.dtype.kind == "c":
         raise TypeError(f"dtype {array.dtype} has an imaginary part")
+    # pandas.isna assumes the native byte order.
+    if not array.dtype.isnative:
+        array = array.astype(array.dtype.newbyteorder("="))
     is_missing = _find_mask(values)
     if array.dtype.kind in "OMm":  # Objects, datetimes and timedeltas.
         is_missing = is_missing | pd.isna(array)
     if not is_missing.any():
-        return array.astype("<f8", copy=False)
+        return _cast_to_float64(array)
     result = np.full(array.shape, np.nan, "<f8")
-    result[~is_missing] = array[~is_missing].astype("<f8")
+    result[~is_missing] = _cast_to_float64(array[~is_missing])
     return result
+
+
+def _cast_to_float64(array: NDArray[np.generic]) -> NDArray[np.float64]:
+    try:
+        return array.astype("<f8", copy=False)
+    except ValueError:
+        values = [
+            _VALUES_BY_WORD.get(value.strip().lower(), value) if isinstance(value, str) else value
+            for value in array.ravel().tolist()
+        ]
+        return np.array(values, object).astype("<f8").reshape(array.shape)
 
 
 def _find_mask(values: ArrayLike) -> NDArray[np.bool]:

@@ -8,8 +8,9 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
+from ecstream._frames import FrameColumns, normalize_name, require_feature_with_label
 from ecstream._identifiers import EventIds, convert_event_ids, convert_streams
-from ecstream._numbers import convert_to_float64
+from ecstream._numbers import convert_numbers
 from ecstream._packing.floats import pack_matrices
 from ecstream._packing.integers import pack_integers
 from ecstream.errors import InvalidEventError
@@ -64,32 +65,34 @@ class Events:
         stream_column: str = "stream",
         id_column: str = "event_id",
         label_column: str = "label",
+        *,
+        allow_labels_without_features: bool = False,
     ) -> Self:
-        """Takes stream, event_id, the features, and any label, sample_weight, served_prediction."""
-        missing_names = [
-            name for name in (stream_column, id_column, *feature_names) if name not in frame.columns
-        ]
-        if missing_names:
-            raise InvalidEventError(f"the frame lacks the columns {missing_names}")
-        streams = frame[stream_column]
-        if pd.api.types.is_integer_dtype(streams) and not streams.hasnans:
-            streams = streams.astype(str)
-        converted_columns = {
-            name: _convert_column(frame, name)
-            for name in feature_names
-            if frame[name].dtype != np.float64
-        }
-        return cls(
-            streams.tolist(),
-            frame[id_column].to_numpy(),
-            frame[list(feature_names)].assign(**converted_columns).to_numpy(),
+        """Takes event_id, the features, and any stream, label, sample_weight, served_prediction.
+
+        Names match as in a CSV. A labelled row must have a value of some feature, unless
+        `allow_labels_without_features` is set.
+        """
+        columns = FrameColumns(frame)
+        required_names = [id_column, *feature_names]
+        columns.require_columns(
+            required_names if stream_column == "stream" else [stream_column, *required_names]
+        )
+        used_names = set(map(normalize_name, feature_names))
+        events = cls(
+            columns.convert_streams(stream_column),
+            columns.get_column(id_column).to_numpy(),
+            columns.convert_features(feature_names),
             *(
-                _convert_column(frame, name)
-                if name in frame.columns and name not in feature_names
+                columns.convert_column(name)
+                if columns.has_column(name) and normalize_name(name) not in used_names
                 else None
                 for name in (label_column, "sample_weight", "served_prediction")
             ),
         )
+        if not allow_labels_without_features:
+            require_feature_with_label(events._labels, events._features)
+        return events
 
     def __len__(self) -> int:
         return len(self._event_ids)
@@ -198,21 +201,10 @@ def _convert_optional(name: str, values: ArrayLike | None, event_count: int) -> 
 def _convert_numbers(
     name: str, values: ArrayLike, event_count: int, dimension_count: int = 1
 ) -> NDArray[np.float64]:
-    array = _convert_values(name, values)
+    array = convert_numbers(name, values)
     if array.ndim != dimension_count or len(array) != event_count:
         raise InvalidEventError(
             f"{name} has shape {array.shape}, expected {dimension_count} dimensions "
             f"and {event_count} rows, as many as event_ids"
         )
     return array
-
-
-def _convert_column(frame: pd.DataFrame, name: str) -> NDArray[np.float64]:
-    return _convert_values(f"column {name!r}", frame[name])
-
-
-def _convert_values(description: str, values: ArrayLike) -> NDArray[np.float64]:
-    try:
-        return convert_to_float64(values)
-    except (TypeError, ValueError, OverflowError) as error:
-        raise InvalidEventError(f"{description} must hold numbers: {error}") from error

@@ -74,6 +74,8 @@ class Producer:
         events: Events | pd.DataFrame,
         cursor: bytes | Callable[[int], bytes] | None = None,
         timeout_seconds: float = math.inf,
+        *,
+        allow_labels_without_features: bool = False,
     ) -> int:
         """Commits `events` through refusals and failovers, and returns `committed_sequence`.
 
@@ -87,6 +89,7 @@ class Producer:
                 last request. A function gives the cursor of each request, from the number of
                 `events` up to its end. Other requests repeat the previous cursor.
             timeout_seconds: the longest wait for the next commit.
+            allow_labels_without_features: as in `Events.convert_frame`.
 
         Raises:
             InvalidEventError: nothing was sent.
@@ -97,7 +100,7 @@ class Producer:
             raise ClientError(f"producer {self._producer_id!r} is closed; open it again")
         job = self._jobs[0]
         if isinstance(events, pd.DataFrame):
-            events, job = convert_frame(events, self._jobs)
+            events, job = convert_frame(events, self._jobs, allow_labels_without_features)
         elif not isinstance(events, Events):
             raise TypeError(
                 f"events must be an ecstream.Events or a pandas.DataFrame, found "

@@ -40,7 +40,7 @@ class ArchitectureTest {
           Map.entry("protocol", List.of("packing")),
           Map.entry("microbench", List.of("packing", "core")),
           Map.entry("client", List.of("protocol")),
-          Map.entry("kafka", List.of("packing", "protocol", "client")),
+          Map.entry("kafka", List.of("packing", "core", "protocol", "config", "client")),
           Map.entry("config", List.of("core", "protocol", "files")),
           Map.entry("server", List.of("packing", "core", "protocol", "files", "config")),
           Map.entry("launcher", List.of("core", "protocol", "client", "config", "server")),

@@ -1,6 +1,9 @@
 package io.ecstream.kafka;
 
 import io.ecstream.kafka.format.EventFormat;
+import io.ecstream.protocol.v1.JobDescription;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * The choices of a {@link KafkaImporter}.
@@ -8,12 +11,14 @@ import io.ecstream.kafka.format.EventFormat;
  * @param stopsAtEnd return after the records that the topic has at the start
  * @param skipsInvalidRecords report an invalid record and continue, instead of failing
  * @param skipsDeletedRecords likewise for records that Kafka deleted, compacted or lost
+ * @param createFormat gets the jobs that the cluster has had
  * @param threadCount the most consumers that fetch concurrently
  */
 public record ImportOptions(
     String topic,
+    String producerId,
     boolean stopsAtEnd,
     boolean skipsInvalidRecords,
     boolean skipsDeletedRecords,
-    EventFormat format,
+    Function<List<JobDescription>, EventFormat> createFormat,
     int threadCount) {}

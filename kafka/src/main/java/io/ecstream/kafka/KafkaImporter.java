@@ -1,9 +1,15 @@
 package io.ecstream.kafka;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Producer;
+import io.ecstream.client.ProducerInspector;
+import io.ecstream.client.ProducerOptions;
+import io.ecstream.protocol.v1.JobDescription;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 
@@ -28,9 +34,44 @@ public final class KafkaImporter {
     this.sentCursor = producer.getCursor();
   }
 
-  /** Continues at the cursor of {@code producer}, which nothing else may send to. */
+  /**
+   * Continues at the cursor of the producer id, and opens it again for each job update that changes
+   * the fields.
+   *
+   * @param onOpen gets each producer that is opened
+   */
   public static void importTopic(
-      KafkaClients kafka, Producer producer, ImportOptions options, ConnectorListener listener)
+      KafkaClients kafka,
+      ClientConfig cluster,
+      ImportOptions options,
+      ConnectorListener listener,
+      Consumer<Producer> onOpen)
+      throws InterruptedException {
+    try (ProducerInspector inspector = new ProducerInspector(cluster)) {
+      boolean isComplete = false;
+      while (!isComplete) {
+        List<JobDescription> jobs = inspector.fetchJobs();
+        ProducerOptions producerOptions =
+            ProducerOptions.DEFAULTS.withJobEpoch(jobs.getLast().getJobEpoch());
+        try (Producer producer = Producer.open(cluster, options.producerId(), producerOptions)) {
+          onOpen.accept(producer);
+          StepDecoder decoder =
+              new StepDecoder(producer, options.createFormat().apply(jobs), options, listener);
+          JobWatcher jobWatcher = new JobWatcher(inspector, jobs.getLast(), listener);
+          isComplete = importUnderJob(kafka, producer, options, decoder, jobWatcher, listener);
+        }
+      }
+    }
+  }
+
+  /** Returns true at the end of the import, and false after a job update. */
+  private static boolean importUnderJob(
+      KafkaClients kafka,
+      Producer producer,
+      ImportOptions options,
+      StepDecoder decoder,
+      JobWatcher jobWatcher,
+      ConnectorListener listener)
       throws InterruptedException {
     try (Admin admin = kafka.createAdmin()) {
       TopicPosition position =
@@ -40,18 +81,18 @@ public final class KafkaImporter {
             "the producer id has committed %d events of another input, or of an earlier topic named '%s'; pass an unused --producer-id"
                 .formatted(producer.getCommittedSequence(), options.topic()));
       }
-      StepDecoder decoder = new StepDecoder(producer, options);
       try (TopicReader reader =
-          new TopicReader(kafka, admin, options, position, decoder, listener)) {
+          new TopicReader(kafka, admin, options, position, decoder, jobWatcher, listener)) {
         reader.startReaders();
         new KafkaImporter(producer, position, listener).sendRecords(reader, options.stopsAtEnd());
+        return !reader.isJobOutdated();
       }
     }
   }
 
   private void sendRecords(TopicReader reader, boolean stopsAtEnd) throws InterruptedException {
     try {
-      while (!stopsAtEnd || !reader.hasReachedInitialEnd()) {
+      while (!reader.isJobOutdated() && !(stopsAtEnd && reader.hasReachedInitialEnd())) {
         Optional<ImportStep> step = reader.pollStep();
         if (step.isPresent()) {
           sendStep(step.get());
@@ -64,7 +105,12 @@ public final class KafkaImporter {
       commitPosition();
       throw e;
     }
-    commitPosition();
+    if (reader.isJobOutdated()) {
+      // This fails if a later import has fenced this one, which must then not open the id again.
+      producer.commitCursor(updateSentCursor());
+    } else {
+      commitPosition();
+    }
   }
 
   // The next call of the producer throws the failure of any of its futures.

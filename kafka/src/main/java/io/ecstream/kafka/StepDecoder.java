@@ -3,12 +3,16 @@ package io.ecstream.kafka;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
 import io.ecstream.kafka.format.EventDecoder;
+import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.kafka.format.InvalidRecord;
 import io.ecstream.protocol.InvalidEventException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -18,15 +22,20 @@ final class StepDecoder {
   private final Producer producer;
   private final EventDecoder decoder;
   private final boolean skipsInvalidRecords;
+  private final ConnectorListener listener;
+  private final Set<String> reportedFeatures = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean hasReportedTombstone = new AtomicBoolean();
 
   // The builders' buffers are reused for as long as the import runs.
   @SuppressWarnings("ThreadLocalUsage")
   private final ThreadLocal<EventColumnsBuilder> builders =
       ThreadLocal.withInitial(EventColumnsBuilder::new);
 
-  StepDecoder(Producer producer, ImportOptions options) {
+  StepDecoder(
+      Producer producer, EventFormat format, ImportOptions options, ConnectorListener listener) {
     this.producer = producer;
-    this.decoder = new EventDecoder(producer.getJob(), options.format());
+    this.listener = listener;
+    this.decoder = new EventDecoder(format, this::reportAbsentFeature);
     this.skipsInvalidRecords = options.skipsInvalidRecords();
   }
 
@@ -41,7 +50,13 @@ final class StepDecoder {
     int passedCount = 0;
     for (ConsumerRecord<byte[], byte[]> record : records) {
       try {
-        events.addEvent(decoder.decodeEvent(record.key(), record.value()));
+        if (record.value() != null) {
+          events.addEvent(decoder.decodeEvent(record.key(), record.value()));
+        } else if (!hasReportedTombstone.getAndSet(true)) {
+          listener.onSkip(
+              "topic '%s', partition %d, offset %d, and any further tombstone, which holds no event"
+                  .formatted(record.topic(), record.partition(), record.offset()));
+        }
       } catch (InvalidEventException e) {
         InvalidRecord invalid =
             new InvalidRecord(
@@ -59,6 +74,14 @@ final class StepDecoder {
         findNextOffsets(records.subList(0, passedCount)),
         skippedRecords,
         failure);
+  }
+
+  private void reportAbsentFeature(String name) {
+    if (!reportedFeatures.contains(name) && reportedFeatures.add(name)) {
+      listener.onWarning(
+          "a record has the features of an earlier job and lacks '%s', which is missing in all such records"
+              .formatted(name));
+    }
   }
 
   private static Map<Integer, OffsetAndMetadata> findNextOffsets(

@@ -32,6 +32,7 @@ final class TopicReader implements AutoCloseable {
   private final ImportOptions options;
   private final TopicPosition position;
   private final ConnectorListener listener;
+  private final JobWatcher jobWatcher;
   private final StepQueue queue;
   private final LossReporter losses;
   private final BacklogCheck backlogCheck;
@@ -43,6 +44,7 @@ final class TopicReader implements AutoCloseable {
   /** The initial end offset of each partition that no step has brought there yet. */
   private final Map<Integer, Long> unreachedEndOffsets = new HashMap<>();
 
+  private boolean isJobOutdated;
   private long describedNanos = System.nanoTime();
   private long endOffsetsRequestNanos = System.nanoTime();
   private @Nullable Future<Map<Integer, OffsetAndMetadata>> endOffsetsRequest;
@@ -53,12 +55,14 @@ final class TopicReader implements AutoCloseable {
       ImportOptions options,
       TopicPosition position,
       StepDecoder decoder,
+      JobWatcher jobWatcher,
       ConnectorListener listener) {
     this.kafka = kafka;
     this.topic = new TopicInspector(admin, options.topic(), position.getTopicId());
     this.options = options;
     this.position = position;
     this.listener = listener;
+    this.jobWatcher = jobWatcher;
     this.queue = new StepQueue(decoder);
     this.losses =
         new LossReporter(options.topic(), options.skipsDeletedRecords(), listener::onSkip);
@@ -85,6 +89,11 @@ final class TopicReader implements AutoCloseable {
     return unreachedEndOffsets.isEmpty();
   }
 
+  /** Returns whether the records after the position need the decoder of a newer job. */
+  boolean isJobOutdated() {
+    return isJobOutdated;
+  }
+
   /** Returns the next step, if one arrives soon, and advances the position past it. */
   Optional<ImportStep> pollStep() throws InterruptedException {
     if (verifiedSteps.isEmpty()) {
@@ -108,11 +117,14 @@ final class TopicReader implements AutoCloseable {
 
   /**
    * A consumer follows the name to a new topic, and its records carry no topic id. So the id is
-   * requested after the records were fetched, once for all queued steps, while they are decoded.
+   * requested after the records were fetched, once for all queued steps, while they are decoded. So
+   * is the job: a record that was written after a job update is never read with an earlier job.
    */
   private void takeSteps() throws InterruptedException {
     List<PendingStep> steps = queue.takeSteps(POLL_TIMEOUT);
-    if (!steps.isEmpty()
+    if (!steps.isEmpty() && jobWatcher.isJobOutdated()) {
+      isJobOutdated = true;
+    } else if (!steps.isEmpty()
         || System.nanoTime() - describedNanos > TopicInspector.REFRESH_INTERVAL.toNanos()) {
       assignPartitions(position.getPartitionCount(), fetchPartitionCount());
       verifiedSteps.addAll(steps);

@@ -2,11 +2,8 @@ package io.ecstream.cli.kafka;
 
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ProgressReporter;
-import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector;
-import io.ecstream.client.ProducerOptions;
 import io.ecstream.kafka.ImportOptions;
-import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.KafkaImporter;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.JobDescription;
@@ -48,26 +45,23 @@ public final class KafkaCommand {
       @Mixin RecordOptions recordOptions,
       @Mixin ThreadOption threadOption)
       throws IOException, InterruptedException {
-    KafkaClients kafka = kafkaOptions.createClients();
-    String id = producerId != null ? producerId : "kafka-" + kafkaOptions.topic;
+    ImportOptions options =
+        new ImportOptions(
+            kafkaOptions.topic,
+            producerId != null ? producerId : "kafka-" + kafkaOptions.topic,
+            stopsAtEnd,
+            recordOptions.skipsInvalid,
+            recordOptions.skipsDeleted,
+            recordOptions::createFormat,
+            threadOption.getThreadCount());
     PrintWriter errors = spec.commandLine().getErr();
-    List<JobDescription> jobs = fetchJobs(configOption);
-    try (Producer producer =
-            Producer.open(
-                ClientConfigs.create(configOption.readConfig()),
-                id,
-                ProducerOptions.DEFAULTS.withJobEpoch(jobs.getLast().getJobEpoch()));
-        ProgressReporter progress = new ProgressReporter(errors, "events acknowledged")) {
-      ImportOptions options =
-          new ImportOptions(
-              kafkaOptions.topic,
-              stopsAtEnd,
-              recordOptions.skipsInvalid,
-              recordOptions.skipsDeleted,
-              recordOptions.createFormat(jobs),
-              threadOption.getThreadCount());
-      progress.setProblemSupplier(() -> producer.getStatus().problem());
-      KafkaImporter.importTopic(kafka, producer, options, new PrintingListener(progress, errors));
+    try (ProgressReporter progress = new ProgressReporter(errors, "events acknowledged")) {
+      KafkaImporter.importTopic(
+          kafkaOptions.createClients(),
+          ClientConfigs.create(configOption.readConfig()),
+          options,
+          new PrintingListener(progress, errors),
+          producer -> progress.setProblemSupplier(() -> producer.getStatus().problem()));
       progress.printSummary();
     }
   }

@@ -1,7 +1,7 @@
 package io.ecstream.cli.kafka;
 
-import io.ecstream.config.JobDescriptions;
-import io.ecstream.core.model.InputColumns;
+import io.ecstream.config.fields.FieldNames;
+import io.ecstream.config.fields.FieldValues;
 import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.List;
@@ -22,14 +22,13 @@ final class RecordOptions {
       description = "Treat an absent feature as a missing value.")
   private boolean allowsAbsentFeatures;
 
+  @Option(
+      names = FieldValues.LABELS_WITHOUT_FEATURES_OPTION,
+      description = "Train on a labelled record whose features are all missing.")
+  private boolean allowsLabelsWithoutFeatures;
+
   /** {@code jobs} is the result of {@code ProducerInspector.fetchJobs}. */
   EventFormat createFormat(List<JobDescription> jobs) {
-    InputColumns columns = JobDescriptions.getColumns(jobs.getLast());
-    return new EventFormat(
-        columns.stream(),
-        columns.eventId(),
-        columns.label(),
-        jobs.stream().map(job -> JobDescriptions.getColumns(job).label()).toList(),
-        allowsAbsentFeatures);
+    return new EventFormat(new FieldNames(jobs), allowsAbsentFeatures, allowsLabelsWithoutFeatures);
   }
 }

@@ -3,14 +3,17 @@ package io.ecstream.cli.kafka;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
+import io.ecstream.client.AdminClient;
 import io.ecstream.config.JobFile;
+import io.ecstream.launcher.ClientConfigs;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Imports of a topic that has lost no record. */
@@ -156,10 +160,67 @@ abstract class ImportCases extends KafkaFixture {
         .contains("\"stream\":\"a\",\"event_id\":\"007\",\"label\":1");
   }
 
+  @Test
+  void readsEveryFormOfARecord() throws Exception {
+    sendValue(null, "{'event_id': 1, 'x': 1, 'y': 1}");
+    sendValue("kiel", "{'event_id': 2.0, 'Label': 1, 'x': 1, 'y': 1}");
+    producer.send(new ProducerRecord<>(inputTopic, 0, "kiel", null)).get();
+    sendValue("kiel", "{'schema': {'type': 'struct'}, 'payload': {'event_id': 4, 'x': 1, 'y': 1}}");
+
+    assertThat(runSuccessfully(listImportArguments("--until-end")).errors())
+        .contains("offset 2, and any further tombstone");
+
+    assertThat(exportRemainingResults())
+        .extracting(
+            result ->
+                "%s %s %s"
+                    .formatted(
+                        result.get("stream").asText(), result.get("event_id"), result.get("label")))
+        .containsExactlyInAnyOrder("default 1 null", "kiel 2 1", "kiel 4 null");
+  }
+
+  @Test
+  void followsAJobUpdateWhileRunning() throws Exception {
+    Path log = directory.resolve("job-update.log");
+    try (var _ = JavaProcess.startCommand(log, listImportArguments())) {
+      sendValue("kiel", "{'event_id': 1, 'x': 0, 'y': 5, 'stop_count': 3}");
+      await().atMost(TIMEOUT).until(() -> cluster.countEvents() == firstOffset + 1);
+      replaceJob(
+          """
+          features: [{name: x}, {name: y, offset: 5, scale: 2}, {name: stop_count}]
+          initial_model: {weights: [0, 0, 1]}
+          """);
+      sendValue("kiel", "{'event_id': 2, 'x': 0, 'y': 5, 'stop_count': 3}");
+      sendValue("kiel", "{'event_id': 3, 'x': 0, 'y': 5}");
+      await().atMost(TIMEOUT).until(() -> cluster.countEvents() == firstOffset + 3);
+    } finally {
+      updateJob("");
+    }
+
+    List<JsonNode> results = exportRemainingResults();
+    assertThat(listEventIds(results)).containsExactly(1L, 2L, 3L);
+    double[] margins =
+        results.stream()
+            .mapToDouble(result -> result.get("probability").asDouble())
+            .map(probability -> Math.log(probability / (1 - probability)))
+            .toArray();
+    assertThat(margins)
+        .containsExactly(new double[] {margins[0], margins[0] + 3, margins[0]}, within(1e-9));
+    assertThat(log).content().containsOnlyOnce("lacks 'stop_count'");
+  }
+
+  private void sendValue(@Nullable String key, String value) throws Exception {
+    producer.send(new ProducerRecord<>(inputTopic, 0, key, value.replace('\'', '"'))).get();
+  }
+
   private static void updateJob(String addedLine) throws Exception {
-    Path file =
-        Files.writeString(
-            directory.resolve("job.yaml"), JobFile.format(SmallCluster.JOB) + addedLine);
-    runSuccessfully("job", "update", cluster.getConfigOption(), file);
+    replaceJob(JobFile.format(SmallCluster.JOB) + addedLine);
+  }
+
+  private static void replaceJob(String jobFile) throws Exception {
+    try (AdminClient client =
+        new AdminClient(ClientConfigs.createAdmin(cluster.getCluster().getConfig()))) {
+      client.updateJob(jobFile, client.fetchLatestJobFile().getJobEpoch());
+    }
   }
 }

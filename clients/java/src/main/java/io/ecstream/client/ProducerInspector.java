@@ -25,13 +25,18 @@ public final class ProducerInspector implements AutoCloseable {
     this.caller = new UnaryCaller(channels, config.timeout(), 0);
   }
 
+  public JobDescription fetchLatestJob() throws InterruptedException {
+    return caller.callMethod(
+        IngestGrpc.getGetJobMethod(), GetJobRequest.newBuilder().setIsLatest(true).build());
+  }
+
   /** Returns the last job of each list of column names that the cluster has had, oldest first. */
   public List<JobDescription> fetchJobs() throws InterruptedException {
-    List<JobDescription> jobs = new ArrayList<>();
-    GetJobRequest request = GetJobRequest.newBuilder().setIsLatest(true).build();
-    while (request.getJobEpoch() >= 0) {
+    List<JobDescription> jobs = new ArrayList<>(List.of(fetchLatestJob()));
+    while (jobs.get(0).getFeaturesEpoch() > 0) {
+      GetJobRequest request =
+          GetJobRequest.newBuilder().setJobEpoch(jobs.get(0).getFeaturesEpoch() - 1).build();
       jobs.add(0, caller.callMethod(IngestGrpc.getGetJobMethod(), request));
-      request = GetJobRequest.newBuilder().setJobEpoch(jobs.get(0).getFeaturesEpoch() - 1).build();
     }
     return jobs;
   }

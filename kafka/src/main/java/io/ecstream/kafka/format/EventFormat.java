@@ -1,23 +1,17 @@
 package io.ecstream.kafka.format;
 
-import java.util.List;
+import io.ecstream.config.fields.FieldNames;
 
 /**
- * The names of the fields of an event's record, apart from the features.
+ * The fields of an event's record.
  *
- * @param earlierLabelFields the label fields of earlier jobs, oldest first. A record without {@code
- *     labelField} has the label of the last of these that it contains
  * @param allowsAbsentFeatures treat an absent feature as a missing value
+ * @param allowsLabelsWithoutFeatures accept a label whose features are all missing
  */
 public record EventFormat(
-    String streamField,
-    String idField,
-    String labelField,
-    List<String> earlierLabelFields,
-    boolean allowsAbsentFeatures) {
+    FieldNames names, boolean allowsAbsentFeatures, boolean allowsLabelsWithoutFeatures) {
   /** The default names, which an exported result always has. */
-  public static final EventFormat DEFAULTS =
-      new EventFormat("stream", "event_id", "label", List.of(), false);
+  public static final EventFormat DEFAULTS = new EventFormat(FieldNames.DEFAULTS, false, false);
 
   static final String SERVED_PREDICTION_FIELD = "served_prediction";
 }

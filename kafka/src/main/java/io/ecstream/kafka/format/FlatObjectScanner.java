@@ -2,17 +2,16 @@ package io.ecstream.kafka.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ecstream.config.fields.FieldNames;
 import java.util.Arrays;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fast path of {@link EventDecoder}, for a valid object without nesting and escapes. It
- * predicts the bytes between two values from the previous record (journal/kafka-speed.md). Not
- * thread-safe.
+ * The fast path of {@link EventDecoder}, for a valid object without nesting and escapes whose
+ * fields each occur once. It predicts the bytes between two values from the previous record
+ * (journal/kafka-speed.md). Not thread-safe.
  */
 final class FlatObjectScanner {
-  private static final int UNKNOWN_FIELD = -1;
   private static final byte[] NULL = "null".getBytes(UTF_8);
   private static final byte[] NAN = "NaN".getBytes(UTF_8);
   private static final byte[] TRUE = "true".getBytes(UTF_8);
@@ -22,21 +21,19 @@ final class FlatObjectScanner {
   @SuppressWarnings("ArrayRecordComponent")
   private record Prefix(byte[] bytes, int fieldIndex) {}
 
-  private final Map<String, Integer> fieldIndexes;
-  private final int fieldCount;
+  private final FieldNames names;
 
   /** Element i is the last prefix that preceded the value number i of a record. */
   private @Nullable Prefix[] prefixes = new Prefix[1];
 
-  FlatObjectScanner(Map<String, Integer> fieldIndexes, int fieldCount) {
-    this.fieldIndexes = fieldIndexes;
-    this.fieldCount = fieldCount;
+  FlatObjectScanner(FieldNames names) {
+    this.names = names;
   }
 
   /** Returns null if {@code value} needs the general parser, which also reports every error. */
   @Nullable EventFields scanObject(byte[] value) {
     JsonCursor cursor = new JsonCursor(value);
-    EventFields fields = new EventFields(fieldCount);
+    EventFields fields = new EventFields(names.getFieldCount());
     for (int valueIndex = 0; ; valueIndex++) {
       Prefix prefix = prefixes[valueIndex];
       if (prefix == null || !cursor.skipBytes(prefix.bytes())) {
@@ -62,26 +59,26 @@ final class FlatObjectScanner {
       prefixes = Arrays.copyOf(prefixes, 2 * prefixes.length);
     }
     prefixes[valueIndex] =
-        new Prefix(
-            Arrays.copyOfRange(value, start, cursor.getOffset()),
-            fieldIndexes.getOrDefault(name, UNKNOWN_FIELD));
+        new Prefix(Arrays.copyOfRange(value, start, cursor.getOffset()), names.findField(name));
     return prefixes[valueIndex];
   }
 
-  private static boolean readValue(JsonCursor cursor, byte[] value, int index, EventFields fields) {
-    if (index == UNKNOWN_FIELD) {
+  private boolean readValue(JsonCursor cursor, byte[] value, int index, EventFields fields) {
+    if (index != FieldNames.UNKNOWN) {
+      if (fields.presentFields.get(index)) {
+        return false;
+      }
+      fields.presentFields.set(index);
+    }
+    if (index == FieldNames.UNKNOWN || index >= names.getFeatureEndIndex()) {
       return cursor.peekByte() == '"'
           ? cursor.readString() != null
           : readNumber(cursor, new double[1], 0);
     }
-    if (fields.presentFields.get(index)) {
-      return false;
-    }
-    fields.presentFields.set(index);
-    if (index > EventFields.EVENT_ID) {
+    if (index > FieldNames.EVENT_ID) {
       return readNumber(cursor, fields.numbers, index);
     }
-    if (index == EventFields.EVENT_ID) {
+    if (index == FieldNames.EVENT_ID) {
       return readId(cursor, value, fields);
     }
     fields.stream = cursor.readString();

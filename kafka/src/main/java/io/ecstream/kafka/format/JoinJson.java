@@ -4,45 +4,52 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.ecstream.client.Event;
+import io.ecstream.config.fields.FieldNames;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The records of the label join. Thread-safe. Decoding throws {@link InvalidEventException}. */
 public final class JoinJson {
-  private final EventFormat format;
+  private final FieldNames names;
   private final EventValidator labelValidator;
 
   public JoinJson(JobDescription job, EventFormat format) {
-    this.format = format;
+    this.names = format.names();
     this.labelValidator = new EventValidator(job.toBuilder().clearFeatures().build());
   }
 
-  /** Returns the id in {@code value} as text, and parses nothing after it. */
+  /** Returns the id in {@code value} as text. After an id of the exact name, it parses nothing. */
   public static String decodeId(byte @Nullable [] value, EventFormat format) {
-    return JsonFields.parseObject(
-        value,
-        parser -> {
-          for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            parser.nextToken();
-            if (name.equals(format.idField())) {
-              return parseId(parser);
-            }
-            parser.skipChildren();
-          }
-          throw JsonFields.createAbsenceException(format.idField());
-        });
+    String idName = format.names().getName(FieldNames.EVENT_ID);
+    List<JsonValue> values =
+        JsonFields.parseObject(
+            value,
+            parser -> {
+              for (String name = parser.nextFieldName();
+                  name != null;
+                  name = parser.nextFieldName()) {
+                if (name.equals(idName)) {
+                  return List.of(JsonFields.readValue(name, parser));
+                }
+                parser.nextToken();
+                parser.skipChildren();
+              }
+              return JsonFields.readValues(value);
+            });
+    return convertOutcome(values, format.names(), Double.NaN).id();
   }
 
   public Outcome decodeLabel(byte @Nullable [] value) {
-    Outcome label = JsonFields.parseObject(value, parser -> parseOutcome(parser, format, false));
+    Outcome label = convertOutcome(JsonFields.readValues(value), names, Double.NaN);
     if (Double.isNaN(label.label())) {
       throw new InvalidEventException(
-          "field '%s' is absent or null".formatted(format.labelField()));
+          "field '%s' is absent or null".formatted(names.getName(FieldNames.LABEL)));
     }
     Event.createLabelled(
             Objects.requireNonNullElse(label.stream(), ""),
@@ -54,8 +61,14 @@ public final class JoinJson {
   }
 
   public static Outcome decodeResult(byte @Nullable [] value) {
-    Outcome result =
-        JsonFields.parseObject(value, parser -> parseOutcome(parser, EventFormat.DEFAULTS, true));
+    List<JsonValue> values = JsonFields.readValues(value);
+    double prediction =
+        values.stream()
+            .filter(field -> field.name().equals(ResultJson.PREDICTION_FIELD))
+            .mapToDouble(JsonValue::convertToNumber)
+            .findFirst()
+            .orElse(Double.NaN);
+    Outcome result = convertOutcome(values, FieldNames.DEFAULTS, prediction);
     if (result.stream() == null || Double.isNaN(result.prediction())) {
       throw new InvalidEventException(
           "field 'stream' or 'probability' is absent, expected a result of 'ecstream kafka export'");
@@ -75,7 +88,7 @@ public final class JoinJson {
           try (JsonGenerator generator = JsonFields.JSON.createGenerator(bytes)) {
             generator.writeStartObject();
             copyOtherFields(parser, generator);
-            generator.writeFieldName(format.labelField());
+            generator.writeFieldName(names.getName(FieldNames.LABEL));
             ResultJson.writeLabel(generator, label);
             generator.writeNumberField(EventFormat.SERVED_PREDICTION_FIELD, servedPrediction);
             generator.writeEndObject();
@@ -101,39 +114,15 @@ public final class JoinJson {
   }
 
   private boolean isReplacedField(String name) {
-    return name.equals(format.labelField()) || name.equals(EventFormat.SERVED_PREDICTION_FIELD);
+    return names.findField(name) == FieldNames.LABEL
+        || name.equals(EventFormat.SERVED_PREDICTION_FIELD);
   }
 
-  private static Outcome parseOutcome(JsonParser parser, EventFormat format, boolean isResult)
-      throws IOException {
-    String id = null;
-    String stream = null;
-    double label = Double.NaN;
-    double prediction = Double.NaN;
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      parser.nextToken();
-      if (name.equals(format.idField())) {
-        id = parseId(parser);
-      } else if (name.equals(format.streamField())) {
-        stream = JsonFields.parseText(parser);
-      } else if (name.equals(format.labelField())) {
-        label = JsonFields.parseNumber(parser);
-      } else if (isResult && name.equals(ResultJson.PREDICTION_FIELD)) {
-        prediction = JsonFields.parseNumber(parser);
-      } else {
-        parser.skipChildren();
-      }
-    }
-    JsonFields.requireEnd(parser);
-    if (id == null) {
-      throw JsonFields.createAbsenceException(format.idField());
-    }
-    return new Outcome(id, stream, label, prediction);
-  }
-
-  private static String parseId(JsonParser parser) throws IOException {
-    return parser.hasToken(JsonToken.VALUE_STRING)
-        ? parser.getText()
-        : Long.toString(JsonFields.parseIntegerId(parser));
+  private static Outcome convertOutcome(
+      List<JsonValue> values, FieldNames names, double prediction) {
+    EventFields fields = JsonFields.convertValues(values, names, FieldNames.LABEL + 1);
+    JsonFields.requireId(fields, names);
+    return new Outcome(
+        fields.formatId(), fields.stream, fields.numbers[FieldNames.LABEL], prediction);
   }
 }

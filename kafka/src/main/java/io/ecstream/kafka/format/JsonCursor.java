@@ -88,8 +88,7 @@ final class JsonCursor {
     if (Double.isNaN(magnitude)) {
       return NumberInput.parseDouble(new String(text, start, offset - start, UTF_8), true);
     }
-    // Jackson reads the integer -0 as 0.
-    return isNegative && (hasFraction || magnitude != 0) ? -magnitude : magnitude;
+    return isNegative ? -magnitude : magnitude;
   }
 
   /** Returns the next byte as an unsigned value, or -1 at the end. */

@@ -1,13 +1,18 @@
 package io.ecstream.kafka.format;
 
+import static io.ecstream.config.fields.FieldNames.EVENT_ID;
+import static io.ecstream.config.fields.FieldNames.STREAM;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import io.ecstream.config.fields.FieldNames;
 import io.ecstream.protocol.InvalidEventException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class JsonFields {
   static final JsonFactory JSON =
       JsonFactory.builder()
-          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
           // Python writes a missing float as NaN.
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .build();
@@ -29,62 +33,82 @@ final class JsonFields {
 
   private JsonFields() {}
 
+  /** Reads {@code value}, or its payload if it is a {@link ConnectEnvelope}. */
   static <T> T parseObject(byte @Nullable [] value, ObjectParser<T> objectParser) {
     if (value == null) {
       throw new InvalidEventException("the value is null, expected a JSON object");
     }
-    try (JsonParser parser = JSON.createParser(value)) {
+    try (JsonParser parser = JSON.createParser(ConnectEnvelope.unwrapPayload(value))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new InvalidEventException("the value is not a JSON object");
       }
       return objectParser.parseFields(parser);
     } catch (IOException e) {
-      throw new InvalidEventException(
-          "invalid JSON: "
-              + (e instanceof JsonProcessingException json ? json.getOriginalMessage() : e));
+      throw createSyntaxException(e);
     }
   }
 
-  static void requireEnd(JsonParser parser) throws IOException {
-    if (parser.nextToken() != null) {
-      throw new InvalidEventException("text follows the JSON object; send one event per record");
+  static List<JsonValue> readValues(byte @Nullable [] value) {
+    return parseObject(
+        value,
+        parser -> {
+          List<JsonValue> values = new ArrayList<>();
+          for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            values.add(readValue(name, parser));
+          }
+          if (parser.nextToken() != null) {
+            throw new InvalidEventException(
+                "text follows the JSON object; send one event per record");
+          }
+          return values;
+        });
+  }
+
+  /** Reads the value that follows the field {@code name}. */
+  static JsonValue readValue(String name, JsonParser parser) throws IOException {
+    JsonValue value = new JsonValue(name, parser.nextToken(), parser.getText());
+    parser.skipChildren();
+    return value;
+  }
+
+  /** Converts the fields below {@code endField}. Of the others, it notes only the presence. */
+  static EventFields convertValues(List<JsonValue> values, FieldNames names, int endField) {
+    EventFields fields = new EventFields(names.getFieldCount());
+    int[] indexes = names.matchNames(values.stream().map(JsonValue::name).toList());
+    for (int field = 0; field < indexes.length; field++) {
+      if (indexes[field] >= 0) {
+        fields.presentFields.set(field);
+        if (field < endField) {
+          convertValue(values.get(indexes[field]), field, fields);
+        }
+      }
+    }
+    return fields;
+  }
+
+  private static void convertValue(JsonValue value, int field, EventFields fields) {
+    if (field == STREAM) {
+      fields.stream = value.convertToStream();
+    } else if (field != EVENT_ID) {
+      fields.numbers[field] = value.convertToNumber();
+    } else if (value.isString()) {
+      fields.textId = value.text();
+    } else {
+      fields.eventId = value.convertToIntegerId();
     }
   }
 
-  static String parseText(JsonParser parser) throws IOException {
-    if (!parser.hasToken(JsonToken.VALUE_STRING)) {
-      throw createTypeException(parser, "a string");
+  static void requireId(EventFields fields, FieldNames names) {
+    if (!fields.presentFields.get(EVENT_ID)) {
+      throw new InvalidEventException("field '%s' is absent".formatted(names.getName(EVENT_ID)));
     }
-    return parser.getText();
   }
 
-  static long parseIntegerId(JsonParser parser) throws IOException {
-    if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
-        || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-      throw createTypeException(parser, "a 64-bit integer or a string");
-    }
-    return parser.getLongValue();
-  }
-
-  static double parseNumber(JsonParser parser) throws IOException {
-    return switch (parser.currentToken()) {
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> parser.getDoubleValue();
-      case VALUE_NULL -> Double.NaN;
-      case VALUE_TRUE -> 1;
-      case VALUE_FALSE -> 0;
-      default -> throw createTypeException(parser, "a number or null");
-    };
-  }
-
-  static InvalidEventException createAbsenceException(String field) {
-    return new InvalidEventException("field '%s' is absent".formatted(field));
-  }
-
-  private static InvalidEventException createTypeException(JsonParser parser, String expected)
-      throws IOException {
-    String quote = parser.hasToken(JsonToken.VALUE_STRING) ? "\"" : "";
+  static InvalidEventException createSyntaxException(IOException failure) {
     return new InvalidEventException(
-        "field '%s' is %s%.80s%s, expected %s"
-            .formatted(parser.currentName(), quote, parser.getText(), quote, expected));
+        "invalid JSON: "
+            + (failure instanceof JsonProcessingException json
+                ? json.getOriginalMessage()
+                : failure));
   }
 }

@@ -9,7 +9,6 @@ import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.kafka.format.JoinJson;
 import io.ecstream.kafka.format.Outcome;
 import io.ecstream.kafka.join.JoinEntry.Kind;
-import io.ecstream.protocol.v1.JobDescription;
 import java.util.Objects;
 import java.util.zip.CRC32;
 import org.apache.kafka.streams.KeyValue;
@@ -24,9 +23,9 @@ final class InputDecoder {
   private final EventDecoder events;
   private final JoinJson json;
 
-  InputDecoder(JobDescription job, JoinOptions options, JoinJson json) {
+  InputDecoder(JoinOptions options, JoinJson json) {
     this.options = options;
-    this.events = new EventDecoder(job, options.format());
+    this.events = new EventDecoder(options.format(), _ -> {});
     this.json = json;
   }
 

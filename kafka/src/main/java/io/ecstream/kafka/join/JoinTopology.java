@@ -31,7 +31,7 @@ final class JoinTopology {
       Consumer<String> onSkip,
       Map<TaskId, Map<JoinCounter, Long>> publishedCounters) {
     JoinJson json = new JoinJson(job, options.format());
-    InputDecoder decoder = new InputDecoder(job, options, json);
+    InputDecoder decoder = new InputDecoder(options, json);
     JoinOptions.Topics topics = options.topics();
     StreamsBuilder builder = new StreamsBuilder();
     Set<StoreBuilder<?>> stores = JoinState.defineStores();

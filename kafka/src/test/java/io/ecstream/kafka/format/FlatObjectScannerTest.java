@@ -4,11 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.config.fields.FieldNames;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -20,7 +19,7 @@ class FlatObjectScannerTest {
       {"stream":"Köln","event_id":9223372036854775807,"label":true,"x":-0.125,"other":"a b"}
       {"stream":"","event_id":"S-1","label":false,"x":1.5E-7,"other":null}
       { "event_id" : -10, "other": 0e+1, "x": NaN, "label": null }
-      {"x":-0,"event_id":0,"label":0.12345678901234567}
+      {"x":-0,"event_id":0,"Label":0.12345678901234567,"note":1}
       """
           .lines()
           .toList();
@@ -28,14 +27,9 @@ class FlatObjectScannerTest {
   private static final String INSERTED_BYTES = "{}[]\",:\\ \t\n\0+-.eE0019xnt\u00c3\u00ed\u00a0";
 
   private final Random random = new Random(1);
-  private final FlatObjectScanner scanner =
-      new FlatObjectScanner(Map.of("stream", 0, "event_id", 1, "label", 2, "x", 5), 6);
-  private final EventDecoder decoder =
-      new EventDecoder(
-          JobDescription.newBuilder()
-              .addFeatures(JobDescription.Feature.newBuilder().setName("x").setScale(1))
-              .build(),
-          EventFormat.DEFAULTS);
+  private final FieldNames names =
+      new FieldNames(List.of(RecordFormatTest.createJob("other"), RecordFormatTest.createJob("x")));
+  private final FlatObjectScanner scanner = new FlatObjectScanner(names);
 
   @Test
   void agreesWithJacksonOnMutatedRecords() {
@@ -63,7 +57,7 @@ class FlatObjectScannerTest {
               .toPlainString();
       EventFields fields = scanner.scanObject(("{\"x\":" + number + "}").getBytes(UTF_8));
 
-      assertThat(Objects.requireNonNull(fields).numbers[EventFields.FIRST_FEATURE])
+      assertThat(Objects.requireNonNull(fields).numbers[FieldNames.FIRST_FEATURE])
           .isEqualTo(Double.parseDouble(number));
     }
   }
@@ -73,7 +67,10 @@ class FlatObjectScannerTest {
     EventFields scanned = scanner.scanObject(value);
     if (scanned != null) {
       assertThat(listValues(scanned))
-          .isEqualTo(listValues(JsonFields.parseObject(value, decoder::parseFields)));
+          .isEqualTo(
+              listValues(
+                  JsonFields.convertValues(
+                      JsonFields.readValues(value), names, names.getFeatureEndIndex())));
     }
     return scanned != null;
   }

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.ecstream.client.Event;
 import io.ecstream.client.Result;
+import io.ecstream.config.fields.FieldNames;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,11 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordFormatTest {
-  private static final JobDescription JOB =
-      JobDescription.newBuilder()
-          .addFeatures(JobDescription.Feature.newBuilder().setName("x").setScale(1))
-          .addFeatures(JobDescription.Feature.newBuilder().setName("y").setScale(1))
-          .build();
+  private static final JobDescription JOB = createJob("x", "y");
   private static final String VALUE =
       """
       {"y": null, "other": {"x": [7]}, "x": 0.1, "event_id": 9007199254740993, "stream": "Köln",
@@ -52,11 +50,13 @@ class RecordFormatTest {
           """)
   void readsTheLabelFieldOfAnEarlierJobIfTheCurrentOneIsAbsent(
       String fields, double expectedLabel) {
-    EventFormat format =
-        new EventFormat("stream", "event_id", "delayed", List.of("label", "x", "late"), false);
+    JobDescription[] jobs =
+        Stream.of("label", "late", "delayed")
+            .map(name -> JOB.toBuilder().setLabelColumn(name).build())
+            .toArray(JobDescription[]::new);
     byte[] value = ("{\"event_id\": 1, \"x\": 1, \"y\": 2, " + fields + "}").getBytes(UTF_8);
 
-    Event event = new EventDecoder(JOB, format).decodeEvent("key".getBytes(UTF_8), value);
+    Event event = createDecoder(false, jobs).decodeEvent("key".getBytes(UTF_8), value);
 
     assertThat(Double.valueOf(event.label())).isEqualTo(Double.valueOf(expectedLabel));
     assertThat(event.features()).containsExactly(1, 2);
@@ -79,11 +79,12 @@ class RecordFormatTest {
       delimiter = '|',
       textBlock =
           """
-          0.1 | "0.1" | is "0.1", expected a number
+          0.1 | "0,1" | is "0,1", expected a number
+          0.1 | [1] | is [, expected a number
           0.1 | 1e999 | is Infinity
-          "y" | "Y" | --allow-absent-features
+          "y" | "z" | --allow-absent-features
           "y" | "x" | occurs twice
-          "stream" | "name" | the key is not UTF-8 text
+          "Köln" | null | expected a string
           "event_id" | "id" | is absent
           9007199254740993 | 1.5 | expected a 64-bit integer
           9007199254740993 | 99999999999999999999 | expected a 64-bit integer
@@ -98,6 +99,33 @@ class RecordFormatTest {
     assertThatThrownBy(() -> createDecoder(false).decodeEvent(null, value))
         .isInstanceOf(InvalidEventException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          kiel | {"schema":{"type":"struct"},"payload":EVENT}
+          kiel | { "payload" : EVENT , "schema": null }
+          {"schema":{"type":"string"},"payload":"kiel"} | {"schema":{},"payload":EVENT}
+          kiel | {"schema":2,"payload":{"event_id":5},"event_id":4,"x":1,"y":2}
+          """)
+  void readsThePayloadOfAKafkaConnectEnvelope(String key, String value) {
+    byte[] bytes = value.replace("EVENT", "{\"event_id\":4,\"x\":1,\"y\":2}").getBytes(UTF_8);
+
+    assertThat(createDecoder(false).decodeEvent(key.getBytes(UTF_8), bytes))
+        .usingRecursiveComparison()
+        .withComparatorForType(Double::compare, Double.class)
+        .isEqualTo(Event.createUnlabelled("kiel", 4, 1, 2));
+  }
+
+  @Test
+  void refusesABinaryKeyAsTheStream() {
+    byte[] value = VALUE.replace("stream", "name").getBytes(UTF_8);
+
+    assertThatThrownBy(() -> createDecoder(false).decodeEvent(new byte[] {-1}, value))
+        .hasMessageContaining("the key is not UTF-8 text");
   }
 
   @Test
@@ -131,9 +159,14 @@ class RecordFormatTest {
         """
             .getBytes(UTF_8);
 
-    assertThat(
-            new EventDecoder(JOB, new EventFormat("depot", "parcel", "late", List.of(), false))
-                .decodeEvent(null, value))
+    JobDescription job =
+        JOB.toBuilder()
+            .setStreamColumn("depot")
+            .setIdColumn("parcel")
+            .setLabelColumn("late")
+            .build();
+
+    assertThat(createDecoder(false, job).decodeEvent(null, value))
         .usingRecursiveComparison()
         .isEqualTo(
             Event.createLabelled("a", "007", 1, new double[] {1, 2}).withServedPrediction(0.25));
@@ -175,8 +208,16 @@ class RecordFormatTest {
     return new InvalidRecord("events", 0, 0, value, fault).createException().getMessage();
   }
 
-  private static EventDecoder createDecoder(boolean allowsAbsentFeatures) {
-    return new EventDecoder(
-        JOB, new EventFormat("stream", "event_id", "label", List.of(), allowsAbsentFeatures));
+  static JobDescription createJob(String... featureNames) {
+    JobDescription.Builder job = JobDescription.newBuilder();
+    for (String name : featureNames) {
+      job.addFeaturesBuilder().setName(name).setScale(1);
+    }
+    return job.build();
+  }
+
+  private static EventDecoder createDecoder(boolean allowsAbsentFeatures, JobDescription... jobs) {
+    FieldNames names = new FieldNames(jobs.length == 0 ? List.of(JOB) : List.of(jobs));
+    return new EventDecoder(new EventFormat(names, allowsAbsentFeatures, false), _ -> {});
   }
 }

@@ -12,6 +12,7 @@ import static io.ecstream.kafka.join.JoinCounter.UNSCORED_EVENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ecstream.config.fields.FieldNames;
 import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.protocol.v1.JobDescription;
 import java.nio.file.Path;
@@ -223,7 +224,16 @@ class JoinTopologyTest {
             Duration.ofSeconds(WINDOW_SECONDS),
             keptShare,
             1,
-            new EventFormat("depot", "parcel", "late", List.of(), false),
+            new EventFormat(
+                new FieldNames(
+                    List.of(
+                        JOB.toBuilder()
+                            .setStreamColumn("depot")
+                            .setIdColumn("parcel")
+                            .setLabelColumn("late")
+                            .build())),
+                false,
+                false),
             skipsInvalidRecords,
             false);
     Properties settings = new Properties();

@@ -1,0 +1,108 @@
+package io.ecstream.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.ecstream.client.Event;
+import io.ecstream.config.fields.FieldNames;
+import io.ecstream.kafka.format.EventDecoder;
+import io.ecstream.kafka.format.EventFormat;
+import io.ecstream.protocol.v1.JobDescription;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs the cases that the Python tests run on frames. */
+class FieldCasesTest {
+  record FieldCase(JsonNode settings, JsonNode defaults) {
+    JsonNode getFields() {
+      return settings.get("fields");
+    }
+
+    boolean allowsLabelsWithoutFeatures() {
+      return settings.path("allows_labels_without_features").asBoolean();
+    }
+
+    List<JobDescription> listJobs() {
+      return (settings.has("jobs") ? settings : defaults)
+          .get("jobs")
+          .valueStream()
+          .map(FieldCasesTest::createJob)
+          .toList();
+    }
+
+    void checkOutcome(Callable<Event> readEvent) throws Exception {
+      if (settings.has("error")) {
+        assertThatThrownBy(readEvent::call).hasMessageContaining(settings.get("error").asText());
+        return;
+      }
+      ObjectNode expected = defaults.get("expected").deepCopy();
+      expected.setAll((ObjectNode) settings.get("expected"));
+      assertThat(readEvent.call())
+          .usingRecursiveComparison()
+          .withComparatorForType(Double::compare, Double.class)
+          .isEqualTo(createEvent(expected));
+    }
+  }
+
+  static List<Named<FieldCase>> listCases() throws IOException {
+    try (InputStream input = FieldCasesTest.class.getResourceAsStream("/field-cases.json")) {
+      JsonNode document = new ObjectMapper().readTree(input);
+      return document
+          .get("cases")
+          .valueStream()
+          .map(
+              node ->
+                  Named.of(
+                      node.get("name").asText(), new FieldCase(node, document.get("defaults"))))
+          .toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void decodesAKafkaRecord(FieldCase fieldCase) throws Exception {
+    EventFormat format =
+        new EventFormat(
+            new FieldNames(fieldCase.listJobs()), false, fieldCase.allowsLabelsWithoutFeatures());
+    byte[] value = fieldCase.getFields().toString().getBytes(UTF_8);
+
+    fieldCase.checkOutcome(() -> new EventDecoder(format, _ -> {}).decodeEvent(null, value));
+  }
+
+  private static JobDescription createJob(JsonNode settings) {
+    JobDescription.Builder job =
+        JobDescription.newBuilder()
+            .setMaxRequestEvents(500)
+            .setStreamColumn(settings.path("stream").asText())
+            .setIdColumn(settings.path("event_id").asText())
+            .setLabelColumn(settings.path("label").asText());
+    settings
+        .get("features")
+        .forEach(name -> job.addFeaturesBuilder().setName(name.asText()).setScale(1));
+    return job.build();
+  }
+
+  private static Event createEvent(JsonNode values) {
+    return new Event(
+        values.get("stream").asText(),
+        values.get("event_id").longValue(),
+        values.get("label").asDouble(Double.NaN),
+        values.get("sample_weight").asDouble(),
+        values
+            .get("features")
+            .valueStream()
+            .mapToDouble(value -> value.asDouble(Double.NaN))
+            .toArray(),
+        values.get("event_id").textValue(),
+        values.get("served_prediction").asDouble(Double.NaN));
+  }
+}

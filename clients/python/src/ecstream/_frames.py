@@ -1,0 +1,79 @@
+"""The field rules for frames. io.ecstream.config.fields has the same for CSV and Kafka."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import numpy as np
+import pandas as pd
+from numpy.typing import NDArray
+
+from ecstream._numbers import convert_numbers
+from ecstream.errors import InvalidEventError
+
+DEFAULT_STREAM = "default"
+
+
+def normalize_name(name: str) -> str:
+    """Returns the form in which two names are compared if they are not equal."""
+    return name.strip().lower().replace(" ", "_").replace("-", "_")
+
+
+class FrameColumns:
+    """Finds columns by name. Case is ignored, and a space or a hyphen equals an underscore."""
+
+    def __init__(self, frame: pd.DataFrame) -> None:
+        self._frame = frame
+        self._names = [str(name) for name in frame.columns]
+        self._indexes_by_name: dict[str, list[int]] = defaultdict(list)
+        for index, name in enumerate(self._names):
+            self._indexes_by_name[normalize_name(name)].append(index)
+
+    def has_column(self, name: str) -> bool:
+        return normalize_name(name) in self._indexes_by_name
+
+    def require_columns(self, names: Iterable[str]) -> None:
+        if missing_names := [name for name in names if not self.has_column(name)]:
+            raise InvalidEventError(f"the frame lacks the columns {missing_names}")
+
+    def get_column(self, name: str) -> "pd.Series[Any]":
+        return self._frame.iloc[:, self._get_index(name)]
+
+    def convert_column(self, name: str) -> NDArray[np.float64]:
+        return convert_numbers(f"column {name!r}", self.get_column(name))
+
+    def convert_features(self, names: Sequence[str]) -> NDArray[np.float64]:
+        indexes = np.array([self._get_index(name) for name in names], np.intp)
+        if (self._frame.dtypes.iloc[indexes] == np.float64).all():
+            return self._frame.iloc[:, indexes].to_numpy()
+        return np.array([self.convert_column(name) for name in names]).T
+
+    def convert_streams(self, name: str) -> str | list[str]:
+        if not self.has_column(name):
+            return DEFAULT_STREAM
+        streams = self.get_column(name)
+        is_integer = pd.api.types.is_integer_dtype(streams) and not streams.hasnans
+        return list(map(str, streams.tolist())) if is_integer else streams.tolist()
+
+    def _get_index(self, name: str) -> int:
+        """An exact match is preferred."""
+        indexes = self._indexes_by_name[normalize_name(name)]
+        indexes = [index for index in indexes if self._names[index] == name] or indexes
+        if len(indexes) > 1:
+            first_name, second_name = (self._names[index] for index in indexes[:2])
+            raise InvalidEventError(
+                f"{name!r} occurs twice, as {first_name!r} and as {second_name!r}; "
+                "rename or remove one"
+            )
+        return indexes[0]
+
+
+def require_feature_with_label(labels: NDArray[np.float64], features: NDArray[np.float64]) -> None:
+    """Refuses a label whose features are all missing, which would train only the intercept."""
+    rows = np.flatnonzero(~np.isnan(labels) & np.isnan(features[:, :1]).all(axis=1))
+    rows = rows[np.isnan(features[rows]).all(axis=1)]
+    if len(rows) > 0:
+        raise InvalidEventError(
+            f"event {rows[0]} has a label but no value of any feature; repeat the event's features "
+            "with its label, or pass allow_labels_without_features=True if they are all unknown"
+        )

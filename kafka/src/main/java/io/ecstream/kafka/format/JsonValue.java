@@ -1,0 +1,51 @@
+package io.ecstream.kafka.format;
+
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.NumberInput;
+import io.ecstream.config.fields.FieldValues;
+import io.ecstream.protocol.InvalidEventException;
+
+/**
+ * The value of the field {@code name}. Each conversion throws {@link InvalidEventException}.
+ *
+ * @param text of a nested value, only its opening bracket
+ */
+record JsonValue(String name, JsonToken token, String text) {
+  boolean isString() {
+    return token == JsonToken.VALUE_STRING;
+  }
+
+  String convertToStream() {
+    if (!isString() && token != JsonToken.VALUE_NUMBER_INT) {
+      throw createTypeException("a string or an integer");
+    }
+    return text;
+  }
+
+  long convertToIntegerId() {
+    Long id = token.isNumeric() ? FieldValues.parseInteger(text) : null;
+    if (id == null) {
+      throw createTypeException("a 64-bit integer or a string");
+    }
+    return id;
+  }
+
+  /** Returns NaN for a missing value. */
+  double convertToNumber() {
+    if (token.isNumeric()) {
+      return NumberInput.parseDouble(text, true);
+    }
+    // The text of true, false and null is a word too.
+    Double number = FieldValues.parseText(text);
+    if (number == null) {
+      throw createTypeException("a number or null");
+    }
+    return number;
+  }
+
+  InvalidEventException createTypeException(String expected) {
+    String quote = isString() ? "\"" : "";
+    return new InvalidEventException(
+        "field '%s' is %s%.80s%s, expected %s".formatted(name, quote, text, quote, expected));
+  }
+}
