@@ -17,7 +17,8 @@ hedge every call, so a second attempt that arrives arbitrarily late is normal. E
 | `CommitRecord`, `DeleteProducer`, `AddHolder`, `OpenSession` | Compare an epoch, sequence or holder list that never repeats | Unchanged |
 | `ReportSinkProgress`, `SkipResults`, `SaveExport` | Ordered by the sink's session, or true for any instance | Unchanged |
 
-`StaleCallTest` fails on 0.3.0 in 5 of 5 cases.
+`StaleCallTest` fails on 0.3.0 in 5 of 5 cases. The Python client of 0.3.0 was run 5 times in each of four cases: a stale commit with a
+filter, without one, through a paused sink, and a delayed creation. It changed the wrong state 20 times on nodes of 0.3.0, and never on the new ones.
 
 ## Delayed creations
 

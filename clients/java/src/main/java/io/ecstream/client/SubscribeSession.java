@@ -32,7 +32,7 @@ final class SubscribeSession {
   private final NodeChannels channels;
   private final ResultQueue queue;
   private final SubscribeRequest.Builder request;
-  private final CompletableFuture<Long> firstOffset = new CompletableFuture<>();
+  private final CompletableFuture<SubscribeRequest> acceptance = new CompletableFuture<>();
   private final SinkLagDetector lagDetector = new SinkLagDetector();
   private final ResultDelayDetector delayDetector = new ResultDelayDetector();
   private final SlowLinkDetector linkDetector = new SlowLinkDetector();
@@ -46,7 +46,6 @@ final class SubscribeSession {
   private boolean isReceiving;
   private boolean isStopped;
   private volatile boolean isFiltered;
-  private volatile long creationToken;
   private volatile long failoverCount;
   private volatile String problem = "no response";
 
@@ -64,13 +63,9 @@ final class SubscribeSession {
     return queue;
   }
 
-  /** Returns the offset of the first result, which completes when a sink accepts the call. */
-  CompletableFuture<Long> getFirstOffset() {
-    return firstOffset;
-  }
-
-  long getCreationToken() {
-    return creationToken;
+  /** Completes when a sink accepts the call, with its first offset and creation token. */
+  CompletableFuture<SubscribeRequest> getAcceptance() {
+    return acceptance;
   }
 
   boolean isFiltered() {
@@ -115,7 +110,7 @@ final class SubscribeSession {
     isStopped = true;
     cancelCall();
     queue.recordFailure(failure);
-    firstOffset.completeExceptionally(failure);
+    acceptance.completeExceptionally(failure);
   }
 
   private boolean hasAlternative() {
@@ -216,9 +211,9 @@ final class SubscribeSession {
     if (!request.hasFirstOffset()) {
       request.setFirstOffset(getStartOffset(response));
     }
-    creationToken = response.getCreationToken();
-    request.setExpectedCreationToken(creationToken);
-    firstOffset.complete(request.getFirstOffset());
+    if (!request.hasExpectedCreationToken()) {
+      acceptance.complete(request.setExpectedCreationToken(response.getCreationToken()).build());
+    }
     if (response.hasFiltered() && verifyOffset(response.getFiltered().getStartOffset())) {
       isFiltered = true;
       request.setFirstOffset(response.getNextOffset());

@@ -40,7 +40,7 @@ public final class Subscriber implements AutoCloseable {
         new PositionCommitter(
             new UnaryCaller(channels, config.timeout(), 0),
             request.getSubscription(),
-            session::getCreationToken);
+            () -> session.getAcceptance().join().getExpectedCreationToken());
     channels.setTickListener(session::handleTick);
   }
 
@@ -146,10 +146,10 @@ public final class Subscriber implements AutoCloseable {
   private static Subscriber openSubscriber(ClientConfig config, SubscribeRequest request)
       throws InterruptedException {
     Subscriber subscriber = new Subscriber(config, request);
-    CompletableFuture<Long> firstOffset = subscriber.session.getFirstOffset();
+    CompletableFuture<SubscribeRequest> acceptance = subscriber.session.getAcceptance();
     subscriber.channels.schedule(
         () ->
-            firstOffset.completeExceptionally(
+            acceptance.completeExceptionally(
                 new ClientException(
                     "no sink accepted subscription '%s' within %d ms; check that the cluster is running. %s"
                         .formatted(
@@ -158,7 +158,7 @@ public final class Subscriber implements AutoCloseable {
                             subscriber.session.getProblem()))),
         config.timeout().toMillis());
     try {
-      subscriber.nextOffset = UnaryCaller.awaitResult(firstOffset);
+      subscriber.nextOffset = UnaryCaller.awaitResult(acceptance).getFirstOffset();
       return subscriber;
     } catch (RuntimeException | InterruptedException e) {
       subscriber.close();

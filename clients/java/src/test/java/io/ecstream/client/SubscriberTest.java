@@ -134,7 +134,8 @@ class SubscriberTest {
                 });
           });
 
-      assertThat(session.getFirstOffset().get()).isEqualTo(10);
+      assertThat(session.getAcceptance().thenApply(SubscribeRequest::getFirstOffset).get())
+          .isEqualTo(10);
     }
   }
 
