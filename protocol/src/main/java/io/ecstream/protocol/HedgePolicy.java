@@ -15,7 +15,9 @@ public final class HedgePolicy {
   /** A difference in latency below this justifies neither a hedge nor another peer. */
   public static final long MARGIN_NANOS = 25_000_000;
 
-  /** A peer without progress has failed after at most this long, which leaves time for P8. */
+  /**
+   * A peer without progress has failed after at most this long (P8), unless all items take longer.
+   */
   public static final long MAX_FAILURE_TIMEOUT_NANOS = 16 * MARGIN_NANOS;
 
   private static final double SLOWDOWN_FACTOR = 2;
@@ -24,11 +26,13 @@ public final class HedgePolicy {
   /** An unused peer's latency returns to the baseline at this rate, so it is tried again. */
   private static final double IDLE_TIME_CONSTANT_NANOS = 1e9;
 
-  /** The baseline rises this slowly, so that one peer's growing queue does not become the norm. */
+  /** The baseline moves this slowly, so that one peer's growing queue does not become the norm. */
   private static final double BASELINE_TIME_CONSTANT_NANOS = 5e9;
 
-  private static final double MAX_BUDGET_ITEMS = 64;
-  private static final double BUDGET_PER_ITEM = 0.1;
+  /** A budget above this decays like the baseline, so that it stays a share of recent items. */
+  private static final double BASE_BUDGET_ITEMS = 64;
+
+  private static final double BUDGET_PER_ITEM = 0.05;
 
   private static final class Peer {
     double latencyNanos;
@@ -42,11 +46,15 @@ public final class HedgePolicy {
 
   private final List<Peer> peers;
 
-  /** The latency of a healthy peer. */
+  /** The mean latency of a healthy peer: a late item counts only up to its limit. */
   private double baselineNanos = MARGIN_NANOS;
 
   private long baselineSampleNanos;
-  private double budgetItems = MAX_BUDGET_ITEMS;
+
+  /** The latency of the last few items, at whichever peer. */
+  private double recentLatencyNanos;
+
+  private double budgetItems = BASE_BUDGET_ITEMS;
 
   public HedgePolicy(int peerCount, long nowNanos) {
     peers = Stream.generate(Peer::new).limit(peerCount).toList();
@@ -67,19 +75,25 @@ public final class HedgePolicy {
 
   /** Records that an attempt completed after {@code latencyNanos}, whether or not it was first. */
   public void recordProgress(int peerIndex, long latencyNanos, long nowNanos) {
+    recordActivity(peerIndex, nowNanos);
+    Peer peer = peers.get(peerIndex);
+    peer.latencyNanos += SAMPLE_GAIN * ((double) latencyNanos - peer.latencyNanos);
+    recentLatencyNanos += SAMPLE_GAIN * ((double) latencyNanos - recentLatencyNanos);
+    double gain =
+        Math.min(
+            SAMPLE_GAIN, (double) (nowNanos - baselineSampleNanos) / BASELINE_TIME_CONSTANT_NANOS);
+    baselineSampleNanos = nowNanos;
+    baselineNanos +=
+        gain * (Math.min((double) latencyNanos, computeLimitNanos(baselineNanos)) - baselineNanos);
+    budgetItems -= gain * Math.max(0, budgetItems - BASE_BUDGET_ITEMS);
+  }
+
+  /** Records progress whose latency says nothing about the peer, such as a throttled wait. */
+  public void recordActivity(int peerIndex, long nowNanos) {
     Peer peer = getPeer(peerIndex, nowNanos);
-    double previousNanos = getSmoothedLatencyNanos(peer, nowNanos);
-    peer.latencyNanos = previousNanos + SAMPLE_GAIN * ((double) latencyNanos - previousNanos);
+    peer.latencyNanos = getSmoothedLatencyNanos(peer, nowNanos);
     peer.sampleNanos = nowNanos;
     peer.isAwaited = false;
-    double gain =
-        (double) latencyNanos < baselineNanos
-            ? SAMPLE_GAIN
-            : Math.min(
-                SAMPLE_GAIN,
-                (double) (nowNanos - baselineSampleNanos) / BASELINE_TIME_CONSTANT_NANOS);
-    baselineNanos += gain * ((double) latencyNanos - baselineNanos);
-    baselineSampleNanos = nowNanos;
   }
 
   /** Records that a peer has refused an item or lost its connection, so that it is avoided. */
@@ -92,7 +106,12 @@ public final class HedgePolicy {
 
   /** Adds to the budget of hedges for {@code itemCount} items that are complete. */
   public void recordCompletedItems(int itemCount) {
-    budgetItems = Math.min(MAX_BUDGET_ITEMS, budgetItems + BUDGET_PER_ITEM * itemCount);
+    budgetItems += BUDGET_PER_ITEM * itemCount;
+  }
+
+  /** Returns whether the budget allows a hedge of a peer that still makes progress. */
+  public boolean hasBudget() {
+    return budgetItems > 0;
   }
 
   /**
@@ -125,7 +144,7 @@ public final class HedgePolicy {
     if (hasFailed(peerIndex, ageNanos, nowNanos)) {
       return true;
     }
-    if (budgetItems <= 0) {
+    if (!hasBudget()) {
       return false;
     }
     budgetItems -= itemCount;
@@ -135,8 +154,11 @@ public final class HedgePolicy {
   /** Returns whether an item of {@code ageNanos} has seen no progress for the peer's timeout. */
   private boolean hasFailed(int peerIndex, long ageNanos, long nowNanos) {
     Peer peer = peers.get(peerIndex);
+    // Otherwise the gap that follows the hedge of a long queue would cause the next hedge.
     double timeoutNanos =
-        Math.min((double) MAX_FAILURE_TIMEOUT_NANOS, computeLimitNanos(peer.latencyNanos));
+        Math.max(
+            recentLatencyNanos,
+            Math.min((double) MAX_FAILURE_TIMEOUT_NANOS, computeLimitNanos(peer.latencyNanos)));
     return (double) Math.min(ageNanos, nowNanos - peer.sampleNanos) > timeoutNanos;
   }
 

@@ -147,6 +147,11 @@ final class NodeChannels implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(clockNanos);
   }
 
+  /** Like {@link #getClockMillis}, but also advances between ticks. */
+  long getClockNanos() {
+    return clockNanos + computeTickCreditNanos(System.nanoTime());
+  }
+
   /** Has the I/O thread run {@code listener} now and after each advance of the clock. */
   void setTickListener(Runnable listener) {
     execute(
@@ -235,10 +240,14 @@ final class NodeChannels implements AutoCloseable {
 
   private void handleTick() {
     long nowNanos = System.nanoTime();
-    clockNanos +=
-        Math.min(nowNanos - lastTickNanos, TimeUnit.MILLISECONDS.toNanos(MAX_TICK_CREDIT_MILLIS));
+    clockNanos += computeTickCreditNanos(nowNanos);
     lastTickNanos = nowNanos;
     tickListener.run();
+  }
+
+  private long computeTickCreditNanos(long nowNanos) {
+    return Math.min(
+        nowNanos - lastTickNanos, TimeUnit.MILLISECONDS.toNanos(MAX_TICK_CREDIT_MILLIS));
   }
 
   /** Connects idle channels, and overrides gRPC's reconnect backoff of 1 s to 2 minutes. */

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The events of one request, packed before they enter the send window.
  *
- * @param unpackedBytes what they count against the window
  * @param cursor null repeats the previous one
  */
-record PackedSlice(PackedEvents events, int unpackedBytes, @Nullable ByteString cursor) {}
+record PackedSlice(PackedEvents events, @Nullable ByteString cursor) {}

@@ -9,11 +9,9 @@ import io.ecstream.protocol.v1.PackedEvents;
 /** The validated and packed events of one request; see {@link Producer#prepareRequest}. */
 public final class PreparedRequest {
   private final PackedEvents events;
-  private final int unpackedBytes;
 
   PreparedRequest(EventColumns validEvents) {
     this.events = EventPacker.packEvents(validEvents);
-    this.unpackedBytes = validEvents.getSerializedSize();
   }
 
   public int getEventCount() {
@@ -22,6 +20,6 @@ public final class PreparedRequest {
 
   PackedSlice createSlice(ByteString cursor) {
     Cursors.validateCursor(cursor);
-    return new PackedSlice(events, unpackedBytes, cursor);
+    return new PackedSlice(events, cursor);
   }
 }

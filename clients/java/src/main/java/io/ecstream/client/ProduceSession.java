@@ -1,50 +1,43 @@
 package io.ecstream.client;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.client.sending.RequestSender;
+import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drives a producer's requests to their commit: it sends to the source that {@link SourceSelector}
- * chooses, and resends after a refusal or a failover. Runs on the I/O thread;
- * journal/client-failover.md gives the reasons.
- *
- * <ul>
- *   <li>Refusal: wait until the call has answered everything, back off, then probe with the first
- *       uncommitted request.
- *   <li>The source failed, is unresponsive or unhealthy, or commits nothing: resend to a usable
- *       source. If there is none, stay.
- *   <li>The source is slow, or the preferred one has been usable for a while: stop sending, and
- *       move once nothing is in flight, so that nothing is sent twice.
- * </ul>
+ * Runs a producer's {@link RequestSender} on the I/O thread, and turns its outcomes into completed
+ * futures, the status and exceptions.
  */
-final class ProduceSession implements SourceStream.Listener, SendWindow.Listener {
+final class ProduceSession
+    implements SourceStreams.Listener, SendWindow.Listener, RequestSender.Listener<PendingRequest> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProduceSession.class);
+
+  /** How long single events are collected into a request while others are uncommitted. */
   private static final long LINGER_MILLIS = 1;
-  private static final long BUNDLE_LINGER_MILLIS = 4;
-  private static final long STALL_TIMEOUT_MILLIS = 400;
-  private static final int MAX_STALL_DOUBLINGS = 5;
-  private static final long MIN_REFUSAL_BACKOFF_MILLIS = 10;
-  private static final long MAX_REFUSAL_BACKOFF_MILLIS = 100;
+
+  /** The status names a problem after this long without a commit. */
+  private static final long PROBLEM_DELAY_MILLIS = 400;
 
   private final NodeChannels channels;
-  private final String producerId;
+  private final ProducerOwner owner;
+  private final long epoch;
   private final SendWindow window;
-  private final RequestPipeline pipeline;
-  private final List<SourceStream> streams;
-  private final SourceSelector selector;
-  private int unansweredCount;
+  private final SourceStreams streams;
+  private final RequestSender<PendingRequest> sender;
+  private long progressMillis;
   private boolean isRefused;
-  private long refusalBackoffMillis;
-  private long resumeMillis;
-  private long lastProgressMillis;
-  private int failoverCountSinceCommit;
+  private boolean isPollScheduled;
+  private boolean isSending = true;
   private boolean isStopped;
   private volatile ProducerStatus status;
 
@@ -55,20 +48,24 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
    */
   ProduceSession(
       NodeChannels channels,
+      ProducerOwner owner,
       ProduceRequest template,
       int maxRequestEvents,
       long maxWindowBytes,
       int preferredIndex) {
     this.channels = channels;
-    this.producerId = template.getProducerId();
+    this.owner = owner;
+    this.epoch = template.getEpoch();
     this.status = new ProducerStatus(template.getFirstSequence(), template.getCursor(), 0, 0, "");
     this.window = new SendWindow(template, maxRequestEvents, maxWindowBytes, this);
-    this.pipeline = new RequestPipeline(maxWindowBytes);
-    this.streams =
-        IntStream.range(0, channels.getNodeCount())
-            .mapToObj(index -> new SourceStream(channels, index, this))
-            .toList();
-    this.selector = new SourceSelector(streams, preferredIndex);
+    this.streams = new SourceStreams(channels, this);
+    // With a random order, the producers of a failed source spread over all others.
+    List<Integer> sourceOrder =
+        new ArrayList<>(IntStream.range(0, channels.getNodeCount()).boxed().toList());
+    Collections.shuffle(sourceOrder);
+    Collections.swap(sourceOrder, 0, sourceOrder.indexOf(preferredIndex));
+    // The clock of the channels starts at 0, and only the I/O thread may read it.
+    this.sender = new RequestSender<>(sourceOrder, template.getFirstSequence(), streams, this, 0);
   }
 
   SendWindow getWindow() {
@@ -87,9 +84,11 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
   }
 
   void handleTick() {
-    if (!isStopped) {
-      streams.forEach(SourceStream::handleTick);
-      onStateChanged();
+    pollSender();
+    if (!sender.hasRequests()) {
+      progressMillis = channels.getClockMillis();
+    } else if (!isRefused && channels.getClockMillis() - progressMillis >= PROBLEM_DELAY_MILLIS) {
+      status = status.withProblem(describeProblem(sender.getActiveSourceIndex()));
     }
   }
 
@@ -99,16 +98,16 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
         new UnknownOutcomeException(
             ("%s, so the outcome of the events of producer '%s' from sequence %d on is unknown; open"
                     + " the producer again to learn its committed sequence")
-                .formatted(reason, producerId, status.committedSequence())));
+                .formatted(reason, owner.getProducerId(), status.committedSequence())));
   }
 
   @Override
-  public void onRequestsSealed(boolean isBusy) {
-    if (isBusy) {
-      channels.schedule(this::takeSealedRequests, BUNDLE_LINGER_MILLIS);
-    } else {
-      channels.execute(this::takeSealedRequests);
-    }
+  public void onRequestsSealed() {
+    channels.execute(
+        () -> {
+          window.takeRequests().forEach(sender::addRequest);
+          pollSender();
+        });
   }
 
   @Override
@@ -117,176 +116,123 @@ final class ProduceSession implements SourceStream.Listener, SendWindow.Listener
   }
 
   @Override
-  public void onStateChanged() {
-    if (!isStopped) {
-      failOverIfNeeded();
-      sendRequests();
-    }
+  public void onResponse(int sourceIndex, ProduceResponse response) {
+    sender.handleResponse(sourceIndex, response, channels.getClockNanos());
+    schedulePoll();
   }
 
   @Override
-  public void onResponse(SourceStream stream, ProduceResponse response) {
-    if (!stream.equals(selector.getActiveStream())) {
-      return;
-    }
-    unansweredCount--;
-    switch (response.getStatus()) {
-      case STATUS_COMMITTED -> completeRequests(response.getCommittedSequence());
-      case STATUS_FENCED -> handleFencing(response);
-      case STATUS_INVALID -> handleInvalidRequest(response);
-      default -> handleRefusal(response);
-    }
-    onStateChanged();
+  public void onWritable() {
+    schedulePoll();
   }
 
   @Override
-  public void onClosed(SourceStream stream, Status closeStatus) {
-    if (!stream.equals(selector.getActiveStream())) {
-      return;
+  public void onClosed(int sourceIndex, Status closeStatus) {
+    sender.handleClose(
+        sourceIndex, NodeChannels.describeStatus(closeStatus), channels.getClockNanos());
+    if (sourceIndex == sender.getActiveSourceIndex()) {
+      status = status.withProblem(describeProblem(sourceIndex));
+      if (!NodeChannels.isRetryable(closeStatus)) {
+        stopWithUnknownOutcome(status.problem());
+      }
     }
-    status = status.withProblem(stream.describeProblem());
-    if (NodeChannels.isRetryable(closeStatus)) {
-      restartCall();
-      onStateChanged();
-    } else {
-      stopWithUnknownOutcome(stream.describeProblem());
-    }
+    schedulePoll();
   }
 
-  private void takeSealedRequests() {
-    if (pipeline.isEmpty()) {
-      lastProgressMillis = channels.getClockMillis();
-    }
-    pipeline.addRequests(window.takeRequests());
-    onStateChanged();
-  }
-
-  private void completeRequests(long committedSequence) {
-    List<PendingRequest> requests = pipeline.removeRequests(committedSequence);
-    if (requests.isEmpty()) {
-      return;
-    }
+  @Override
+  public void onCommitted(List<PendingRequest> requests) {
     PendingRequest last = requests.get(requests.size() - 1);
     status = status.withCommit(last.getEndSequence(), last.message().getCursor());
-    lastProgressMillis = channels.getClockMillis();
-    failoverCountSinceCommit = 0;
-    refusalBackoffMillis = 0;
-    long byteCount = 0;
-    for (PendingRequest request : requests) {
-      request.completeFutures();
-      byteCount += request.byteCount();
-    }
-    window.releaseBytes(byteCount, last.getEndSequence());
+    progressMillis = channels.getClockMillis();
+    isRefused = false;
+    requests.forEach(PendingRequest::completeFutures);
+    window.releaseRequests(requests);
   }
 
-  private void handleFencing(ProduceResponse response) {
-    if (response.hasCommittedSequence()) {
-      completeRequests(response.getCommittedSequence());
-      stopSession(new ProducerFencedException(producerId, response.getCommittedSequence()));
+  @Override
+  public void onRefused(String message, boolean isFirst) {
+    isRefused = true;
+    status = status.withRefusal(isFirst ? "refused: " + message : status.problem());
+  }
+
+  @Override
+  public void onFailover(int sourceIndex) {
+    if (!isRefused) {
+      status = status.withFailover(describeProblem(sourceIndex));
+      LOGGER.debug(
+          "Producer '{}' resends to {} after {}",
+          owner.getProducerId(),
+          channels.describeNode(sender.getActiveSourceIndex()),
+          status.problem());
+    }
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback stops the session in every case.
+  public void onStopped(ProduceResponse response) {
+    if (response.getStatus() == ProduceResponse.Status.STATUS_INVALID) {
+      stopSending();
+      String reason =
+          "the request at sequence %d is invalid: %s"
+              .formatted(response.getFirstSequence(), response.getMessage());
+      owner.fenceEpoch(epoch).whenComplete((opening, failure) -> reportInvalid(reason, opening));
+    } else if (response.hasCommittedSequence()) {
+      stopSession(
+          new ProducerFencedException(owner.getProducerId(), response.getCommittedSequence()));
     } else {
       stopWithUnknownOutcome(
           "the producer id was deleted, or opened so often that the final sequence of this instance is no longer recorded");
     }
   }
 
-  /** Fails only once the requests before the invalid one are committed; until then it is resent. */
-  private void handleInvalidRequest(ProduceResponse response) {
-    if (response.getFirstSequence() > status.committedSequence()) {
-      handleRefusal(response);
+  private void reportInvalid(String reason, @Nullable OpenProducerResponse opening) {
+    if (opening == null || !opening.getIsOpened()) {
+      stopWithUnknownOutcome(reason + ". Fencing its earlier attempts failed");
       return;
+    }
+    List<PendingRequest> committed = sender.removeRequests(opening.getCommittedSequence());
+    if (!committed.isEmpty()) {
+      onCommitted(committed);
     }
     stopSession(
         new ClientException(
-            "the request at sequence %d of producer '%s' is invalid, and nothing from there on was committed: %s"
-                .formatted(response.getFirstSequence(), producerId, response.getMessage())));
+            "%s. Producer '%s' has stopped, and its events from sequence %d on were not committed"
+                .formatted(reason, owner.getProducerId(), opening.getCommittedSequence())));
   }
 
-  private void handleRefusal(ProduceResponse response) {
-    selector.clearLag();
-    // The later refusals of a call only follow from its first.
-    status = status.withRefusal(isRefused ? status.problem() : "refused: " + response.getMessage());
-    if (!isRefused) {
-      isRefused = true;
-      refusalBackoffMillis =
-          Math.min(
-              MAX_REFUSAL_BACKOFF_MILLIS,
-              Math.max(MIN_REFUSAL_BACKOFF_MILLIS, 2 * refusalBackoffMillis));
-      resumeMillis = channels.getClockMillis() + refusalBackoffMillis;
-      pipeline.startProbing();
-    }
+  private String describeProblem(int sourceIndex) {
+    return channels.describeNode(sourceIndex)
+        + ": "
+        + sender.describeProblem(sourceIndex, channels.getClockNanos());
   }
 
-  private void failOverIfNeeded() {
-    long stallTimeoutMillis =
-        STALL_TIMEOUT_MILLIS << Math.min(failoverCountSinceCommit, MAX_STALL_DOUBLINGS);
-    boolean isStalled =
-        !pipeline.isEmpty() && channels.getClockMillis() - lastProgressMillis >= stallTimeoutMillis;
-    selector.checkLag(
-        status.committedSequence(), pipeline.getEndSequence(), channels.getClockMillis());
-    Optional<SourceStream> target =
-        selector.findFailoverTarget(isStalled, channels.getClockMillis());
-    if (target.isPresent()) {
-      failOver(target.get());
-    } else if (isStalled && refusalBackoffMillis == 0) {
-      status = status.withProblem(selector.getActiveStream().describeProblem());
+  /** Polls after the responses that have arrived together, so that one bundle follows them. */
+  private void schedulePoll() {
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      channels.execute(this::pollSender);
     }
   }
 
-  private void failOver(SourceStream target) {
-    if (refusalBackoffMillis == 0) {
-      String problem = selector.getActiveStream().describeProblem();
-      LOGGER.info(
-          "Producer '{}' resends to {} after {}",
-          producerId,
-          channels.describeNode(target.getNodeIndex()),
-          problem);
-      status = status.withFailover(problem);
+  private void pollSender() {
+    isPollScheduled = false;
+    if (isSending) {
+      sender.poll(channels.getClockNanos());
+      streams.flushBundle();
     }
-    if (!pipeline.isEmpty() && failoverCountSinceCommit++ > 0) {
-      pipeline.startProbing();
-    }
-    SourceStream previousStream = selector.getActiveStream();
-    selector.selectStream(target, channels.getClockMillis());
-    previousStream.cancelCall();
-    lastProgressMillis = channels.getClockMillis();
-    restartCall();
   }
 
-  private void restartCall() {
-    pipeline.rewindRequests();
-    unansweredCount = 0;
-    isRefused = false;
-  }
-
-  private void sendRequests() {
-    if (isRefused) {
-      if (unansweredCount > 0 || channels.getClockMillis() < resumeMillis) {
-        return;
-      }
-      restartCall();
-    }
-    Optional<SourceStream> target = selector.findMoveTarget(channels.getClockMillis());
-    if (target.isPresent()) {
-      if (unansweredCount > 0) {
-        return;
-      }
-      selector.selectStream(target.get(), channels.getClockMillis());
-      restartCall();
-    }
-    while (pipeline.canSend() && selector.getActiveStream().isWritable()) {
-      ProduceRequest message = pipeline.takeNextMessage();
-      selector.getActiveStream().sendRequest(message);
-      unansweredCount += 1 + message.getBundledRequestsCount();
-    }
+  private void stopSending() {
+    isSending = false;
+    streams.cancelCalls();
   }
 
   private void stopSession(ClientException failure) {
-    if (isStopped) {
-      return;
+    if (!isStopped) {
+      isStopped = true;
+      stopSending();
+      window.recordFailure(failure).forEach(sender::addRequest);
+      sender.removeRequests(Long.MAX_VALUE).forEach(request -> request.failFutures(failure));
     }
-    isStopped = true;
-    streams.forEach(SourceStream::cancelCall);
-    pipeline.addRequests(window.recordFailure(failure));
-    pipeline.removeRequests(Long.MAX_VALUE).forEach(request -> request.failFutures(failure));
   }
 }

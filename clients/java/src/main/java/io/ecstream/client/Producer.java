@@ -86,6 +86,7 @@ public final class Producer implements AutoCloseable {
       ProduceSession session =
           new ProduceSession(
               channels,
+              owner,
               owner.openEpoch().toBuilder().setJobEpoch(job.getJobEpoch()).build(),
               job.getMaxRequestEvents(),
               options.maxWindowBytes(),
@@ -268,8 +269,7 @@ public final class Producer implements AutoCloseable {
       if (cursor != null) {
         Cursors.validateCursor(cursor);
       }
-      packedSlices.add(
-          new PackedSlice(EventPacker.packEvents(slice), slice.getSerializedSize(), cursor));
+      packedSlices.add(new PackedSlice(EventPacker.packEvents(slice), cursor));
     }
     return () -> window.addSlices(packedSlices);
   }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tuning of a {@link Producer}.
  *
- * @param maxWindowBytes sending blocks while the uncommitted events take this many bytes
+ * @param maxWindowBytes sending blocks while the uncommitted events, packed, take this many bytes
  * @param preferredSourceIndex the index in {@link ClientConfig#sourceAddresses} of the source to
  *     use while it is healthy, or null for a random one
  * @param job the job whose feature columns the events have. The default is the cluster's first job,

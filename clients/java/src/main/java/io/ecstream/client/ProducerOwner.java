@@ -6,6 +6,7 @@ import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The calls that identify one instance of a producer id by its owner token. */
@@ -35,9 +36,6 @@ final class ProducerOwner {
     OpenProducerResponse response;
     do {
       response = caller.callMethod(IngestGrpc.getOpenProducerMethod(), request.build());
-      if (!response.getAcceptsPackedEvents()) {
-        throw new ClientException(UnaryCaller.OLDER_RELEASE_MESSAGE);
-      }
       request.setExpectedEpoch(response.getEpoch());
     } while (!response.getIsOpened());
     return ProduceRequest.newBuilder()
@@ -46,6 +44,19 @@ final class ProducerOwner {
         .setFirstSequence(response.getCommittedSequence())
         .setCursor(response.getCursor())
         .build();
+  }
+
+  /**
+   * Ends this instance's {@code epoch}, so that none of its attempts can commit any more. If the
+   * response has {@code is_opened}, its committed sequence is the final one of that epoch.
+   */
+  CompletableFuture<OpenProducerResponse> fenceEpoch(long epoch) {
+    return caller.callMethodAsync(
+        IngestGrpc.getOpenProducerMethod(),
+        template.toBuilder()
+            .setOwnerToken(UnaryCaller.createToken())
+            .setExpectedEpoch(epoch)
+            .build());
   }
 
   /** Replaces the cursor at {@code committedSequence}. Returns false if this instance is fenced. */

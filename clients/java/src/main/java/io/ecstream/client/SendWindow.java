@@ -15,14 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The hand-over from sending threads to the I/O thread: it assigns sequence numbers, batches single
- * events into requests and bounds the uncommitted bytes. Thread-safe.
+ * events into requests and bounds the bytes that uncommitted events retain. Thread-safe.
  *
  * <p>A call is admitted whole while the window is below its bound, so the bound can be exceeded by
  * one call, and a large call cannot starve.
  */
 final class SendWindow {
-  private static final int BUSY_REQUEST_COUNT = 4;
-
   private final ProduceRequest template;
   private final int maxRequestEvents;
   private final long maxBytes;
@@ -41,12 +39,8 @@ final class SendWindow {
 
   /** Is called with the window's lock held. */
   interface Listener {
-    /**
-     * {@link #takeRequests} has something to return.
-     *
-     * @param isBusy whether the events of several full requests are uncommitted
-     */
-    void onRequestsSealed(boolean isBusy);
+    /** {@link #takeRequests} has something to return. */
+    void onRequestsSealed();
 
     /** A batch of single events is waiting for {@link #sealBatch}. */
     void onBatchOpened();
@@ -102,10 +96,7 @@ final class SendWindow {
     for (int index = 0; index < slices.size(); index++) {
       PackedSlice slice = slices.get(index);
       cursor = Objects.requireNonNullElse(slice.cursor(), cursor);
-      long byteCount = (long) slice.unpackedBytes() + cursor.size();
-      usedBytes += byteCount;
-      sealRequest(
-          slice.events(), byteCount, index == slices.size() - 1 ? List.of(future) : List.of());
+      sealRequest(slice.events(), index == slices.size() - 1 ? List.of(future) : List.of());
     }
     return future;
   }
@@ -120,7 +111,8 @@ final class SendWindow {
   /** Turns the single events added so far into a request. */
   synchronized void sealBatch() {
     if (!openFutures.isEmpty()) {
-      sealRequest(EventPacker.packEvents(openBatch.takeColumns()), openBytes, openFutures);
+      sealRequest(EventPacker.packEvents(openBatch.takeColumns()), openFutures);
+      usedBytes -= openBytes;
       openFutures = new ArrayList<>();
       openBytes = 0;
     }
@@ -136,10 +128,12 @@ final class SendWindow {
     return sealedSequence + openFutures.size();
   }
 
-  /** Frees the bytes of committed requests, whose futures up to {@code sequence} are complete. */
-  synchronized void releaseBytes(long byteCount, long sequence) {
-    usedBytes -= byteCount;
-    reportedSequence = sequence;
+  /** Frees the bytes of committed requests, whose futures are complete. */
+  synchronized void releaseRequests(List<PendingRequest> requests) {
+    for (PendingRequest request : requests) {
+      usedBytes -= request.getRetainedBytes();
+      reportedSequence = request.getEndSequence();
+    }
     notifyAll();
   }
 
@@ -205,8 +199,7 @@ final class SendWindow {
     }
   }
 
-  private void sealRequest(
-      PackedEvents events, long byteCount, List<CompletableFuture<Long>> futures) {
+  private void sealRequest(PackedEvents events, List<CompletableFuture<Long>> futures) {
     ProduceRequest message =
         template.toBuilder()
             .setFirstSequence(sealedSequence)
@@ -214,10 +207,11 @@ final class SendWindow {
             .setPackedEvents(events)
             .build();
     sealedSequence += events.getEventCount();
-    sealedRequests.add(new PendingRequest(message, byteCount, futures));
+    PendingRequest request = new PendingRequest(message, futures);
+    usedBytes += request.getRetainedBytes();
+    sealedRequests.add(request);
     if (sealedRequests.size() == 1) {
-      listener.onRequestsSealed(
-          sealedSequence - reportedSequence > (long) BUSY_REQUEST_COUNT * maxRequestEvents);
+      listener.onRequestsSealed();
     }
   }
 }

@@ -28,7 +28,6 @@ final class FakeOrder {
       ownerToken = request.getOwnerToken();
     }
     return OpenProducerResponse.newBuilder()
-        .setAcceptsPackedEvents(true)
         .setIsOpened(request.getOwnerToken() == ownerToken)
         .setEpoch(epoch)
         .setCommittedSequence(eventIds.size())

@@ -27,6 +27,12 @@ final class FakeSource extends FakeNode {
   /** Requests from this sequence on are ignored. */
   volatile long ignoredSequence = Long.MAX_VALUE;
 
+  /** Requests from this sequence on are invalid. */
+  volatile long invalidSequence = Long.MAX_VALUE;
+
+  /** The requests that were ignored, which a test may commit later. */
+  final Queue<ProduceRequest> ignoredRequests = new ConcurrentLinkedQueue<>();
+
   /** Requests are committed, but not answered. */
   volatile boolean losesResponses;
 
@@ -51,6 +57,17 @@ final class FakeSource extends FakeNode {
   private void handleRequest(ProduceRequest request, StreamObserver<ProduceResponse> responses) {
     requestCount.incrementAndGet();
     if (isUnresponsive || !isHealthy || request.getFirstSequence() >= ignoredSequence) {
+      ignoredRequests.add(request);
+      return;
+    }
+    if (request.getFirstSequence() >= invalidSequence) {
+      bundleResponse(
+          responses,
+          ProduceResponse.newBuilder()
+              .setStatus(ProduceResponse.Status.STATUS_INVALID)
+              .setFirstSequence(request.getFirstSequence())
+              .setMessage("x is infinite")
+              .build());
       return;
     }
     // Read before the commit, which a test may observe and then reset losesResponses.

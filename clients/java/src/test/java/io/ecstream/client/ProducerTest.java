@@ -221,6 +221,23 @@ class ProducerTest {
   }
 
   @Test
+  void theWindowCountsPackedBytes() throws Exception {
+    sources.forEach(source -> source.refusedSequence = 0);
+    EventColumnsBuilder builder = new EventColumnsBuilder();
+    for (int id = 0; id < FakeSource.MAX_REQUEST_EVENTS; id++) {
+      builder.addEvent(Event.createUnlabelled("s".repeat(200), id, 1));
+    }
+    EventColumns events = builder.takeColumns();
+    try (Producer bounded =
+        Producer.open(
+            config, "p", ProducerOptions.DEFAULTS.withMaxWindowBytes(events.getSerializedSize()))) {
+      assertThat(bounded.trySend(events)).isPresent();
+      assertThat(bounded.trySend(events)).isPresent();
+      sources.forEach(source -> source.refusedSequence = Long.MAX_VALUE);
+    }
+  }
+
+  @Test
   void opensThroughAnotherSourceAndNamesEverySourceOnTimeout() throws Exception {
     first.isUnresponsive = true;
     Producer.open(config, "p", ProducerOptions.DEFAULTS.withPreferredSourceIndex(0)).close();

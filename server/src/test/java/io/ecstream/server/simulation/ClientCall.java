@@ -21,6 +21,7 @@ final class ClientCall<T> implements ResponseStream<T>, Responder<T> {
   private static final long RETRANSMISSION_NANOS = 50_000_000;
 
   private final SimulatedCluster cluster;
+  private final SimulatedNode node;
   private final Optional<Instance> instance;
   private final Consumer<T> responseHandler;
   private final Consumer<Status> closeHandler;
@@ -38,6 +39,7 @@ final class ClientCall<T> implements ResponseStream<T>, Responder<T> {
     this.cluster = cluster;
     this.responseHandler = responseHandler;
     this.closeHandler = closeHandler;
+    this.node = node;
     instance = node.findInstance();
     toServer = new Direction(CLIENT_ID, node.config.id());
     toClient = new Direction(node.config.id(), CLIENT_ID);
@@ -56,6 +58,13 @@ final class ClientCall<T> implements ResponseStream<T>, Responder<T> {
   void cancel() {
     isCancelled = true;
     sendToServer(Role.class, role -> isClosedAtServer = true);
+  }
+
+  /** Returns whether a later process of the node runs, whose host resets the connection. */
+  boolean isReset() {
+    return node.findInstance().isPresent()
+        && !node.findInstance().equals(instance)
+        && cluster.network.isReachable(node.config.id(), CLIENT_ID);
   }
 
   void setClientReading(boolean isReading) {

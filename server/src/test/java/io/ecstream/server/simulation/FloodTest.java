@@ -115,9 +115,7 @@ final class FloodTest {
       refusalCount = 0;
       TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
       for (int index = 0; index < 4; index++) {
-        // Like the client libraries, a refused producer offers few bytes.
-        new ModelProducer(cluster, "flood-" + index, generator, timing, 2_000_000)
-            .setBackoffNanos(350_000_000);
+        var _ = new ModelProducer(cluster, "flood-" + index, generator, timing, 2_000_000);
       }
     }
 

@@ -1,28 +1,22 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.client.sending.RequestSender;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
-import io.ecstream.server.simulation.SubmittedRequest.Attempts;
-import io.ecstream.server.source.ProduceCall;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.verify.check.Invariant;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One producer instance that follows the contract of the Ingest service and checks each answer. */
+/** One producer instance: generates requests for the Java client's {@link RequestSender}. */
 final class ModelProducer {
   private static final int WINDOW_REQUEST_COUNT = 16;
-  private static final long TICK_NANOS = 5_000_000;
-
-  private static final long INACTIVITY_TIMEOUT_NANOS = 100_000_000;
-  private static final long RESPONSE_TIMEOUT_NANOS = 400_000_000;
+  private static final long TICK_NANOS = 10_000_000;
+  private static final long OPEN_TIMEOUT_NANOS = 100_000_000;
 
   /** Learns what a producer experiences, to check the promises about time. */
   interface Listener {
@@ -30,7 +24,10 @@ final class ModelProducer {
 
     void recordRefusal(String producerId);
 
-    /** Any answer to a request, {@code latencyNanos} after its latest attempt. */
+    /**
+     * An answer to an unacknowledged request, {@code latencyNanos} after that attempt. The commit
+     * of a first attempt also includes the wait for credit.
+     */
     void recordLatency(long latencyNanos);
   }
 
@@ -41,10 +38,9 @@ final class ModelProducer {
   private final long meanRequestGapNanos;
 
   private final OpenProducerRequest.Builder openRequest;
-  private final NavigableMap<Long, SubmittedRequest> pendingRequests = new TreeMap<>();
   private SimulatedNode source;
-  private @Nullable Connection connection;
-  private long backoffNanos = 15_000_000;
+  private @Nullable ProduceCalls calls;
+  private int pendingCount;
   private long epoch;
   private int jobEpoch;
   private long nextSequence;
@@ -81,11 +77,6 @@ final class ModelProducer {
     this.jobEpoch = jobEpoch;
   }
 
-  /** Sets the wait after a refusal. */
-  void setBackoffNanos(long backoffNanos) {
-    this.backoffNanos = backoffNanos;
-  }
-
   void stopGenerating() {
     isGenerating = false;
   }
@@ -93,13 +84,13 @@ final class ModelProducer {
   /** Ends this instance, leaving its requests in flight. */
   void stop() {
     isStopped = true;
-    if (connection != null) {
-      connection.call.cancel();
+    if (calls != null) {
+      calls.cancelCalls();
     }
   }
 
   boolean isFinished() {
-    return isStopped || (epoch != 0 && pendingRequests.isEmpty());
+    return isStopped || (epoch != 0 && pendingCount == 0);
   }
 
   private void openProducer() {
@@ -111,7 +102,7 @@ final class ModelProducer {
     ClientCall<OpenProducerResponse> call =
         new ClientCall<>(cluster, source, this::handleOpenResponse, status -> {});
     call.sendToServer(SourceRole.class, role -> role.openProducer(request, call));
-    cluster.scheduler.schedule(INACTIVITY_TIMEOUT_NANOS, this::openProducer);
+    cluster.scheduler.schedule(OPEN_TIMEOUT_NANOS, this::openProducer);
   }
 
   private void handleOpenResponse(OpenProducerResponse response) {
@@ -120,9 +111,9 @@ final class ModelProducer {
     } else if (epoch == 0 && !isStopped) {
       epoch = response.getEpoch();
       nextSequence = response.getCommittedSequence();
-      connection = new Connection();
+      calls = new ProduceCalls(cluster, source, nextSequence, new Outcomes(), listener);
       generateRequests();
-      checkTimeouts();
+      handleTick();
     }
   }
 
@@ -130,7 +121,7 @@ final class ModelProducer {
     if (isStopped || !isGenerating) {
       return;
     }
-    if (pendingRequests.size() < WINDOW_REQUEST_COUNT) {
+    if (pendingCount < WINDOW_REQUEST_COUNT) {
       ProduceRequest message =
           ProduceRequest.newBuilder()
               .setProducerId(producerId)
@@ -145,138 +136,51 @@ final class ModelProducer {
               .build();
       SubmittedRequest request =
           new SubmittedRequest(message, cluster.history.getLastAcknowledgedBatch());
-      pendingRequests.put(nextSequence, request);
+      pendingCount++;
       nextSequence = request.getEndSequence();
-      Objects.requireNonNull(connection).sendRequest(request);
+      Objects.requireNonNull(calls).addRequest(request);
     }
     cluster.scheduler.schedule(
         cluster.random.nextLong(2 * meanRequestGapNanos), this::generateRequests);
   }
 
-  private void checkTimeouts() {
-    if (isStopped) {
-      return;
-    }
-    if (Objects.requireNonNull(connection).hasFailed()) {
-      connection.call.cancel();
-      source = cluster.getNextNode(source);
-      connection = new Connection();
-      pendingRequests.values().forEach(connection::sendRequest);
-    }
-    connection.resendAfterBackoff();
-    cluster.scheduler.schedule(TICK_NANOS, this::checkTimeouts);
-  }
-
-  /** Acknowledges the pending requests below {@code committedSequence}. */
-  private void acknowledgeRequests(long committedSequence) {
-    while (!pendingRequests.isEmpty() && pendingRequests.firstKey() < committedSequence) {
-      cluster.history.recordAcknowledgement(pendingRequests.pollFirstEntry().getValue());
-      listener.recordAcknowledgement(producerId);
+  private void handleTick() {
+    if (!isStopped) {
+      Objects.requireNonNull(calls).handleTick();
+      cluster.scheduler.schedule(TICK_NANOS, this::handleTick);
     }
   }
 
-  private void handleFencing(ProduceResponse response) {
-    if (response.hasCommittedSequence()) {
-      acknowledgeRequests(response.getCommittedSequence());
-      for (SubmittedRequest request : pendingRequests.values()) {
-        Invariant.OLD_INSTANCES_ARE_FENCED.requireCondition(
-            request.batch == SubmittedRequest.NOT_ORDERED,
-            () -> request + " is ordered but reported as fenced");
-      }
-    }
-    stop();
-  }
-
-  /** One Produce call. */
-  private final class Connection {
-    private record SentRequest(Attempts attempts, ProduceRequest message, long sentNanos) {}
-
-    final ClientCall<ProduceResponse> call =
-        new ClientCall<>(cluster, source, this::handleResponse, status -> isUnhealthy = true);
-    private final ProduceCall serverCall = new ProduceCall(call);
-    private final Map<Long, SentRequest> sentRequests = new HashMap<>();
-    private long lastMessageNanos = cluster.scheduler.getNowNanos();
-    private long lastAnswerNanos = lastMessageNanos;
-    private boolean isUnhealthy;
-    private boolean isBackingOff;
-    private long backoffEndNanos;
-
-    Connection() {
-      call.sendToServer(SourceRole.class, role -> role.registerCall(serverCall));
-    }
-
-    void sendRequest(SubmittedRequest request) {
-      if (isBackingOff) {
-        return;
-      }
-      long nowNanos = cluster.scheduler.getNowNanos();
-      SentRequest sent =
-          sentRequests.compute(
-              request.message.getFirstSequence(),
-              (sequence, earlier) ->
-                  earlier == null
-                      ? prepareRequest(request)
-                      : new SentRequest(earlier.attempts(), earlier.message(), nowNanos));
-      sent.attempts().addAttempt();
-      call.sendToServer(
-          SourceRole.class,
-          role ->
-              role.handleRequest(serverCall, role.getPreparer().prepareRequest(sent.message())));
-    }
-
-    boolean hasFailed() {
-      long nowNanos = cluster.scheduler.getNowNanos();
-      if (pendingRequests.isEmpty()) {
-        lastAnswerNanos = nowNanos;
-      }
-      return isUnhealthy
-          || nowNanos - lastMessageNanos > INACTIVITY_TIMEOUT_NANOS
-          || nowNanos - lastAnswerNanos > RESPONSE_TIMEOUT_NANOS;
-    }
-
-    void resendAfterBackoff() {
-      if (isBackingOff && cluster.scheduler.getNowNanos() >= backoffEndNanos) {
-        isBackingOff = false;
-        pendingRequests.values().forEach(this::sendRequest);
+  /** Checks what the client's state machine reports. */
+  private final class Outcomes implements RequestSender.Listener<SubmittedRequest> {
+    @Override
+    public void onCommitted(List<SubmittedRequest> requests) {
+      for (SubmittedRequest request : requests) {
+        pendingCount--;
+        cluster.history.recordAcknowledgement(request);
+        listener.recordAcknowledgement(producerId);
       }
     }
 
-    private SentRequest prepareRequest(SubmittedRequest request) {
-      Attempts attempts = request.new Attempts();
-      ProduceRequest message =
-          request.encodeMessage().setCursor(cluster.history.registerAttempts(attempts)).build();
-      return new SentRequest(attempts, message, cluster.scheduler.getNowNanos());
+    @Override
+    public void onRefused(String message, boolean isFirst) {
+      listener.recordRefusal(producerId);
     }
 
-    private void handleResponse(ProduceResponse response) {
-      lastMessageNanos = cluster.scheduler.getNowNanos();
-      if (response.getStatus() == ProduceResponse.Status.STATUS_HEARTBEAT) {
-        isUnhealthy |= !response.getIsHealthy();
-        return;
-      }
-      lastAnswerNanos = lastMessageNanos;
-      SentRequest sent = Objects.requireNonNull(sentRequests.get(response.getFirstSequence()));
-      listener.recordLatency(lastAnswerNanos - sent.sentNanos());
-      switch (response.getStatus()) {
-        case STATUS_COMMITTED -> {
-          cluster.history.recordAcknowledgement(sent.attempts().getRequest());
-          acknowledgeRequests(response.getCommittedSequence());
+    @Override
+    public void onFailover(int sourceIndex) {}
+
+    @Override
+    public void onStopped(ProduceResponse response) {
+      if (response.hasCommittedSequence()) {
+        for (SubmittedRequest request :
+            Objects.requireNonNull(calls).sender.removeRequests(Long.MAX_VALUE)) {
+          Invariant.OLD_INSTANCES_ARE_FENCED.requireCondition(
+              request.batch == SubmittedRequest.NOT_ORDERED,
+              () -> request + " is ordered but reported as fenced");
         }
-        case STATUS_REFUSED -> {
-          sent.attempts().closeAttempt();
-          listener.recordRefusal(producerId);
-          if (!isBackingOff) {
-            isBackingOff = true;
-            backoffEndNanos = lastAnswerNanos + backoffNanos;
-          }
-        }
-        case STATUS_FENCED -> {
-          sent.attempts().closeAttempt();
-          handleFencing(response);
-        }
-        default ->
-            throw Invariant.CLIENTS_SEE_NO_ERROR.createViolation("a valid request got " + response);
       }
+      stop();
     }
   }
 }

@@ -1,15 +1,22 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.client.sending.RequestSender;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.verify.check.Invariant;
 
 /** One request of a model producer, and what became of it. */
-final class SubmittedRequest {
+final class SubmittedRequest implements RequestSender.Request {
   static final long NOT_ORDERED = -1;
 
+  /** Each attempt has its own cursor, which is a decimal number. */
+  private static final int MAX_CURSOR_FIELD_BYTES = 12;
+
   final ProduceRequest message;
+
+  /** The message to send: packed if its first sequence is odd, which needs no random draw. */
+  final ProduceRequest encodedMessage;
 
   /** The last micro-batch that any producer had seen acknowledged when this was first sent. */
   final long precedingBatch;
@@ -19,18 +26,26 @@ final class SubmittedRequest {
   SubmittedRequest(ProduceRequest message, long precedingBatch) {
     this.message = message;
     this.precedingBatch = precedingBatch;
+    encodedMessage =
+        message.getFirstSequence() % 2 == 0
+            ? message
+            : message.toBuilder()
+                .setPackedEvents(EventPacker.packEvents(message.getEvents()))
+                .build();
   }
 
-  /**
-   * Returns the message to send: packed if its first sequence is odd, which needs no random draw.
-   */
-  ProduceRequest.Builder encodeMessage() {
-    return message.getFirstSequence() % 2 == 0
-        ? message.toBuilder()
-        : message.toBuilder().setPackedEvents(EventPacker.packEvents(message.getEvents()));
+  @Override
+  public long getFirstSequence() {
+    return message.getFirstSequence();
   }
 
-  long getEndSequence() {
+  @Override
+  public long getByteCount() {
+    return (long) encodedMessage.getSerializedSize() + MAX_CURSOR_FIELD_BYTES;
+  }
+
+  @Override
+  public long getEndSequence() {
     return message.getFirstSequence() + Columns.countEvents(message.getEvents());
   }
 
@@ -40,23 +55,19 @@ final class SubmittedRequest {
         .formatted(message.getProducerId(), message.getEpoch(), message.getFirstSequence());
   }
 
-  /** The attempts on one call, which responses cannot tell apart. */
+  /** One attempt of this request; its cursor identifies it. */
   final class Attempts {
-    /** Attempts that were sent and are neither refused nor ordered. */
-    private int openCount;
+    private boolean isClosed;
 
     SubmittedRequest getRequest() {
       return SubmittedRequest.this;
     }
 
-    void addAttempt() {
-      openCount++;
-    }
-
-    /** Records that an attempt was refused or ordered; no attempt can be both. */
+    /** Records that it was refused or ordered; no attempt can be both. */
     void closeAttempt() {
       Invariant.REFUSALS_SAVE_NOTHING.requireCondition(
-          --openCount >= 0, () -> "a refused attempt of " + getRequest() + " is ordered");
+          !isClosed, () -> "a refused attempt of " + getRequest() + " is ordered");
+      isClosed = true;
     }
   }
 }

@@ -1,0 +1,126 @@
+package io.ecstream.client;
+
+import io.ecstream.client.sending.RequestSender;
+import io.ecstream.protocol.v1.IngestGrpc;
+import io.ecstream.protocol.v1.ProduceRequest;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The gRPC calls of a producer, which bundle the requests of one poll. For the I/O thread. */
+final class SourceStreams implements RequestSender.Transport<PendingRequest> {
+  /** Bounds what is serialized ahead of the socket, and thus sent in vain to a slow source. */
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+  private static final int MAX_BUNDLED_REQUESTS = 31;
+
+  /** Nothing of a bundle commits before all of it has arrived. */
+  private static final int FULL_BUNDLE_BYTES = 256 << 10;
+
+  interface Listener {
+    void onResponse(int sourceIndex, ProduceResponse response);
+
+    void onWritable();
+
+    void onClosed(int sourceIndex, Status status);
+  }
+
+  private final NodeChannels channels;
+  private final Listener listener;
+  private final Map<Integer, ClientCall<ProduceRequest, ProduceResponse>> calls = new HashMap<>();
+  private ProduceRequest.@Nullable Builder bundle;
+  private int bundleSourceIndex;
+  private long bundleBytes;
+
+  SourceStreams(NodeChannels channels, Listener listener) {
+    this.channels = channels;
+    this.listener = listener;
+  }
+
+  @Override
+  public void openCall(int sourceIndex) {
+    var call =
+        channels.createCall(
+            sourceIndex,
+            IngestGrpc.getProduceMethod(),
+            CallOptions.DEFAULT.withOnReadyThreshold(MAX_BUFFERED_BYTES));
+    calls.put(sourceIndex, call);
+    call.start(new CallListener(sourceIndex, call), new Metadata());
+    call.request(Integer.MAX_VALUE);
+  }
+
+  @Override
+  public void abortCall(int sourceIndex) {
+    Objects.requireNonNull(calls.remove(sourceIndex)).cancel("the call timed out", null);
+    channels.replaceConnection(sourceIndex);
+  }
+
+  /** Call {@link #flushBundle} after the last request for a source. */
+  @Override
+  public boolean trySend(int sourceIndex, PendingRequest request) {
+    if (bundle != null) {
+      bundle.addBundledRequests(request.message());
+    } else if (Objects.requireNonNull(calls.get(sourceIndex)).isReady()) {
+      bundle = request.message().toBuilder();
+      bundleSourceIndex = sourceIndex;
+    } else {
+      return false;
+    }
+    bundleBytes += request.getByteCount();
+    if (bundle.getBundledRequestsCount() == MAX_BUNDLED_REQUESTS
+        || bundleBytes >= FULL_BUNDLE_BYTES) {
+      flushBundle();
+    }
+    return true;
+  }
+
+  void flushBundle() {
+    if (bundle != null) {
+      Objects.requireNonNull(calls.get(bundleSourceIndex)).sendMessage(bundle.build());
+      bundle = null;
+      bundleBytes = 0;
+    }
+  }
+
+  void cancelCalls() {
+    calls.values().forEach(call -> call.cancel("the producer has stopped", null));
+    calls.clear();
+  }
+
+  /** Ignores the late callbacks of a cancelled call. */
+  private final class CallListener extends ClientCall.Listener<ProduceResponse> {
+    private final int sourceIndex;
+    private final ClientCall<ProduceRequest, ProduceResponse> call;
+
+    CallListener(int sourceIndex, ClientCall<ProduceRequest, ProduceResponse> call) {
+      this.sourceIndex = sourceIndex;
+      this.call = call;
+    }
+
+    @Override
+    public void onMessage(ProduceResponse response) {
+      if (call.equals(calls.get(sourceIndex))) {
+        listener.onResponse(sourceIndex, response);
+        response.getBundledResponsesList().forEach(this::onMessage);
+      }
+    }
+
+    @Override
+    public void onReady() {
+      listener.onWritable();
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (calls.remove(sourceIndex, call)) {
+        listener.onClosed(sourceIndex, status);
+      }
+    }
+  }
+}

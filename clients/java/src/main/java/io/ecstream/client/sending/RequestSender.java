@@ -1,0 +1,294 @@
+package io.ecstream.client.sending;
+
+import io.ecstream.protocol.HedgePolicy;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.protocol.v1.ProduceResponse.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Drives a producer's requests to their commit. It keeps a call to every source, and sends to one,
+ * the active source. When that changes, every uncommitted request that the new call lacks is
+ * repeated there. Nothing is cancelled, and the first commit counts. The active source changes:
+ *
+ * <ul>
+ *   <li>if it is unhealthy or has no unanswered request, to the one that {@link HedgePolicy}
+ *       selects;
+ *   <li>as a hedge, if the policy finds its oldest request late;
+ *   <li>to the assigned source, once that has answered everything and is not clearly slower.
+ * </ul>
+ *
+ * <p>After a refusal it backs off and probes with one request. journal/client-failover.md gives the
+ * reasons, and clients/producer-traces.txt examples that the Python client passes too.
+ *
+ * <p>Does no I/O, and is not thread-safe. Call {@link #poll} after other calls, and every 10 ms.
+ */
+public final class RequestSender<R extends RequestSender.Request> {
+  private static final int MAX_ATTEMPT_COUNT = 4096;
+  private static final int LIMIT_INCREASE_PER_COMMIT = 3;
+  private static final long MIN_BACKOFF_NANOS = 10_000_000;
+  private static final long MAX_BACKOFF_NANOS = 100_000_000;
+
+  /** Has the same events and boundaries in every attempt. */
+  public interface Request {
+    long getFirstSequence();
+
+    long getEndSequence();
+
+    /** Returns the serialized size, which counts against a call's credit. */
+    long getByteCount();
+  }
+
+  /** The calls to the sources. Its methods must not call the sender. */
+  public interface Transport<R> {
+    void openCall(int sourceIndex);
+
+    /** Ends the call without further responses, and replaces its connection. */
+    void abortCall(int sourceIndex);
+
+    /** Returns false, and sends nothing, if the call's buffer is full. */
+    boolean trySend(int sourceIndex, R request);
+  }
+
+  /** Receives the outcomes. */
+  public interface Listener<R> {
+    void onCommitted(List<R> requests);
+
+    /** An attempt was refused; {@code isFirst} is false if that only follows from another. */
+    void onRefused(String message, boolean isFirst);
+
+    /** The producer has left {@code sourceIndex}, because it has failed or is late. */
+    void onFailover(int sourceIndex);
+
+    /**
+     * The producer is fenced, or its first uncommitted request is invalid; stop using the sender.
+     * An attempt on a call that has ended can still commit an invalid request, after a job update.
+     * So only fencing the epoch tells which events are committed.
+     */
+    void onStopped(ProduceResponse response);
+  }
+
+  private final Transport<R> transport;
+  private final Listener<R> listener;
+  private final HedgePolicy policy;
+  private final List<SourceCall> calls = new ArrayList<>();
+  private final List<SourceCall> callsByPreference;
+
+  /** The uncommitted requests, by first sequence. */
+  private final Map<Long, R> requests = new HashMap<>();
+
+  private SourceCall activeCall;
+  private long committedSequence;
+
+  /** The end of the requests that have been sent at least once. */
+  private long sentSequence;
+
+  private int attemptLimit = MAX_ATTEMPT_COUNT;
+  private long backoffNanos;
+  private long resumeNanos;
+
+  /**
+   * Creates a sender without requests.
+   *
+   * @param sourceOrder the index of every source, by preference; the first is the assigned one
+   */
+  public RequestSender(
+      List<Integer> sourceOrder,
+      long committedSequence,
+      Transport<R> transport,
+      Listener<R> listener,
+      long nowNanos) {
+    this.committedSequence = committedSequence;
+    this.transport = transport;
+    this.listener = listener;
+    policy = new HedgePolicy(sourceOrder.size(), nowNanos);
+    for (int index = 0; index < sourceOrder.size(); index++) {
+      calls.add(new SourceCall(index, nowNanos));
+    }
+    callsByPreference = sourceOrder.stream().map(calls::get).toList();
+    activeCall = callsByPreference.get(0);
+    resumeNanos = nowNanos;
+  }
+
+  /** Adds the request that follows the previous one. */
+  public void addRequest(R request) {
+    requests.put(request.getFirstSequence(), request);
+    // Counted now, because a slow source completes too few requests to earn a hedge in time.
+    policy.recordCompletedItems(1);
+  }
+
+  public boolean hasRequests() {
+    return !requests.isEmpty();
+  }
+
+  public int getActiveSourceIndex() {
+    return activeCall.sourceIndex;
+  }
+
+  /** Returns the likely reason why a source commits nothing. */
+  public String describeProblem(int sourceIndex, long nowNanos) {
+    return calls.get(sourceIndex).describeProblem(nowNanos);
+  }
+
+  /** Removes and returns the requests that end at or before {@code sequence}. */
+  public List<R> removeRequests(long sequence) {
+    List<R> removed = new ArrayList<>();
+    for (R request = requests.get(committedSequence);
+        request != null && request.getEndSequence() <= sequence;
+        request = requests.get(committedSequence)) {
+      requests.remove(committedSequence);
+      committedSequence = request.getEndSequence();
+      removed.add(request);
+    }
+    return removed;
+  }
+
+  /** Handles one response; the caller unbundles them. */
+  public void handleResponse(int sourceIndex, ProduceResponse response, long nowNanos) {
+    SourceCall call = calls.get(sourceIndex);
+    Status status = response.getStatus();
+    if (status == Status.STATUS_HEARTBEAT) {
+      call.recordHeartbeat(response, nowNanos);
+      if (response.getIsThrottled()) {
+        policy.recordActivity(sourceIndex, nowNanos);
+      }
+      return;
+    }
+    boolean wasRefusing = call.isRefusing();
+    boolean isCommitted = status == Status.STATUS_COMMITTED;
+    SourceCall.Attempt attempt =
+        call.recordAnswer(response.getFirstSequence(), !isCommitted, nowNanos);
+    if (isCommitted && attempt != null && call.isLatencySample(attempt)) {
+      policy.recordProgress(sourceIndex, nowNanos - attempt.sentNanos(), nowNanos);
+    } else {
+      policy.recordActivity(sourceIndex, nowNanos);
+    }
+    if (!call.isIdle()) {
+      policy.recordSend(sourceIndex, nowNanos);
+    }
+    completeRequests(response.getCommittedSequence());
+    if (status == Status.STATUS_FENCED
+        || (status == Status.STATUS_INVALID
+            && response.getFirstSequence() == committedSequence
+            && calls.stream().noneMatch(other -> other.hasAttempt(committedSequence)))) {
+      listener.onStopped(response);
+    } else if (!isCommitted) {
+      handleRefusal(call, response.getMessage(), !wasRefusing, nowNanos);
+    }
+  }
+
+  /** Handles the end of a call, whose requests will not be answered but may still commit. */
+  public void handleClose(int sourceIndex, String reason, long nowNanos) {
+    calls.get(sourceIndex).recordClose(reason, nowNanos);
+    policy.recordFailure(sourceIndex, nowNanos);
+  }
+
+  public void poll(long nowNanos) {
+    for (SourceCall call : calls) {
+      if (call.tryOpen(nowNanos)) {
+        transport.openCall(call.sourceIndex);
+      } else if (call.checkTimeout(nowNanos)) {
+        transport.abortCall(call.sourceIndex);
+        handleClose(call.sourceIndex, "no response", nowNanos);
+      }
+    }
+    if (hasRequests() && nowNanos >= resumeNanos) {
+      selectSource(nowNanos);
+      sendRequests(nowNanos);
+    }
+  }
+
+  private void completeRequests(long sequence) {
+    List<R> committed = removeRequests(sequence);
+    if (!committed.isEmpty()) {
+      attemptLimit =
+          Math.min(MAX_ATTEMPT_COUNT, attemptLimit + LIMIT_INCREASE_PER_COMMIT * committed.size());
+      backoffNanos = 0;
+      listener.onCommitted(committed);
+    }
+  }
+
+  private void handleRefusal(SourceCall call, String message, boolean isFirst, long nowNanos) {
+    if (isFirst && call.equals(activeCall)) {
+      if (backoffNanos > 0) {
+        policy.recordFailure(call.sourceIndex, nowNanos);
+      }
+      backoffNanos = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
+      resumeNanos = nowNanos + backoffNanos;
+      attemptLimit = 1;
+    }
+    listener.onRefused(message, isFirst);
+  }
+
+  private void selectSource(long nowNanos) {
+    if (activeCall.isIdle() || !activeCall.isHealthy()) {
+      boolean hasFailed = !activeCall.isUsable(nowNanos);
+      List<Integer> candidates = listUsable(call -> hasFailed || call.isIdle(), nowNanos);
+      // Without a need, it moves only if a hedge could undo that.
+      if (!candidates.isEmpty() && (hasFailed || backoffNanos > 0 || policy.hasBudget())) {
+        activateSource(policy.selectPeer(candidates, nowNanos), hasFailed, nowNanos);
+      }
+      return;
+    }
+    int activeIndex = activeCall.sourceIndex;
+    // A stall that all sources share must not spread a request over more than two of them.
+    List<Integer> candidates =
+        listUsable(
+            call -> !call.equals(activeCall) && call.hasAttempt(committedSequence), nowNanos);
+    if (candidates.isEmpty()) {
+      candidates = listUsable(call -> !call.equals(activeCall), nowNanos);
+    }
+    if (candidates.isEmpty()) {
+      return;
+    }
+    int alternativeIndex = policy.selectPeer(candidates, nowNanos);
+    long ageNanos = activeCall.getAgeNanos(nowNanos);
+    SourceCall assignedCall = callsByPreference.get(0);
+    if (policy.tryHedge(
+        activeIndex, alternativeIndex, ageNanos, activeCall.getAttemptCount(), nowNanos)) {
+      activateSource(alternativeIndex, true, nowNanos);
+    } else if (assignedCall.isIdle()
+        && policy.hasBudget()
+        && candidates.contains(assignedCall.sourceIndex)) {
+      activateSource(
+          policy.selectPeer(List.of(assignedCall.sourceIndex, activeIndex), nowNanos),
+          false,
+          nowNanos);
+    }
+  }
+
+  private List<Integer> listUsable(Predicate<SourceCall> condition, long nowNanos) {
+    return callsByPreference.stream()
+        .filter(call -> call.isUsable(nowNanos) && condition.test(call))
+        .map(call -> call.sourceIndex)
+        .toList();
+  }
+
+  private void activateSource(int sourceIndex, boolean isFailover, long nowNanos) {
+    int previousIndex = activeCall.sourceIndex;
+    if (sourceIndex != previousIndex) {
+      activeCall = calls.get(sourceIndex);
+      activeCall.restartWait(nowNanos);
+      if (isFailover) {
+        listener.onFailover(previousIndex);
+      }
+    }
+  }
+
+  private void sendRequests(long nowNanos) {
+    while (activeCall.getAttemptCount() < attemptLimit) {
+      R request = requests.get(Math.max(committedSequence, activeCall.getNextSequence()));
+      if (request == null
+          || !activeCall.canSend(request.getByteCount())
+          || !transport.trySend(activeCall.sourceIndex, request)) {
+        return;
+      }
+      activeCall.recordAttempt(request, request.getFirstSequence() < sentSequence, nowNanos);
+      policy.recordSend(activeCall.sourceIndex, nowNanos);
+      sentSequence = Math.max(sentSequence, request.getEndSequence());
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.ecstream.client.sending;
+
+import io.ecstream.protocol.v1.ProduceResponse;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a producer knows about its Produce call to one source, which is reopened when it ends. */
+final class SourceCall {
+  private static final long REOPEN_DELAY_NANOS = 20_000_000;
+
+  /** Five heartbeat intervals. */
+  private static final long INACTIVITY_TIMEOUT_NANOS = 100_000_000;
+
+  /** After this long, a new connection recovers sooner than TCP retransmission. */
+  private static final long CONNECTION_TIMEOUT_NANOS = 2_000_000_000L;
+
+  private static final long MAX_ANSWER_TIMEOUT_NANOS = 32 * CONNECTION_TIMEOUT_NANOS;
+
+  /**
+   * An unanswered request.
+   *
+   * @param isRepeated whether an earlier attempt may commit it, so that its latency means nothing
+   */
+  record Attempt(long byteCount, long sentNanos, boolean isRepeated) {}
+
+  final int sourceIndex;
+
+  /** By first sequence, in the order of sending. */
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+
+  private long attemptBytes;
+  private long creditBytes;
+  private long nextSequence;
+  private boolean isOpen;
+  private boolean isHealthy = true;
+  private boolean isRefusing;
+  private long activityNanos;
+  private long progressNanos;
+  private long answerTimeoutNanos = CONNECTION_TIMEOUT_NANOS;
+
+  /** The time up to which a wait is not the fault of this source. */
+  private long waitStartNanos;
+
+  private long throttledNanos = Long.MIN_VALUE;
+  private @Nullable String closeReason;
+
+  SourceCall(int sourceIndex, long nowNanos) {
+    this.sourceIndex = sourceIndex;
+    activityNanos = nowNanos - REOPEN_DELAY_NANOS;
+    waitStartNanos = nowNanos;
+  }
+
+  boolean tryOpen(long nowNanos) {
+    if (isOpen || nowNanos - activityNanos < REOPEN_DELAY_NANOS) {
+      return false;
+    }
+    isOpen = true;
+    activityNanos = nowNanos;
+    return true;
+  }
+
+  /** Returns whether the call must be replaced, because it has no heartbeats or no answers. */
+  boolean checkTimeout(long nowNanos) {
+    if (!isIdle() && nowNanos - progressNanos >= answerTimeoutNanos) {
+      // Otherwise a message whose transfer takes longer than the timeout would never arrive.
+      answerTimeoutNanos = Math.min(MAX_ANSWER_TIMEOUT_NANOS, 2 * answerTimeoutNanos);
+      return true;
+    }
+    return isOpen && nowNanos - activityNanos >= CONNECTION_TIMEOUT_NANOS;
+  }
+
+  void recordClose(String reason, long nowNanos) {
+    attempts.clear();
+    attemptBytes = 0;
+    creditBytes = 0;
+    nextSequence = 0;
+    isOpen = false;
+    isHealthy = false;
+    isRefusing = false;
+    activityNanos = nowNanos;
+    closeReason = reason;
+  }
+
+  void recordHeartbeat(ProduceResponse heartbeat, long nowNanos) {
+    activityNanos = nowNanos;
+    closeReason = null;
+    isHealthy = heartbeat.getIsHealthy();
+    creditBytes = heartbeat.hasCreditBytes() ? heartbeat.getCreditBytes() : Long.MAX_VALUE;
+    if (heartbeat.getIsThrottled()) {
+      throttledNanos = nowNanos;
+      restartWait(nowNanos);
+    }
+    if (heartbeat.getIsThrottled() || !isHealthy) {
+      progressNanos = nowNanos;
+    }
+  }
+
+  void restartWait(long nowNanos) {
+    waitStartNanos = nowNanos;
+  }
+
+  void recordAttempt(RequestSender.Request request, boolean isRepeated, long nowNanos) {
+    if (isIdle()) {
+      progressNanos = nowNanos;
+    }
+    attempts.put(
+        request.getFirstSequence(), new Attempt(request.getByteCount(), nowNanos, isRepeated));
+    attemptBytes += request.getByteCount();
+    nextSequence = request.getEndSequence();
+  }
+
+  /**
+   * Records an answer, and returns its attempt. After a refusal nothing is sent until every attempt
+   * is answered, and then the call restarts at the first uncommitted request.
+   */
+  @Nullable Attempt recordAnswer(long firstSequence, boolean isRefusal, long nowNanos) {
+    activityNanos = nowNanos;
+    progressNanos = nowNanos;
+    Attempt attempt = attempts.remove(firstSequence);
+    attemptBytes -= attempt == null ? 0 : attempt.byteCount();
+    nextSequence = isRefusal ? 0 : nextSequence;
+    isRefusing = (isRefusing || isRefusal) && !isIdle();
+    return attempt;
+  }
+
+  boolean isLatencySample(Attempt attempt) {
+    return !attempt.isRepeated() && attempt.sentNanos() >= throttledNanos;
+  }
+
+  /** Returns the sequence up to which this call has sent requests that were not refused. */
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  int getAttemptCount() {
+    return attempts.size();
+  }
+
+  /** Returns how long the oldest attempt, which must exist, has waited for this source. */
+  long getAgeNanos(long nowNanos) {
+    return nowNanos - Math.max(waitStartNanos, attempts.values().iterator().next().sentNanos());
+  }
+
+  boolean hasAttempt(long firstSequence) {
+    return attempts.containsKey(firstSequence);
+  }
+
+  boolean isIdle() {
+    return attempts.isEmpty();
+  }
+
+  boolean isHealthy() {
+    return isHealthy;
+  }
+
+  boolean isRefusing() {
+    return isRefusing;
+  }
+
+  boolean isUsable(long nowNanos) {
+    return isOpen && isHealthy && !isRefusing && isResponsive(nowNanos);
+  }
+
+  /** One request is always allowed, which is all that a call sends before its first heartbeat. */
+  boolean canSend(long byteCount) {
+    return isOpen && !isRefusing && (isIdle() || attemptBytes + byteCount <= creditBytes);
+  }
+
+  String describeProblem(long nowNanos) {
+    if (closeReason != null) {
+      return closeReason;
+    }
+    if (!isResponsive(nowNanos)) {
+      return "no heartbeat";
+    }
+    return isHealthy ? "no commit" : "reports that it cannot commit";
+  }
+
+  private boolean isResponsive(long nowNanos) {
+    return nowNanos - activityNanos < INACTIVITY_TIMEOUT_NANOS;
+  }
+}
