@@ -124,3 +124,8 @@ excludes a restored backup. The boot id tells a kill, after which the unsynced r
 
 A first version took a zero byte in an archive for a hole, as after a power loss. Stream names can contain one, so it
 repeated the rows from there on.
+
+A script rotated the output 16 times at 8,000 results/s, in eight combinations of renaming, copying, truncating, deleting, gzip,
+SIGTERM and SIGKILL. With 0.3.0, 193,720 rows were missing and 89,820 repeated. The new code repeated 9,760 rows in one of its
+first two runs: it was killed after a restoration and before it cleared the state, and the restored file was then renamed. It now also
+looks for an archive of the rows that it is about to restore.

@@ -205,6 +205,12 @@ final class OutputState implements Closeable {
     writeFields();
   }
 
+  /** Records the file that has replaced a deleted output. */
+  synchronized void recordInode() throws IOException {
+    inode = readInode(output);
+    syncFields();
+  }
+
   /** Records that no further rows are written to the output. */
   synchronized void recordEnd(boolean isDeleted) throws IOException {
     channel.force(false);

@@ -39,7 +39,7 @@ final class RotationRecovery {
 
   /** Returns whether the recorded rows are no longer at the output's path. */
   boolean isNeeded() throws IOException {
-    return state.hasRows() && !(Files.exists(file) && isOutputOrCopy(file));
+    return state.hasRows() && !(Files.exists(file) && agreesWithHead(file, state.getHead()));
   }
 
   /**
@@ -52,7 +52,13 @@ final class RotationRecovery {
     long position = subscription.getPosition();
     boolean isEmpty = !Files.exists(file) || Files.size(file) == 0;
     boolean isErased = state.isDeleted() || state.hasInodeOf(file);
-    Archive archive = findLongestArchive();
+    Archive archive = findLongestArchive(state.getHead());
+    byte[] missingRows = archive == null ? null : readMissingRows(archive.layout());
+    if (missingRows != null) {
+      // A run that was killed may have restored them, in a file that was then rotated too.
+      Archive restored = findLongestArchive(missingRows);
+      archive = restored != null && isComplete(restored.layout()) ? restored : archive;
+    }
     if (archive != null && isComplete(archive.layout())) {
       if (state.hasInodeOf(archive.path()) && !isCompressed(archive.path())) {
         dropTornTail(archive);
@@ -60,7 +66,7 @@ final class RotationRecovery {
       FileSync.syncPath(archive.path());
       return isEmpty ? Math.max(position, archive.layout().nextOffset()) : position;
     }
-    if ((archive != null && isErased && tryRestoreRows(archive.layout())) || !isEmpty) {
+    if ((missingRows != null && isErased && tryRestoreRows(missingRows)) || !isEmpty) {
       return position;
     }
     if (archive != null || isErased) {
@@ -92,32 +98,37 @@ final class RotationRecovery {
     }
   }
 
-  /** {@code file} may have the first of these rows, from a restoration that was killed. */
-  private boolean tryRestoreRows(ResultFileLayout archive) throws IOException {
+  /**
+   * Returns the header and the rows that {@code archive} lacks; null if none or not all are kept.
+   */
+  private byte @Nullable [] readMissingRows(ResultFileLayout archive) throws IOException {
+    if (isComplete(archive) || state.isAfterPowerLoss()) {
+      return null;
+    }
     byte[] rows = state.readTail(archive.completeBytes());
     byte[] content = prependHeader(rows, 0);
-    if (archive.completeBytes() + rows.length != state.getEndBytes() || !isIntact(content)) {
-      return false;
+    try {
+      boolean isWhole = archive.completeBytes() + rows.length == state.getEndBytes();
+      return isWhole && scanRows(new ByteArrayInputStream(content)).hasRows() ? content : null;
+    } catch (IllegalArgumentException _) {
+      return null; // A kill during a write has left newer rows in place of the oldest ones.
     }
-    if (Files.exists(file)) {
-      try (InputStream existing = Files.newInputStream(file)) {
-        byte[] start = existing.readNBytes(content.length + 1);
-        if (!Arrays.equals(start, Arrays.copyOf(content, start.length))) {
-          return false;
-        }
-      }
-    }
-    writeFile(file, content);
-    return true;
   }
 
-  /** A kill during a write can leave newer rows in place of the oldest ones. */
-  private boolean isIntact(byte[] content) throws IOException {
-    try {
-      return !state.isAfterPowerLoss() && scanRows(new ByteArrayInputStream(content)).hasRows();
-    } catch (IllegalArgumentException _) {
-      return false;
+  /** {@code file} may have the start of {@code content}, from a restoration that was killed. */
+  private boolean tryRestoreRows(byte[] content) throws IOException {
+    if (!Files.exists(file)) {
+      Files.createFile(file);
     }
+    try (InputStream existing = Files.newInputStream(file)) {
+      byte[] start = existing.readNBytes(content.length + 1);
+      if (!Arrays.equals(start, Arrays.copyOf(content, start.length))) {
+        return false;
+      }
+    }
+    state.recordInode();
+    writeFile(file, content);
+    return true;
   }
 
   private IOException saveRecentRows() throws IOException {
@@ -134,14 +145,14 @@ final class RotationRecovery {
   }
 
   /** Plain files are read first, since compression deletes one only after its copy is complete. */
-  private @Nullable Archive findLongestArchive() throws IOException {
+  private @Nullable Archive findLongestArchive(byte[] head) throws IOException {
     Archive longest = null;
     for (boolean isCompressed : List.of(false, true)) {
       try (DirectoryStream<Path> siblings =
           Files.newDirectoryStream(
               file.resolveSibling("."), sibling -> isCompressed(sibling) == isCompressed)) {
         for (Path sibling : siblings) {
-          ResultFileLayout layout = scanArchive(sibling);
+          ResultFileLayout layout = scanArchive(sibling, head);
           if (layout != null
               && (longest == null || layout.nextOffset() > longest.layout().nextOffset())) {
             longest = new Archive(sibling, layout);
@@ -152,12 +163,12 @@ final class RotationRecovery {
     return longest;
   }
 
-  private @Nullable ResultFileLayout scanArchive(Path candidate) {
+  private @Nullable ResultFileLayout scanArchive(Path candidate, byte[] head) {
     try {
       if (!Files.isRegularFile(candidate)
           || !(candidate.getFileName().toString().startsWith(file.getFileName().toString())
               || state.hasInodeOf(candidate))
-          || !isOutputOrCopy(candidate)) {
+          || !agreesWithHead(candidate, head)) {
         return null;
       }
       try (InputStream content = openContent(candidate)) {
@@ -170,12 +181,14 @@ final class RotationRecovery {
     }
   }
 
-  /** Returns whether {@code candidate} has the header, and then agrees with the output's head. */
-  private boolean isOutputOrCopy(Path candidate) throws IOException {
+  /**
+   * Returns whether {@code candidate} has the header, and then no other bytes than {@code head}.
+   */
+  private boolean agreesWithHead(Path candidate, byte[] head) throws IOException {
     try (InputStream content = openContent(candidate)) {
-      byte[] start = content.readNBytes(state.getHead().length);
+      byte[] start = content.readNBytes(head.length);
       return start.length >= getFormat().getHeaderLine().length()
-          && Arrays.equals(start, Arrays.copyOf(state.getHead(), start.length));
+          && Arrays.equals(start, Arrays.copyOf(head, start.length));
     }
   }
 

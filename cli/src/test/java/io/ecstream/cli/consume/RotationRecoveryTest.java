@@ -72,6 +72,18 @@ class RotationRecoveryTest {
     assertThat(file).hasContent(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsNoRestorationWhoseFileWasRenamedAfterAKill(boolean deletesFile) throws IOException {
+    writeCopy("results.csv.1", joinRows(2));
+    writeRows(output -> eraseFile(output, deletesFile));
+    completeRotation(4);
+    Files.move(file, directory.resolve("archive.csv"));
+
+    assertThat(completeRotation(4)).isEqualTo(4);
+    assertThat(file).doesNotExist();
+  }
+
   @Test
   void restoresRowsAcrossTheEndOfTheRingBuffer() throws IOException {
     String padding = "s".repeat(1 << 20);
