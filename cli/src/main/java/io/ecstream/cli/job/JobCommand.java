@@ -72,6 +72,10 @@ public final class JobCommand {
       })
   void updateJob(
       @Mixin ConfigOption configOption,
+      @Option(
+              names = "--replace-features",
+              description = "Accept an update that removes some features and adds others.")
+          boolean replacesFeatures,
       @Parameters(
               paramLabel = "JOB",
               description = "The whole new job, such as an edited output of 'job show'.")
@@ -79,10 +83,23 @@ public final class JobCommand {
       throws IOException, InterruptedException {
     Job job = JobFile.read(jobFile);
     try (AdminClient admin = configOption.createAdminClient()) {
+      JobFileResponse latest = admin.fetchLatestJobFile();
+      JobDifference difference = new JobDifference(JobFile.parseText(latest.getJobFile()), job);
+      difference.previous().validateSuccessor(job);
+      if (!replacesFeatures
+          && !difference.listRemovedFeatures().isEmpty()
+          && !difference.listAddedFeatures().isEmpty()) {
+        throw new IllegalArgumentException(
+            "nothing was changed: %s removes %s, whose weights would be discarded, and adds %s; correct a mistyped name, or pass --replace-features"
+                .formatted(
+                    jobFile, difference.listRemovedFeatures(), difference.listAddedFeatures()));
+      }
       LegacyInputMarker.commitIfNeeded(admin, ClientConfigs.createAdmin(configOption.readConfig()));
-      ChangeResponse response =
-          admin.updateJob(JobFile.format(job), admin.fetchLatestJobFile().getJobEpoch());
+      ChangeResponse response = admin.updateJob(JobFile.format(job), latest.getJobEpoch());
       StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
+      for (String note : difference.listNotes(latest.getJobEpoch())) {
+        spec.commandLine().getErr().println("note: " + note);
+      }
     }
   }
 }

@@ -2,9 +2,11 @@ package io.ecstream.cli.model;
 
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.StandardOutput;
+import io.ecstream.cli.job.JobDifference;
 import io.ecstream.client.AdminClient;
 import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
+import io.ecstream.core.model.OptimizerSettings;
 import io.ecstream.protocol.CoefficientArrays;
 import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.ExportModelRequest;
@@ -91,8 +93,8 @@ public final class ModelCommand {
       throws IOException, InterruptedException {
     try (AdminClient admin = configOption.createAdminClient()) {
       JobFileResponse latest = admin.fetchLatestJobFile();
-      ModelFile.Content content =
-          ModelFile.readModel(modelFile, JobFile.parseText(latest.getJobFile()));
+      Job job = JobFile.parseText(latest.getJobFile());
+      ModelFile.Content content = ModelFile.readModel(modelFile, job);
       ImportModelRequest.Builder request =
           ImportModelRequest.newBuilder()
               .setJobEpoch(latest.getJobEpoch())
@@ -102,6 +104,13 @@ public final class ModelCommand {
       }
       ImportModelResponse response = admin.importModel(request.build());
       StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
+      printNote("replaced the model; 'model list' shows the earlier one as 'before import'");
+      TrainingState state = content.state();
+      if (job.optimizer().type() != OptimizerSettings.Type.SGD
+          && (state == null || state.optimizer().type() == OptimizerSettings.Type.SGD)) {
+        printNote(
+            "reset the optimizer state, so the next steps are as large as those of a new model; 'model export --with-state' includes it");
+      }
     }
   }
 
@@ -116,10 +125,28 @@ public final class ModelCommand {
       @Mixin ConfigOption configOption, @ArgGroup(multiplicity = "1") ModelSelection selection)
       throws IOException, InterruptedException {
     try (AdminClient admin = configOption.createAdminClient()) {
-      long version = admin.exportModel(selection.createRequest().build()).getModelVersion();
-      ChangeResponse response = admin.rollBackModel(version);
-      spec.commandLine().getErr().println("Rolled back to version " + version + ".");
+      ExportModelResponse model = admin.exportModel(selection.createRequest().build());
+      Job job = JobFile.parseText(admin.fetchLatestJobFile().getJobFile());
+      ChangeResponse response = admin.rollBackModel(model.getModelVersion());
+      spec.commandLine()
+          .getErr()
+          .println("Rolled back to version " + model.getModelVersion() + ".");
       StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
+      printNote(
+          response.getBatch() == model.getNextBatch()
+              ? "that version was already the current one, so no prediction changes"
+              : "discarded the changes and the training on the %d events since that version; 'model list' shows the replaced model as 'before rollback'"
+                  .formatted(response.getFirstOffset() - model.getNextOffset()));
+      List<String> addedFeatures =
+          new JobDifference(JobFile.parseText(model.getJobFile()), job).listAddedFeatures();
+      if (!addedFeatures.isEmpty()) {
+        printNote(
+            "that version lacks the features %s, which now have their initial weights"
+                .formatted(addedFeatures));
+      }
+      if (response.getWasFrozen()) {
+        printNote("the model is still frozen; 'model unfreeze' resumes training");
+      }
     }
   }
 
@@ -137,11 +164,20 @@ public final class ModelCommand {
     setModelFrozen(configOption, false);
   }
 
-  private static void setModelFrozen(ConfigOption configOption, boolean isFrozen)
+  private void setModelFrozen(ConfigOption configOption, boolean isFrozen)
       throws IOException, InterruptedException {
     try (AdminClient admin = configOption.createAdminClient()) {
       ChangeResponse response = admin.setModelFrozen(isFrozen);
       StandardOutput.writeChange(response.getBatch(), response.getFirstOffset());
+      if (response.hasWasFrozen() && response.getWasFrozen() == isFrozen) {
+        printNote(
+            "the model was %s, so nothing changes"
+                .formatted(isFrozen ? "already frozen" : "not frozen"));
+      }
     }
+  }
+
+  private void printNote(String note) {
+    spec.commandLine().getErr().println("note: " + note);
   }
 }

@@ -189,7 +189,8 @@ class JobUpdateTest {
 
   private JsonNode updateJob(String job) throws IOException {
     Path file = writeFile(job);
-    return applyChange("--job-update=%s=" + file, "job", "update", config, file);
+    return applyChange(
+        "--job-update=%s=" + file, "job", "update", config, "--replace-features", file);
   }
 
   /** {@code replayOption} has a placeholder for the batch number that the command prints. */

@@ -176,7 +176,7 @@ class ProduceAfterJobUpdateTest {
   }
 
   private void updateJob(String job) throws IOException {
-    runSuccessfully("job", "update", config, writeFile(job));
+    runSuccessfully("job", "update", config, "--replace-features", writeFile(job));
   }
 
   private Path writeFile(String content) throws IOException {

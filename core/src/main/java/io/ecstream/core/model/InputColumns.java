@@ -2,6 +2,7 @@ package io.ecstream.core.model;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,20 @@ public record InputColumns(
             "columns: the name '%s' is blank or used twice; the stream, the event_id, the label, the sample_weight and each feature need separate columns"
                 .formatted(name));
       }
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if a label value has another class in {@code next}. */
+  void validateSuccessor(InputColumns next) {
+    LabelValues digits = new LabelValues("0", "1");
+    LabelValues values = Objects.requireNonNullElse(labelValues, digits);
+    LabelValues nextValues = Objects.requireNonNullElse(next.labelValues, digits);
+    if (Feature.normalizeName(label).equals(Feature.normalizeName(next.label))
+        && (nextValues.findLabel(values.negative()) == 1
+            || nextValues.findLabel(values.positive()) == 0)) {
+      throw new IllegalArgumentException(
+          "a job update cannot move a value of the column '%s' to the other class, since the model and running producers have '%s' as 0 and '%s' as 1; keep them or start a new cluster"
+              .formatted(label, values.negative(), values.positive()));
     }
   }
 }

@@ -115,6 +115,7 @@ public record Job(
           "%d events of %d features exceed the %d bytes of a micro-batch; use fewer features"
               .formatted(getBatchEventLimit(), next.getFeatureCount(), MAX_BATCH_FEATURE_BYTES));
     }
+    columns.validateSuccessor(next.columns);
     next.getFeatureNames().forEach(Job::validateEncoding);
     List.of(next.columns.stream(), next.columns.eventId(), next.columns.label())
         .forEach(Job::validateEncoding);

@@ -93,6 +93,10 @@ public final class BatchOrder {
     return (long) entry.getImportedModel().getSerializedSize() + entry.getRestoredModel().size();
   }
 
+  boolean isFrozen() {
+    return batches.isEmpty() ? checkpoint.getIsFrozen() : batches.getLast().getIsFrozen();
+  }
+
   /** Appends an entry, which gets its number, offset, job epoch and training state here. */
   OrderedBatch appendBatch(OrderedBatch.Builder builder) {
     long jobEpoch = batches.isEmpty() ? checkpoint.getJobEpoch() : batches.getLast().getJobEpoch();
@@ -100,7 +104,7 @@ public final class BatchOrder {
         switch (builder.getChangeKind()) {
           case CHANGE_KIND_FREEZE -> true;
           case CHANGE_KIND_UNFREEZE -> false;
-          default -> batches.isEmpty() ? checkpoint.getIsFrozen() : batches.getLast().getIsFrozen();
+          default -> isFrozen();
         };
     builder
         .setJobEpoch(

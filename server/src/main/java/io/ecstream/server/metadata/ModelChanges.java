@@ -101,11 +101,13 @@ final class ModelChanges {
       appendEvictingOldest(refusedTokens, token, REFUSED_TOKEN_COUNT);
       return refusal.get();
     }
+    boolean wasFrozen = order.isFrozen();
     OrderedBatch batch = order.appendBatch(command.getChange().toBuilder());
     ChangeResponse response =
         ChangeResponse.newBuilder()
             .setBatch(batch.getBatch())
             .setFirstOffset(batch.getFirstOffset())
+            .setWasFrozen(wasFrozen)
             .build();
     appendEvictingOldest(
         receipts,
