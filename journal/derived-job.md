@@ -1,5 +1,7 @@
 # What job init derives
 
+[default-quality.md](default-quality.md) has the later changes to the intercept, the scales, the rate and timestamps.
+
 ## Problem
 
 `job init` standardizes with the statistics of the file that it sees, and 0.2.0 wrote `sgd`. A

@@ -7,7 +7,9 @@ import java.time.Instant;
 import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
 
-/** Derives the offset and the scale of a numeric column. journal/derived-job.md has the reasons. */
+/**
+ * Derives the offset and the scale of a numeric column. journal/default-quality.md has the reasons.
+ */
 final class FeatureScaling {
   private static final double MAX_RELATIVE_ROUNDING_ERROR = 1e-12;
 

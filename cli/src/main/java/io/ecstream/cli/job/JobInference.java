@@ -206,7 +206,7 @@ final class JobInference {
   /**
    * AdaGrad shrinks the steps of a feature that outgrows its scale in later data, where SGD
    * diverges. Its steps shrink too fast to reach a distant intercept, so the model starts as the
-   * best constant. journal/derived-job.md has the measurements.
+   * best constant. journal/default-quality.md has the measurements.
    */
   private Job createJob(BlockProfile profile) {
     List<LabelProfile.Value> values = profile.classes().listValues();
