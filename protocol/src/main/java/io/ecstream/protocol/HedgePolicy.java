@@ -23,8 +23,7 @@ public final class HedgePolicy {
   private static final double SLOWDOWN_FACTOR = 2;
   private static final double SAMPLE_GAIN = 1.0 / 8;
 
-  /** An unused peer's latency returns to the baseline at this rate, so it is tried again. */
-  private static final double IDLE_TIME_CONSTANT_NANOS = 1e9;
+  private static final double DEFAULT_IDLE_TIME_CONSTANT_NANOS = 1e9;
 
   /** The baseline moves this slowly, so that one peer's growing queue does not become the norm. */
   private static final double BASELINE_TIME_CONSTANT_NANOS = 5e9;
@@ -45,6 +44,7 @@ public final class HedgePolicy {
   }
 
   private final List<Peer> peers;
+  private final double idleTimeConstantNanos;
 
   /** The mean latency of a healthy peer: a late item counts only up to its limit. */
   private double baselineNanos = MARGIN_NANOS;
@@ -57,6 +57,15 @@ public final class HedgePolicy {
   private double budgetItems = BASE_BUDGET_ITEMS;
 
   public HedgePolicy(int peerCount, long nowNanos) {
+    this(peerCount, DEFAULT_IDLE_TIME_CONSTANT_NANOS, nowNanos);
+  }
+
+  /**
+   * An unused peer's latency returns to the baseline with {@code idleTimeConstantNanos}, so that it
+   * is tried again. A shorter one suits callers for which a failed trial is cheap.
+   */
+  public HedgePolicy(int peerCount, double idleTimeConstantNanos, long nowNanos) {
+    this.idleTimeConstantNanos = idleTimeConstantNanos;
     peers = Stream.generate(Peer::new).limit(peerCount).toList();
     baselineSampleNanos = nowNanos;
     for (Peer peer : peers) {
@@ -188,7 +197,7 @@ public final class HedgePolicy {
   private double getSmoothedLatencyNanos(Peer peer, long nowNanos) {
     long idleEndNanos = peer.isAwaited ? peer.awaitedSinceNanos : nowNanos;
     double weight =
-        StrictMath.exp((double) (peer.sampleNanos - idleEndNanos) / IDLE_TIME_CONSTANT_NANOS);
+        StrictMath.exp((double) (peer.sampleNanos - idleEndNanos) / idleTimeConstantNanos);
     return baselineNanos + weight * (peer.latencyNanos - baselineNanos);
   }
 }

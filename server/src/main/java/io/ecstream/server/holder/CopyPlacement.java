@@ -3,6 +3,8 @@ package io.ecstream.server.holder;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The rule for which nodes may store the second copy of another node's payload or results. */
@@ -19,6 +21,17 @@ public final class CopyPlacement {
     List<NodeConfig> remotePeers =
         peers.stream().filter(peer -> !peer.getHost().equals(host)).toList();
     return (remotePeers.isEmpty() ? peers : remotePeers).stream().map(NodeConfig::id).toList();
+  }
+
+  /**
+   * Returns the nodes that may hold the records of {@code sourceId}, in the order of preference:
+   * that source, the following ones, and last the first sink, which normally drives.
+   */
+  public static List<String> listCandidateIds(ClusterConfig config, String sourceId) {
+    List<String> ids = new ArrayList<>(config.getNodeIds(NodeRole.SOURCE));
+    Collections.rotate(ids, -ids.indexOf(sourceId));
+    ids.addAll(config.getNodeIds(NodeRole.SINK).reversed());
+    return ids;
   }
 
   /** Returns the sources and sinks other than {@code nodeId}. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Learner;
+import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.payload.MicroBatch;
 import io.ecstream.server.payload.PayloadFormat;
@@ -18,10 +19,12 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.Piece;
 import io.ecstream.server.wire.Pieces;
+import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.Trainer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -39,7 +42,7 @@ final class DispatchEncoder {
 
   private final Consumer<TrainingRun> trainer;
 
-  private record LoadedBatch(OrderedBatch entry, Rows rows) {}
+  private record LoadedBatch(OrderedBatch entry, PackedEvents resultColumns, Rows rows) {}
 
   /** {@code trainer} gets the labelled rows of dispatches that this node is to train on. */
   DispatchEncoder(Network network, JobCatalog jobs, Consumer<TrainingRun> trainer) {
@@ -49,22 +52,18 @@ final class DispatchEncoder {
   }
 
   void sendDispatch(
-      String sinkId, Dispatch dispatch, Learner learner, Map<Long, ByteString> payloadsByBatch) {
-    List<LoadedBatch> batches = new ArrayList<>();
+      String sinkId, Dispatch dispatch, Learner learner, Map<RecordId, ByteString> payloads) {
+    List<LoadedBatch> batches = loadBatches(dispatch, payloads);
     Manifests.Builder manifests = Manifests.newBuilder().setDispatchId(dispatch.getDispatchId());
     for (OrderedBatch entry : dispatch.getBatchesList()) {
-      ByteString payload = payloadsByBatch.get(entry.getBatch());
-      if (payload == null) {
+      if (!payloads.containsKey(entry.getRecord().getId())) {
         manifests.addMissingBatches(entry.getBatch());
-        continue;
       }
-      MicroBatch batch =
-          PayloadFormat.readMicroBatch(
-              entry, payload, epoch -> jobs.getMapping(epoch, entry.getJobEpoch()));
-      batches.add(new LoadedBatch(entry, batch.rows()));
+    }
+    for (LoadedBatch batch : batches) {
       Manifest.Builder manifest =
-          Manifest.newBuilder().setBatch(entry.getBatch()).setEvents(batch.resultColumns());
-      if (dispatch.getTrainer() == Trainer.TRAINER_SINK && entry.getLabelledCount() > 0) {
+          Manifest.newBuilder().setBatch(batch.entry().getBatch()).setEvents(batch.resultColumns());
+      if (dispatch.getTrainer() == Trainer.TRAINER_SINK && batch.entry().getLabelledCount() > 0) {
         manifest.setTrainingRows(batch.rows().selectLabelledRows().packRows());
       }
       manifests.addManifests(manifest);
@@ -77,6 +76,28 @@ final class DispatchEncoder {
     if (dispatch.getProcessorIdsCount() > 0 && !batches.isEmpty()) {
       sendPieces(sinkId, dispatch, learner, batches);
     }
+  }
+
+  private List<LoadedBatch> loadBatches(Dispatch dispatch, Map<RecordId, ByteString> payloads) {
+    long jobEpoch = dispatch.getBatches(0).getJobEpoch();
+    Map<RecordId, List<OrderedBatch>> entriesByRecord = new LinkedHashMap<>();
+    for (OrderedBatch entry : dispatch.getBatchesList()) {
+      entriesByRecord.computeIfAbsent(entry.getRecord().getId(), _ -> new ArrayList<>()).add(entry);
+    }
+    List<LoadedBatch> batches = new ArrayList<>();
+    entriesByRecord.forEach(
+        (id, entries) -> {
+          ByteString payload = payloads.get(id);
+          if (payload != null) {
+            Iterator<OrderedBatch> iterator = entries.iterator();
+            for (MicroBatch batch :
+                PayloadFormat.readMicroBatches(
+                    entries, payload, epoch -> jobs.getMapping(epoch, jobEpoch))) {
+              batches.add(new LoadedBatch(iterator.next(), batch.resultColumns(), batch.rows()));
+            }
+          }
+        });
+    return batches;
   }
 
   /** A hedge can skip micro-batches, so a dispatch may have several runs. */

@@ -2,6 +2,7 @@ package io.ecstream.server.holder;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.core.model.Learner;
+import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.training.HandoffTrainer;
@@ -9,11 +10,17 @@ import io.ecstream.server.wire.Dispatch;
 import io.ecstream.server.wire.Manifests;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.RecordReference;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Serves sinks' dispatch requests: loads the payloads, then has a worker encode and send them. */
 final class Dispatcher {
+  private static final int MAX_READ_AHEAD_BATCHES = 1024;
+  private static final int READ_AHEAD_DIVISOR = 16;
+
   private final Environment environment;
   private final MetadataReplica replica;
   private final PayloadStore store;
@@ -22,7 +29,7 @@ final class Dispatcher {
 
   /** A dispatch whose payloads are loading. */
   private static final class LoadingDispatch {
-    final Map<Long, ByteString> payloadsByBatch = new HashMap<>();
+    final Map<RecordId, ByteString> payloads = new HashMap<>();
     int loadedCount;
   }
 
@@ -51,26 +58,45 @@ final class Dispatcher {
       reportMissingBatches(sinkId, dispatch);
       return;
     }
-    long dispatchBytes =
-        dispatch.getBatchesList().stream()
-            .mapToLong(batch -> batch.getRecord().getPayloadBytes())
-            .sum();
+    List<RecordReference> records =
+        dispatch.getBatchesList().stream().map(OrderedBatch::getRecord).distinct().toList();
+    long dispatchBytes = records.stream().mapToLong(RecordReference::getPayloadBytes).sum();
     activeBytes += dispatchBytes;
     LoadingDispatch loading = new LoadingDispatch();
-    for (OrderedBatch batch : dispatch.getBatchesList()) {
+    for (RecordReference record : records) {
       store.loadPayload(
-          batch.getRecord(),
+          record,
           loaded -> {
-            loaded.ifPresent(payload -> loading.payloadsByBatch.put(batch.getBatch(), payload));
-            if (++loading.loadedCount == dispatch.getBatchesCount()) {
+            loaded.ifPresent(payload -> loading.payloads.put(record.getId(), payload));
+            if (++loading.loadedCount == records.size()) {
               environment.compute(
                   () -> {
-                    encoder.sendDispatch(sinkId, dispatch, learner, loading.payloadsByBatch);
+                    encoder.sendDispatch(sinkId, dispatch, learner, loading.payloads);
                     return dispatchBytes;
                   },
                   finishedBytes -> activeBytes -= finishedBytes);
             }
           });
+    }
+    readAhead(dispatch.getBatchesList().getLast());
+  }
+
+  /** Loads the runs that follow {@code last} and that the sink will request from the same node. */
+  private void readAhead(OrderedBatch last) {
+    BatchOrder order = replica.getState().getOrder();
+    long firstBatch = Math.max(last.getBatch() + 1, order.getCheckpoint().getNextBatch());
+    long endBatch = Math.min(order.getNextBatch(), firstBatch + MAX_READ_AHEAD_BATCHES);
+    long remainingBytes = environment.getMaxQueueBytes() / READ_AHEAD_DIVISOR;
+    RecordReference previous = last.getRecord();
+    for (long batch = firstBatch; batch < endBatch && remainingBytes > 0; batch++) {
+      RecordReference record = order.getBatch(batch).getRecord();
+      if (record.getHolderIdsCount() > 0
+          && !record.getId().equals(previous.getId())
+          && record.getHolderIds(0).equals(previous.getHolderIds(0))) {
+        store.prefetchPayload(record);
+        remainingBytes -= record.getPayloadBytes();
+        previous = record;
+      }
     }
   }
 

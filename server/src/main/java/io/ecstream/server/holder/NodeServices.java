@@ -53,6 +53,11 @@ public final class NodeServices {
     return holder;
   }
 
+  /** Returns whether labelled rows wait here for their model. */
+  public boolean isUpdateChainBehind() {
+    return trainer.hasWaitingRows();
+  }
+
   public PeerMonitor getPeers() {
     return peers;
   }
@@ -88,7 +93,7 @@ public final class NodeServices {
       replacer.poll(nowNanos);
     }
     trainer.releaseRuns(replica.getState().getOrder().getCheckpoint().getNextBatch());
-    replica.setDefersProposals(trainer.hasWaitingRows());
+
     replica.poll(nowNanos);
     holder.poll(nowNanos);
     peers.poll(nowNanos);

@@ -14,6 +14,7 @@ import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
+import io.ecstream.server.wire.StoreOutcome;
 import io.ecstream.server.wire.StoreRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,7 +37,6 @@ public final class PayloadHolder {
   private final PayloadStore store;
   private final PayloadRepair repair;
   private final Dispatcher dispatcher;
-  private final StoreOutcomeSender outcomeSender;
 
   /** Records here that have no entry in the order, as far as the replica knows. */
   private final Set<RecordId> unorderedIds;
@@ -56,7 +56,7 @@ public final class PayloadHolder {
     repair = new PayloadRepair(environment);
     store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleStoreChange);
     dispatcher = new Dispatcher(environment, replica, store, trainer);
-    outcomeSender = new StoreOutcomeSender(environment);
+
     unorderedIds = new LinkedHashSet<>(store.getRecordIds());
   }
 
@@ -68,7 +68,7 @@ public final class PayloadHolder {
     if (committed == null) {
       unorderedIds.add(id);
     }
-    store.storeRecord(record, completion);
+    store.storeRecord(record, id.getSourceId().equals(environment.getNodeId()), completion);
     if (committed != null && store.containsRecord(committed)) {
       repair.removeRecord(id);
     }
@@ -76,8 +76,7 @@ public final class PayloadHolder {
 
   /** Stores a copy, or refuses it if it does not match the checksum that its source computed. */
   public void handleStoreRecord(String senderId, StoreRecord record) {
-    Consumer<Boolean> sendOutcome =
-        isSynced -> outcomeSender.sendOutcome(senderId, record.getId(), isSynced);
+    Consumer<Boolean> sendOutcome = isSynced -> sendOutcome(senderId, record, isSynced);
     RecordReference committed = getOrder().findRetainedRecord(record.getId());
     if (Checksums.computeCrc32c(record.getPayload()) == record.getChecksum()
         && (committed == null || committed.getChecksum() == record.getChecksum())) {
@@ -118,7 +117,7 @@ public final class PayloadHolder {
       holderAdditionCount = getOrder().getHolderAdditionCount();
       orderedBatches.forEach(batch -> updateRepair(batch.getRecord().getId()));
     }
-    outcomeSender.poll(nowNanos);
+
     if (reclaimInterval.tryRestart(nowNanos)) {
       for (Iterator<RecordId> iterator = unorderedIds.iterator(); iterator.hasNext(); ) {
         RecordId id = iterator.next();
@@ -136,15 +135,20 @@ public final class PayloadHolder {
     long firstRetainedBatch = order.getCheckpoint().getNextBatch();
     while (!orderedBatches.isEmpty() && orderedBatches.getFirst().getBatch() < firstRetainedBatch) {
       RecordId id = orderedBatches.removeFirst().getRecord().getId();
-      store.removeRecord(id);
-      repair.removeRecord(id);
+      if (order.findRetainedRecord(id) == null) {
+        store.removeRecord(id);
+        repair.removeRecord(id);
+      }
     }
     nextBatch = Math.max(nextBatch, firstRetainedBatch);
     for (; nextBatch < order.getNextBatch(); nextBatch++) {
       OrderedBatch batch = order.getBatch(nextBatch);
+      RecordId id = batch.getRecord().getId();
+      if (orderedBatches.isEmpty() || !orderedBatches.getLast().getRecord().getId().equals(id)) {
+        unorderedIds.remove(id);
+        updateRepair(id);
+      }
       orderedBatches.addLast(batch);
-      unorderedIds.remove(batch.getRecord().getId());
-      updateRepair(batch.getRecord().getId());
     }
   }
 
@@ -162,6 +166,18 @@ public final class PayloadHolder {
       repair.addRecord(reference);
     } else {
       repair.removeRecord(id);
+    }
+  }
+
+  /** Sends nothing for the answer to a fetch, which no source awaits. */
+  private void sendOutcome(String sourceId, StoreRecord record, boolean isSynced) {
+    if (record.hasSendNanos()) {
+      StoreOutcome.Builder outcome =
+          StoreOutcome.newBuilder()
+              .setId(record.getId())
+              .setIsSynced(isSynced)
+              .setSendNanos(record.getSendNanos());
+      sendMessage(sourceId, NodeMessage.newBuilder().setStoreOutcome(outcome));
     }
   }
 

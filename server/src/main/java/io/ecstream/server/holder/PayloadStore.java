@@ -8,9 +8,7 @@ import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.StoreRecord;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Payload records by id: on disk, and the newest also in memory. A record's key in the log is a
- * {@link RecordReference} with its id and checksum.
+ * Payload records by id: on disk, and some also in a {@link PayloadCache}. A record's key in the
+ * log is a {@link RecordReference} with its id and checksum.
  */
 final class PayloadStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadStore.class);
@@ -32,7 +30,9 @@ final class PayloadStore {
     final int checksum;
     final List<Consumer<Boolean>> syncWaiters = new ArrayList<>(1);
     @Nullable StoredRecord stored;
-    @Nullable ByteString cachedPayload;
+
+    /** Not empty while {@code stored} is being read. */
+    final List<Consumer<Optional<ByteString>>> readWaiters = new ArrayList<>(1);
 
     /**
      * Whether the last read of {@code stored} failed. That may be transient, so the record is still
@@ -61,8 +61,7 @@ final class PayloadStore {
   private final long maxQueueBytes;
   private final Consumer<RecordId> changeListener;
   private final Map<RecordId, Entry> entries = new LinkedHashMap<>();
-  private final Deque<Entry> cacheOrder = new ArrayDeque<>();
-  private long cachedBytes;
+  private final PayloadCache cache;
   private long unsyncedBytes;
 
   /** {@code changeListener} learns when a sync or a read changes {@link #containsRecord}. */
@@ -70,6 +69,7 @@ final class PayloadStore {
     this.log = log;
     this.maxQueueBytes = maxQueueBytes;
     this.changeListener = changeListener;
+    cache = new PayloadCache(maxQueueBytes);
     for (StoredRecord stored : log.takeRecoveredRecords()) {
       RecordReference key = Protobufs.parseMessage(RecordReference.parser(), stored.getKey());
       Entry entry = new Entry(key.getChecksum());
@@ -94,8 +94,12 @@ final class PayloadStore {
     return entry != null && (entry.isSynced() || entry.isSyncing());
   }
 
-  /** Stores a record; {@code completion}, which may run at once, learns whether it is synced. */
-  void storeRecord(StoreRecord record, Consumer<Boolean> completion) {
+  /**
+   * Stores a record; {@code completion}, which may run at once, learns whether it is synced.
+   *
+   * @param isDue whether this node expects to dispatch it
+   */
+  void storeRecord(StoreRecord record, boolean isDue, Consumer<Boolean> completion) {
     Entry existing = findEntry(record.getId(), record.getChecksum());
     if (existing != null && existing.isSynced()) {
       completion.accept(true);
@@ -106,6 +110,7 @@ final class PayloadStore {
     } else {
       appendRecord(
           record, existing != null ? existing : new Entry(record.getChecksum()), completion);
+      cache.addPayload(record.getId(), record.getPayload(), isDue && cache.canAddNewRecord());
     }
   }
 
@@ -115,22 +120,34 @@ final class PayloadStore {
    */
   void loadPayload(RecordReference reference, Consumer<Optional<ByteString>> completion) {
     Entry entry = findEntry(reference.getId(), reference.getChecksum());
-    if (entry != null
-        && entry.cachedPayload != null
-        && entry.matchesChecksum(entry.cachedPayload)) {
-      completion.accept(Optional.of(entry.cachedPayload));
+    ByteString cached = cache.findPayload(reference.getId());
+    if (entry != null && cached != null && entry.matchesChecksum(cached)) {
+      cache.addPayload(reference.getId(), cached, false);
+      completion.accept(Optional.of(cached));
     } else if (entry != null && entry.stored != null) {
-      readPayload(reference.getId(), entry, entry.stored, completion);
+      readPayload(reference.getId(), entry, entry.stored, false, completion);
     } else {
       completion.accept(Optional.empty());
+    }
+  }
+
+  /** Reads a payload into the cache, if that has room and lacks it. */
+  void prefetchPayload(RecordReference reference) {
+    Entry entry = findEntry(reference.getId(), reference.getChecksum());
+    if (entry != null
+        && entry.stored != null
+        && !entry.hasFailedRead
+        && entry.readWaiters.isEmpty()
+        && cache.canReadAhead()
+        && cache.findPayload(reference.getId()) == null) {
+      readPayload(reference.getId(), entry, entry.stored, true, _ -> {});
     }
   }
 
   void removeRecord(RecordId id) {
     Entry entry = entries.remove(id);
     if (entry != null) {
-      evictPayload(entry);
-      trimCache();
+      cache.removePayload(id);
       if (entry.stored != null) {
         log.release(entry.stored);
       }
@@ -143,7 +160,15 @@ final class PayloadStore {
   }
 
   private void readPayload(
-      RecordId id, Entry entry, StoredRecord stored, Consumer<Optional<ByteString>> completion) {
+      RecordId id,
+      Entry entry,
+      StoredRecord stored,
+      boolean isReadAhead,
+      Consumer<Optional<ByteString>> completion) {
+    entry.readWaiters.add(completion);
+    if (entry.readWaiters.size() > 1) {
+      return;
+    }
     log.read(
         stored,
         value -> {
@@ -159,7 +184,12 @@ final class PayloadStore {
             }
             changeListener.accept(id);
           }
-          completion.accept(payload);
+          List<Consumer<Optional<ByteString>>> waiters = List.copyOf(entry.readWaiters);
+          entry.readWaiters.clear();
+          if (isCurrent && payload.isPresent()) {
+            cache.addPayload(id, payload.get(), isReadAhead && waiters.size() == 1);
+          }
+          waiters.forEach(waiter -> waiter.accept(payload));
         });
   }
 
@@ -169,14 +199,9 @@ final class PayloadStore {
     if (entries.get(id) != entry) {
       removeRecord(id);
     }
-    evictPayload(entry);
     entry.syncWaiters.add(completion);
-    entry.cachedPayload = record.getPayload();
     entries.put(id, entry);
-    cacheOrder.addLast(entry);
-    cachedBytes += payloadBytes;
     unsyncedBytes += payloadBytes;
-    trimCache();
     RecordReference key =
         RecordReference.newBuilder().setId(id).setChecksum(record.getChecksum()).build();
     log.append(
@@ -203,23 +228,9 @@ final class PayloadStore {
       if (entry.stored == null) {
         removeRecord(id);
       }
-      evictPayload(entry);
+      cache.removePayload(id);
       changeListener.accept(id);
     }
     waiters.forEach(waiter -> waiter.accept(entry.isSynced()));
-  }
-
-  private void trimCache() {
-    while (!cacheOrder.isEmpty()
-        && (cachedBytes > maxQueueBytes || cacheOrder.getFirst().cachedPayload == null)) {
-      evictPayload(cacheOrder.removeFirst());
-    }
-  }
-
-  private void evictPayload(Entry entry) {
-    if (entry.cachedPayload != null) {
-      cachedBytes -= entry.cachedPayload.size();
-      entry.cachedPayload = null;
-    }
   }
 }

@@ -89,6 +89,14 @@ public final class BatchOrder {
     return chargedBytes;
   }
 
+  /** Returns the part of its record's size that corresponds to the events of {@code entry}. */
+  public static long estimatePayloadBytes(OrderedBatch entry) {
+    RecordReference record = entry.getRecord();
+    return record.getRowCount() == 0
+        ? record.getPayloadBytes()
+        : (long) record.getPayloadBytes() * entry.getEventCount() / record.getRowCount();
+  }
+
   static long countImportBytes(OrderedBatch entry) {
     return (long) entry.getImportedModel().getSerializedSize() + entry.getRestoredModel().size();
   }
@@ -116,6 +124,7 @@ public final class BatchOrder {
     return batch;
   }
 
+  /** Changes whole runs, since {@code end_batch} was the end of the proposer's order. */
   Outcome addHolder(String nodeId, AddHolder command) {
     batches.replaceAll(
         batch -> {
@@ -141,10 +150,12 @@ public final class BatchOrder {
     }
     List<OrderedBatch> released = batches.subList(0, Math.toIntExact(releasedCount));
     for (OrderedBatch batch : released) {
-      retainedRecords.remove(batch.getRecord().getId());
+      if (isLastOfRun(batch)) {
+        retainedRecords.remove(batch.getRecord().getId());
+        chargedBytes -= BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
+      }
       importBytes -= countImportBytes(batch);
       rowRangeCount -= batch.getAcceptedRowsCount();
-      chargedBytes -= BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
     }
     released.clear();
     checkpoint = candidate.toBuilder().clearChangeModels().build();
@@ -154,9 +165,16 @@ public final class BatchOrder {
     batches.add(batch);
     importBytes += countImportBytes(batch);
     rowRangeCount += batch.getAcceptedRowsCount();
-    chargedBytes += BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
-    if (batch.hasRecord()) {
-      retainedRecords.put(batch.getRecord().getId(), batch.getRecord());
+    if (!batch.hasRecord()
+        || retainedRecords.put(batch.getRecord().getId(), batch.getRecord()) == null) {
+      chargedBytes += BacklogCharge.computeRecordCharge(batch.getRecord().getPayloadBytes());
     }
+  }
+
+  /** A change counts as a run of its own. */
+  private boolean isLastOfRun(OrderedBatch batch) {
+    return !batch.hasRecord()
+        || batch.getBatch() + 1 == getNextBatch()
+        || !getBatch(batch.getBatch() + 1).getRecord().getId().equals(batch.getRecord().getId());
   }
 }

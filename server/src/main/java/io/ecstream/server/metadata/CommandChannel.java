@@ -5,7 +5,6 @@ import static io.ecstream.server.runtime.Timeouts.PROPOSAL_RETRY_INTERVAL_NANOS;
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.core.plan.PlanSelector;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Interval;
@@ -23,7 +22,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -39,15 +37,6 @@ final class CommandChannel {
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final int COMMAND_OVERHEAD_BYTES = 512;
 
-  /** Under load, all sources together make 125 proposals a second, or each waits the maximum. */
-  private static final int PROPOSAL_MILLIS_PER_SOURCE = 8;
-
-  /** From this many commands in a proposal on, the next one waits the whole interval. */
-  private static final int LOADED_COMMAND_COUNT = 4;
-
-  private static final int MAX_PROPOSAL_MILLIS = 24;
-  private static final long MAX_DEFERRAL_NANOS = 72_000_000;
-
   private record PendingCommand(Command command, Consumer<Outcome> completion) {
     int getChargedBytes() {
       return command.getSerializedSize() + COMMAND_OVERHEAD_BYTES;
@@ -62,33 +51,18 @@ final class CommandChannel {
   private final Deque<PendingCommand> queue = new ArrayDeque<>();
   private final Interval retryInterval = Interval.ofNanos(PROPOSAL_RETRY_INTERVAL_NANOS);
 
-  /** Fewer, larger commits cost the controllers less and give the sinks longer runs to dispatch. */
-  private final long maxProposalIntervalNanos;
-
-  private final long maxDeferralNanos;
-
   private List<PendingCommand> inFlightCommands = List.of();
   private ByteString inFlightProposal = ByteString.EMPTY;
   private long inFlightSequence;
   private long queuedBytes;
   private long incarnation;
-  private boolean defersProposals;
-  private long lastProposalNanos;
-
-  /** Is 0 after a proposal of one command, so that an idle node adds no latency. */
-  private long proposalIntervalNanos;
 
   CommandChannel(Environment environment, ClusterConfig config) {
     this.environment = environment;
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
-    int sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
-    maxProposalIntervalNanos =
-        TimeUnit.MILLISECONDS.toNanos(
-            Math.min(MAX_PROPOSAL_MILLIS, PROPOSAL_MILLIS_PER_SOURCE * sourceCount));
+
     limits = LimitSets.createCurrent(config.settings().maxBacklogBytes());
-    maxDeferralNanos =
-        Math.min(MAX_DEFERRAL_NANOS, PlanSelector.MAX_HANDOFF_INTERVAL_NANOS * sourceCount);
-    lastProposalNanos = environment.getNanoTime();
+
     token = environment.getRandom().nextLong() | 1;
     definition =
         ClusterDefinition.newBuilder()
@@ -102,10 +76,6 @@ final class CommandChannel {
   /** Returns this process's incarnation, or 0 until its session is open. */
   long getIncarnation() {
     return incarnation;
-  }
-
-  void setDefersProposals(boolean defersProposals) {
-    this.defersProposals = defersProposals;
   }
 
   void submitCommand(Command command, Consumer<Outcome> completion) {
@@ -152,10 +122,7 @@ final class CommandChannel {
       if (retryInterval.tryRestart(nowNanos)) {
         sendProposal(inFlightProposal, true);
       }
-    } else if (!queue.isEmpty()
-        && (!defersProposals || nowNanos - lastProposalNanos >= maxDeferralNanos)
-        && nowNanos - lastProposalNanos >= proposalIntervalNanos) {
-      lastProposalNanos = nowNanos;
+    } else if (!queue.isEmpty()) {
       proposeQueuedCommands(session.getNextSequence());
       retryInterval.restart(nowNanos);
     }
@@ -192,10 +159,7 @@ final class CommandChannel {
       proposalBytes += pending.getChargedBytes();
     }
     queuedBytes -= proposalBytes;
-    proposalIntervalNanos =
-        Math.min(
-            maxProposalIntervalNanos,
-            maxProposalIntervalNanos * (inFlightCommands.size() - 1) / (LOADED_COMMAND_COUNT - 1));
+
     inFlightSequence = sequence;
     inFlightProposal = createProposal().setCommandList(list).build().toByteString();
     sendProposal(inFlightProposal, false);

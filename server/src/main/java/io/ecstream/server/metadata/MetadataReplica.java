@@ -213,11 +213,6 @@ public final class MetadataReplica {
     }
   }
 
-  /** While set, commands wait longer for their proposal, so that the runs of this node grow. */
-  public void setDefersProposals(boolean defersProposals) {
-    commandChannel.setDefersProposals(defersProposals);
-  }
-
   public void poll(long nowNanos) {
     if (followInterval.tryRestart(nowNanos)) {
       followControllers(nowNanos);

@@ -254,7 +254,7 @@ public final class MetadataState {
     sessions.put(
         sourceId, getSession(sourceId).toBuilder().setNextRecordIndex(nextRecordIndex).build());
 
-    return RecordCommit.orderRanges(this, command, limits);
+    return new RunCommit(this, command, limits).orderRanges();
   }
 
   private Outcome recordSinkProgress(

@@ -11,9 +11,12 @@ import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Payload;
+import io.ecstream.server.wire.RowRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 
 /**
@@ -26,68 +29,83 @@ public final class PayloadFormat {
 
   private PayloadFormat() {}
 
-  /**
-   * Returns the payload of one request. Payloads concatenate to the payload of all their events.
-   */
-  public static ByteString writePayload(PackedEvents events, long jobEpoch) {
-    return Payload.newBuilder()
-        .setFormatVersion(VERSION)
-        .addJobEpochs(jobEpoch)
-        .addSegments(events)
-        .build()
-        .toByteString();
+  /** The events of one request, with the feature columns of the job of {@code jobEpoch}. */
+  public record Segment(PackedEvents events, long jobEpoch) {}
+
+  public static ByteString writePayload(List<Segment> segments) {
+    Payload.Builder payload = Payload.newBuilder().setFormatVersion(VERSION);
+    segments.forEach(
+        segment -> payload.addJobEpochs(segment.jobEpoch()).addSegments(segment.events()));
+    return payload.build().toByteString();
   }
 
   /**
-   * Returns the rows of {@code payloadBytes} that {@code entry} has accepted.
+   * Returns the micro-batches of {@code entries}, whose record has the value {@code payloadBytes}.
    *
-   * @param mappings gives the mapping from a job epoch to that of {@code entry}
+   * @param mappings gives the mapping from a job epoch to that of the entries
    */
-  public static MicroBatch readMicroBatch(
-      OrderedBatch entry, ByteString payloadBytes, LongFunction<FeatureMapping> mappings) {
+  public static List<MicroBatch> readMicroBatches(
+      List<OrderedBatch> entries, ByteString payloadBytes, LongFunction<FeatureMapping> mappings) {
     Payload payload = Protobufs.parseMessage(Payload.parser(), payloadBytes);
     if (payload.getFormatVersion() == 0) {
       EventColumns events = Protobufs.parseMessage(EventColumns.parser(), payloadBytes);
-      return MicroBatch.fromColumns(selectAcceptedEvents(entry, List.of(events)), true);
+      return entries.stream()
+          .map(entry -> MicroBatch.fromColumns(selectAcceptedEvents(entry, events), true))
+          .toList();
     }
     if (payload.getFormatVersion() != VERSION) {
       throw new FatalNodeException(
           "the payload of micro-batch %d has format version %d, but this release reads up to %d; run a newer release"
-              .formatted(entry.getBatch(), payload.getFormatVersion(), VERSION));
+              .formatted(entries.getFirst().getBatch(), payload.getFormatVersion(), VERSION));
     }
-    List<EventColumns> segments = new ArrayList<>();
+    NavigableMap<Integer, Segment> segmentsByFirstRow = new TreeMap<>();
+    int firstRow = 0;
     for (int index = 0; index < payload.getSegmentsCount(); index++) {
-      FeatureMapping mapping = mappings.apply(payload.getJobEpochs(index));
-      if (payload.getSegmentsCount() == 1
-          && entry.getAcceptedRowsCount() == 0
-          && mapping.isIdentity()) {
-        return MicroBatch.fromPacked(payload.getSegments(0), mapping.getSourceCount());
-      }
-      segments.add(unpackSegment(payload.getSegments(index), mapping));
+      PackedEvents events = payload.getSegments(index);
+      segmentsByFirstRow.put(firstRow, new Segment(events, payload.getJobEpochs(index)));
+      firstRow += events.getEventCount();
     }
-    return MicroBatch.fromColumns(selectAcceptedEvents(entry, segments), false);
+    return entries.stream()
+        .map(entry -> joinSegments(selectAcceptedSegments(entry, segmentsByFirstRow), mappings))
+        .toList();
   }
 
-  /** Selects before it concatenates, so that a rejected segment adds no optional column. */
-  private static EventColumns selectAcceptedEvents(
-      OrderedBatch entry, List<EventColumns> segments) {
+  /** A request is accepted whole, so each row range consists of whole segments. */
+  private static List<Segment> selectAcceptedSegments(
+      OrderedBatch entry, NavigableMap<Integer, Segment> segmentsByFirstRow) {
     if (entry.getAcceptedRowsCount() == 0) {
-      return Columns.concatenateEvents(segments);
+      return List.copyOf(segmentsByFirstRow.values());
     }
-    List<EventColumns> parts = new ArrayList<>();
-    int segmentStart = 0;
-    for (EventColumns segment : segments) {
-      int eventCount = Columns.countEvents(segment);
-      for (var rows : entry.getAcceptedRowsList()) {
-        int firstRow = Math.max(0, rows.getFirstRow() - segmentStart);
-        int endRow = Math.min(eventCount, rows.getFirstRow() + rows.getRowCount() - segmentStart);
-        if (firstRow < endRow) {
-          parts.add(Columns.sliceEvents(segment, firstRow, endRow - firstRow));
-        }
-      }
-      segmentStart += eventCount;
+    List<Segment> segments = new ArrayList<>();
+    for (RowRange rows : entry.getAcceptedRowsList()) {
+      segments.addAll(
+          segmentsByFirstRow
+              .subMap(rows.getFirstRow(), rows.getFirstRow() + rows.getRowCount())
+              .values());
     }
-    return Columns.concatenateEvents(parts);
+    return segments;
+  }
+
+  private static MicroBatch joinSegments(
+      List<Segment> segments, LongFunction<FeatureMapping> mappings) {
+    FeatureMapping firstMapping = mappings.apply(segments.getFirst().jobEpoch());
+    if (segments.size() == 1 && firstMapping.isIdentity()) {
+      return MicroBatch.fromPacked(segments.getFirst().events(), firstMapping.getSourceCount());
+    }
+    List<EventColumns> parts =
+        segments.stream()
+            .map(segment -> unpackSegment(segment.events(), mappings.apply(segment.jobEpoch())))
+            .toList();
+    return MicroBatch.fromColumns(Columns.concatenateEvents(parts), false);
+  }
+
+  private static EventColumns selectAcceptedEvents(OrderedBatch entry, EventColumns events) {
+    return entry.getAcceptedRowsCount() == 0
+        ? events
+        : Columns.concatenateEvents(
+            entry.getAcceptedRowsList().stream()
+                .map(rows -> Columns.sliceEvents(events, rows.getFirstRow(), rows.getRowCount()))
+                .toList());
   }
 
   private static EventColumns unpackSegment(PackedEvents segment, FeatureMapping mapping) {

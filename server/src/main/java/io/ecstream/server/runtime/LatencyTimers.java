@@ -9,8 +9,10 @@ import java.util.stream.LongStream;
 public final class LatencyTimers {
   private LatencyTimers() {}
 
-  public static Timer registerTimer(MeterRegistry registry, String name, String description) {
+  public static Timer registerTimer(
+      MeterRegistry registry, String name, String description, String... tags) {
     return Timer.builder(name)
+        .tags(tags)
         .description(description)
         .serviceLevelObjectives(
             LongStream.of(1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 70, 100, 200, 500, 1000, 3000, 10_000)

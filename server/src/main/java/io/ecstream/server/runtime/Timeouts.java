@@ -75,39 +75,14 @@ public final class Timeouts {
 
   // Sources and holders
 
-  public static final long BATCH_LINGER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1);
-
-  /** Under load, a source starts its records in groups this far apart, or when 1 MiB waits. */
-  public static final long RECORD_GROUP_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
-
-  /** A throttled producer commits one request this often, so that it does not fail over. */
-  public static final long THROTTLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+  /** Under load, the runs of all sources together close this far apart. */
+  public static final long RUN_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
   /**
-   * Without a new result, until a source stops throttling and lets the backlog fill. Exceeds the
-   * pause of a failover or of congestion, after which a quiet producer would wait for that backlog.
+   * Without a new result, until the scoring credit is suspended and the backlog fills. Exceeds the
+   * pause of a failover, after which a quiet producer would wait for that backlog.
    */
-  public static final long SCORING_OUTAGE_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
-
-  /** From a commit to its results, until sources accept only as fast as the cluster scores. */
-  public static final long MAX_SCORING_LAG_NANOS = MILLISECONDS.toNanos(1000);
-
-  /** Bounds of the wait for a copy whose target confirms no record. */
-  public static final long MIN_COPY_TARGET_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
-
-  public static final long MAX_COPY_TARGET_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
-
-  /** Bounds of the wait for a copy whose target confirms other records. */
-  public static final long MIN_COPY_LOSS_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
-
-  public static final long MAX_COPY_LOSS_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
-
-  /** A copy is repeated once another that was sent this much later is confirmed. */
-  public static final long MIN_COPY_REORDER_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
-
-  public static final long OVERTAKEN_TARGET_BACKOFF_NANOS = MILLISECONDS.toNanos(200);
-  public static final long COPY_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
-  public static final long COPY_TARGET_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  public static final long SCORING_OUTAGE_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
 
   /** Without a finished record, until a source reports itself unhealthy. */
   public static final long REPLICATION_STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
@@ -115,8 +90,6 @@ public final class Timeouts {
   /** Without a finished record, until a source fails the requests of the oldest one. */
   public static final long REPLICATION_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
 
-  public static final long STORE_OUTCOME_RETRY_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
-  public static final long STORE_OUTCOME_RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
   public static final long PAYLOAD_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
   public static final long PAYLOAD_RECLAIM_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   public static final long HOLDER_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);

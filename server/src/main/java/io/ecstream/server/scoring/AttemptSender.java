@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.core.plan.Plan;
+import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.runtime.PeerMonitor;
@@ -92,7 +93,7 @@ final class AttemptSender {
       }
       List<BatchTask> run = List.copyOf(tasks.subList(start, end));
       long payloadBytes =
-          run.stream().mapToLong(task -> task.entry.getRecord().getPayloadBytes()).sum();
+          run.stream().mapToLong(task -> BatchOrder.estimatePayloadBytes(task.entry)).sum();
       Optional<List<String>> processorIds =
           pool.selectProcessors(
               new ProcessorPool.RunLoad(payloadBytes, runBytes),

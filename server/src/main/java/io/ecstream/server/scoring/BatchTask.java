@@ -7,6 +7,8 @@ import io.ecstream.core.model.Model;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.runtime.StageTimers;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PackedRows;
@@ -44,6 +46,7 @@ final class BatchTask {
    */
   final long memoryBytes;
 
+  private final long commitNanos;
   private final @Nullable PieceReply[] replies;
   private List<String> holderIds;
   private Stage stage;
@@ -52,6 +55,8 @@ final class BatchTask {
   private int failedAttemptCount;
   private @Nullable Attempt attempt;
   private long waitStartNanos;
+  private long dispatchNanos;
+  private long decodeStartNanos;
   private boolean isModelSent;
   private OptionalLong firstModelSentNanos = OptionalLong.empty();
   private @Nullable PackedEvents events;
@@ -61,12 +66,13 @@ final class BatchTask {
   private @Nullable Model scoringModel;
   private @Nullable Model nextModel;
 
-  BatchTask(OrderedBatch entry, int featureCount, ErasureCode code) {
+  BatchTask(OrderedBatch entry, int featureCount, ErasureCode code, long commitNanos) {
     this.entry = entry;
+    this.commitNanos = commitNanos;
     long stripeCount = Math.ceilDiv(entry.getEventCount(), code.getDataPieceCount());
     memoryBytes =
         Math.max(
-            Math.max(entry.getRecord().getPayloadBytes(), entry.getResultBytes()),
+            Math.max(BatchOrder.estimatePayloadBytes(entry), entry.getResultBytes()),
             stripeCount * code.getDataPieceCount() * featureCount * Double.BYTES);
     holderIds = entry.getRecord().getHolderIdsList();
     replies = new PieceReply[code.getPieceCount()];
@@ -190,6 +196,7 @@ final class BatchTask {
   void startAttempt(Attempt newAttempt, long nowNanos) {
     if (attemptCount++ == 0) {
       enterStage(Stage.UNDISPATCHED, Stage.DISPATCHED);
+      dispatchNanos = nowNanos;
     } else if (getAttempt().plan != Plan.CODED
         || !getAttempt().hasManifests
         || scoringModel != null) {
@@ -241,6 +248,7 @@ final class BatchTask {
 
   void startDecoding(long nowNanos) {
     enterStage(Stage.DISPATCHED, Stage.DECODING);
+    decodeStartNanos = nowNanos;
     waitStartNanos = nowNanos;
   }
 
@@ -260,6 +268,15 @@ final class BatchTask {
     }
     ByteString gradient = ByteString.copyFrom(reply.getGradient().asReadOnlyByteBuffer());
     return PieceReply.newBuilder().setGradient(gradient).build();
+  }
+
+  /** Call when the results of this micro-batch leave the pipeline. */
+  void recordStageTimes(StageTimers timers, long nowNanos) {
+    long modelNanos = firstModelSentNanos.orElse(dispatchNanos);
+    timers.recordTime(StageTimers.Stage.SCHEDULE, dispatchNanos - commitNanos);
+    timers.recordTime(StageTimers.Stage.TRAIN, modelNanos - dispatchNanos);
+    timers.recordTime(StageTimers.Stage.PROCESS, decodeStartNanos - modelNanos);
+    timers.recordTime(StageTimers.Stage.DECODE, nowNanos - decodeStartNanos);
   }
 
   void setScoringModel(Model model) {

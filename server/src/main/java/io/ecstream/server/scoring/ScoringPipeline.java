@@ -10,6 +10,7 @@ import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
+import io.ecstream.server.runtime.StageTimers;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,11 @@ public final class ScoringPipeline {
   private final int maxWindowBatches;
   private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
   private final List<BatchTask> undispatchedTasks = new ArrayList<>();
+
+  private final StageTimers stages;
+
+  /** When this sink learned of each commit beyond the window, by the end of the order after it. */
+  private final TreeMap<Long, Long> commitNanosByEndBatch = new TreeMap<>();
 
   private long nextBatch;
   private long windowBytes;
@@ -91,6 +98,7 @@ public final class ScoringPipeline {
     maxWindowBatches =
         config.settings().plan() == Plan.CODED ? MAX_CODED_WINDOW_BATCHES : MAX_WINDOW_BATCHES;
     nextBatch = start.getNextBatch();
+    stages = new StageTimers(environment.getMeterRegistry());
   }
 
   /** Sends later dispatches to the processors of {@code config}; those in flight continue. */
@@ -126,6 +134,9 @@ public final class ScoringPipeline {
   public Optional<ResultShipment> poll(BatchOrder order, boolean hasCapacity, long nowNanos) {
     decoder.startWorkers();
     updateHolders(order);
+    if (nextBatch < order.getNextBatch()) {
+      commitNanosByEndBatch.putIfAbsent(order.getNextBatch(), nowNanos);
+    }
     if (hasCapacity) {
       createTasks(order, nowNanos);
     }
@@ -200,13 +211,15 @@ public final class ScoringPipeline {
         && windowBytes < maxWindowBytes) {
       OrderedBatch entry = order.getBatch(nextBatch);
       int featureCount = jobs.getLearner(entry.getJobEpoch()).getFeatureCount();
-      BatchTask task = new BatchTask(entry, featureCount, code);
+      BatchTask task =
+          new BatchTask(entry, featureCount, code, commitNanosByEndBatch.firstEntry().getValue());
       window.put(nextBatch++, task);
+      commitNanosByEndBatch.remove(nextBatch);
       windowBytes += task.memoryBytes;
       chain.submitTask(task);
 
       if (entry.getLabelledCount() > 0) {
-        long payloadBytes = entry.getRecord().getPayloadBytes();
+        long payloadBytes = BatchOrder.estimatePayloadBytes(entry);
         planSelector.recordUpdate(
             payloadBytes * entry.getLabelledCount() / entry.getEventCount(), nowNanos);
       }
@@ -249,6 +262,7 @@ public final class ScoringPipeline {
       ResultBatch results = lastTask.findResults();
       if (results != null) {
         shipment.addBatches(results);
+        lastTask.recordStageTimes(stages, nowNanos);
       }
     }
     if (lastTask == null) {

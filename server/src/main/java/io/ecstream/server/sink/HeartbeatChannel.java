@@ -33,15 +33,12 @@ final class HeartbeatChannel {
     this.getIncarnation = getIncarnation;
   }
 
-  /** The heartbeat of a driver is also addressed to every source. */
   void sendHeartbeat(DriverHeartbeat content) {
     DriverHeartbeat heartbeat =
         content.toBuilder().setIncarnation(getIncarnation.getAsLong()).build();
     NodeMessage message = NodeMessage.newBuilder().setDriverHeartbeat(heartbeat).build();
     network.send(peerId, message);
-    if (heartbeat.getState() == DriverHeartbeat.State.STATE_DRIVING) {
-      sourceIds.forEach(sourceId -> network.send(sourceId, message));
-    }
+
     NodeMessage relayMessage =
         NodeMessage.newBuilder()
             .setRelayHeartbeat(

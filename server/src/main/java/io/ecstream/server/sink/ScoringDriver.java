@@ -19,6 +19,7 @@ import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.DriverHeartbeat;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ResultShipment;
+import io.ecstream.server.wire.ScoringCredit;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,10 @@ final class ScoringDriver {
   private final JobCatalog jobs;
   private final ResultStore store;
   private final String peerId;
+  private final List<String> sourceIds;
   private final HeartbeatChannel heartbeats;
   private final DriverSelection selection;
+  private final CreditWindow credit;
   private final RunningClock clock = new RunningClock();
   private @Nullable ScoringPipeline pipeline;
 
@@ -63,15 +66,14 @@ final class ScoringDriver {
     jobs = services.getReplica().getJobs();
     this.store = store;
     this.peerId = peerId;
+    sourceIds = config.getNodeIds(NodeRole.SOURCE);
     heartbeats =
         new HeartbeatChannel(
-            environment.getNetwork(),
-            peerId,
-            config.getNodeIds(NodeRole.SOURCE),
-            services.getReplica()::getIncarnation);
+            environment.getNetwork(), peerId, sourceIds, services.getReplica()::getIncarnation);
     selection =
         new DriverSelection(
             config.getNodeIds(NodeRole.SINK).getFirst().equals(environment.getNodeId()));
+    credit = new CreditWindow(config.job().getBatchEventLimit(), environment.getNanoTime());
     ownProgressNanos = environment.getNanoTime();
     Gauge.builder("ecstream.sink.driving", () -> pipeline == null ? 0 : 1)
         .description("1 while this sink drives the processors")
@@ -151,9 +153,22 @@ final class ScoringDriver {
           .poll(order, store.hasCapacity() && !selection.isDraining(), nowNanos)
           .ifPresent(shipment -> emitResults(shipment, nowNanos));
     }
+    credit.poll(checkpoint.getNextOffset(), order.getNextOffset(), nowNanos);
     if (heartbeatInterval.tryRestart(nowNanos)) {
       heartbeats.sendHeartbeat(selection.createHeartbeat(runningNanos));
+      if (isDriving()) {
+        sendCredit();
+      }
     }
+  }
+
+  private void sendCredit() {
+
+    NodeMessage message =
+        NodeMessage.newBuilder()
+            .setScoringCredit(ScoringCredit.newBuilder().setEndOffset(credit.getCreditEndOffset()))
+            .build();
+    sourceIds.forEach(id -> environment.getNetwork().send(id, message));
   }
 
   private void applySelection() {

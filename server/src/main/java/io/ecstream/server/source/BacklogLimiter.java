@@ -10,7 +10,7 @@ import java.util.Optional;
  * accepted.
  */
 record BacklogLimiter(
-    ProducerShares shares, long maxBacklogBytes, long maxUncommittedBytes, int sourceCount) {
+    BacklogShares shares, long maxBacklogBytes, long maxUncommittedBytes, int sourceCount) {
   private static final int RESERVE_DIVISOR = 4;
   private static final int QUIET_RESERVE_DIVISOR = 8;
 
@@ -36,7 +36,7 @@ record BacklogLimiter(
     }
     // A busy producer that has just moved to this source occupies nothing here.
     long reservedBytes =
-        shares.classifyRate(producerId) == ProducerShares.RateClass.QUIET
+        shares.isQuiet(producerId, endOffset)
             ? ownUncommittedBytes
             : Math.max(ownUncommittedBytes, maxUncommittedBytes / QUIET_RESERVE_DIVISOR);
     if (exceedsBound(uncommittedBytes, requestBytes, reservedBytes, maxUncommittedBytes)) {

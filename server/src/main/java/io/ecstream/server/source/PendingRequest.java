@@ -8,4 +8,8 @@ import io.ecstream.server.wire.ProducerRange;
  * @param chargedBytes what it counts against the bounds meanwhile
  */
 record PendingRequest(
-    ProduceCall call, ProducerRange range, long chargedBytes, long arrivalNanos) {}
+    ProduceCall call, PreparedRequest prepared, long chargedBytes, long arrivalNanos) {
+  ProducerRange getRange() {
+    return prepared.range();
+  }
+}

@@ -64,6 +64,10 @@ public final class ProduceCall {
     closeIfFinished();
   }
 
+  boolean isBusy() {
+    return unansweredCount > 0;
+  }
+
   void sendHeartbeat(ProduceResponse heartbeat) {
     if (responses.isReady()) {
       responses.send(heartbeat.toBuilder().setReceivedRequestCount(receivedCount).build());

@@ -1,95 +1,87 @@
 package io.ecstream.server.source;
 
-import static io.ecstream.server.runtime.Timeouts.COPY_CHECK_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.REPLICATION_STALL_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.REPLICATION_TIMEOUT_NANOS;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.protocol.HedgePolicy;
+import io.ecstream.server.holder.CopyPlacement;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;
-import io.ecstream.server.runtime.Interval;
-import io.ecstream.server.source.CopyTargets.Target;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.StoreOutcome;
 import io.ecstream.server.wire.StoreRecord;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Timer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
- * Syncs each new record on this source and on one other node: see {@link CopyTargets}. Records
- * finish in the order in which they started.
+ * Syncs each new record on two nodes that may hold it together. This source's own disk is one
+ * candidate among the others. The {@link HedgePolicy} chooses two, and adds another when one is
+ * late; the first two syncs make the holders. Records finish in the order in which they started.
  */
 final class RecordReplicator {
-  private static final double MAX_HEDGE_BUDGET = 256;
-  private static final double HEDGE_BUDGET_PER_RECORD = 0.1;
+  private static final int LOCAL_INDEX = 0;
 
-  /** The part of the budget that overtaken copies leave for the copies of a failed target. */
-  private static final double RESERVED_HEDGE_BUDGET = MAX_HEDGE_BUDGET / 2;
+  /**
+   * A source that was slow gets copies again within about half a second. Until then a sink holds
+   * them, and could not fail along with this source.
+   */
+  private static final double IDLE_TIME_CONSTANT_NANOS = 100e6;
 
+  /** Nodes are indexes of {@code candidateIds}. */
   private static final class PendingRecord {
     final StoreRecord record;
     final long startNanos;
-    final Consumer<RecordReference> completion;
-    boolean isSyncedLocally;
-    boolean hasFailedLocally;
-    @Nullable Target target;
-    boolean isSendRefused;
-    int sendCount;
-    long sendIndex;
-    long sendNanos;
-    long waitStartNanos;
-    @Nullable String remoteHolderId;
+    final Consumer<RecordReference.Builder> completion;
+    final Map<Integer, Long> sendNanosByNode = new HashMap<>();
+    final TreeSet<Integer> syncedNodes = new TreeSet<>();
 
-    PendingRecord(StoreRecord record, long startNanos, Consumer<RecordReference> completion) {
+    /** The nodes whose syncs would complete the record, and which have not been hedged. */
+    final List<Integer> awaitedNodes = new ArrayList<>();
+
+    List<String> holderIds = List.of();
+
+    PendingRecord(
+        StoreRecord record, long startNanos, Consumer<RecordReference.Builder> completion) {
       this.record = record;
       this.startNanos = startNanos;
       this.completion = completion;
-    }
-
-    void assignTarget(@Nullable Target newTarget) {
-      if (target != null) {
-        target.unconfirmedBytes -= record.getPayload().size();
-      }
-      if (newTarget != null) {
-        newTarget.unconfirmedBytes += record.getPayload().size();
-      }
-      target = newTarget;
     }
   }
 
   private final Environment environment;
   private final NodeServices services;
-  private final CopyTargets targets;
+  private final List<String> candidateIds;
+
+  /** For each candidate, the ids of the nodes that may hold a record together with it. */
+  private final List<List<String>> partnerIds;
+
+  private final HedgePolicy policy;
   private final LinkedHashMap<RecordId, PendingRecord> pendingRecords = new LinkedHashMap<>();
-  private final CopyTimeouts timeouts = new CopyTimeouts();
-  private final Interval hedgeInterval = Interval.ofNanos(COPY_CHECK_INTERVAL_NANOS);
   private final Counter hedgeCounter;
-  private final Timer syncTimer;
-  private double hedgeBudget = MAX_HEDGE_BUDGET;
   private long nextIndex;
-  private long nextSendIndex;
   private long lastFinishNanos;
-
-  /** Of all confirmed copies, the target and the send time of the one that was sent last. */
-  private @Nullable Target leadingTarget;
-
-  private long leadingSendNanos;
 
   RecordReplicator(Environment environment, ClusterConfig config, NodeServices services) {
     this.environment = environment;
     this.services = services;
     lastFinishNanos = environment.getNanoTime();
-    targets =
-        new CopyTargets(environment.getNodeId(), config, services.getPeers(), lastFinishNanos);
-    syncTimer = environment.getMeterRegistry().timer("ecstream.source.sync.latency");
+    candidateIds = CopyPlacement.listCandidateIds(config, environment.getNodeId());
+    partnerIds =
+        candidateIds.stream().map(id -> CopyPlacement.listEligibleIds(config, id)).toList();
+    policy = new HedgePolicy(candidateIds.size(), IDLE_TIME_CONSTANT_NANOS, lastFinishNanos);
     hedgeCounter = environment.getMeterRegistry().counter("ecstream.source.copy.hedges");
   }
 
@@ -97,7 +89,7 @@ final class RecordReplicator {
    * Starts a record. {@code completion} receives it with its two holders, or with none if it could
    * not be synced twice.
    */
-  void replicateRecord(ByteString payload, Consumer<RecordReference> completion) {
+  void replicateRecord(ByteString payload, Consumer<RecordReference.Builder> completion) {
     StoreRecord record =
         StoreRecord.newBuilder()
             .setId(
@@ -110,175 +102,156 @@ final class RecordReplicator {
             .build();
     PendingRecord pending = new PendingRecord(record, environment.getNanoTime(), completion);
     pendingRecords.put(record.getId(), pending);
-    sendCopy(pending, pending.startNanos);
-    targets.addLocalUnsyncedBytes(payload.size());
-    services
-        .getHolder()
-        .storeRecord(
-            record,
-            isSynced -> {
-              targets.addLocalUnsyncedBytes(-payload.size());
-              pending.isSyncedLocally = isSynced;
-              pending.hasFailedLocally = !isSynced;
-              pending.waitStartNanos = environment.getNanoTime();
-            });
+    sendMissingCopies(pending, pending.startNanos);
   }
 
   void handleStoreOutcome(String senderId, StoreOutcome outcome) {
-    long nowNanos = environment.getNanoTime();
-    if (outcome.getIsSynced()) {
-      targets.recordSync(senderId, nowNanos);
+    int node = candidateIds.indexOf(senderId);
+    if (node >= 0) {
+      recordOutcome(node, outcome.getId(), outcome.getIsSynced(), outcome.getSendNanos());
     }
-    PendingRecord pending = pendingRecords.get(outcome.getId());
-    if (pending == null || pending.remoteHolderId != null) {
-      return;
-    }
-    if (outcome.getIsSynced()) {
-      boolean isLatestTarget = pending.target != null && pending.target.nodeId.equals(senderId);
-      timeouts.recordLatency(
-          nowNanos - (isLatestTarget ? pending.waitStartNanos : pending.startNanos));
-      if (pending.target != null && isLatestTarget && pending.sendCount == 1) {
-        pending.target.confirmedSendIndex =
-            Math.max(pending.target.confirmedSendIndex, pending.sendIndex);
-        if (leadingTarget == null || pending.sendNanos - leadingSendNanos > 0) {
-          leadingTarget = pending.target;
-          leadingSendNanos = pending.sendNanos;
-        }
-      }
-      pending.remoteHolderId = senderId;
-      pending.assignTarget(null);
-    } else {
-      targets.penalizeTarget(senderId, nowNanos);
-      if (pending.target != null
-          && pending.target.nodeId.equals(senderId)
-          && targets.findAvailableTarget(nowNanos) != null) {
-        sendCopy(pending, nowNanos);
-      }
-    }
-  }
-
-  void recordDriver(String sinkId) {
-    targets.recordDriver(sinkId);
-  }
-
-  boolean isIdle() {
-    return pendingRecords.isEmpty();
   }
 
   /** Returns whether records have waited for too long without any getting two copies. */
   boolean isStalled(long nowNanos) {
-    return !isIdle()
-        && nowNanos - lastFinishNanos > REPLICATION_STALL_TIMEOUT_NANOS
-        && nowNanos - pendingRecords.firstEntry().getValue().startNanos
+    return !pendingRecords.isEmpty()
+        && getWaitNanos(pendingRecords.firstEntry().getValue(), nowNanos)
             > REPLICATION_STALL_TIMEOUT_NANOS;
   }
 
   void poll(long nowNanos) {
-    while (!isIdle() && tryFinishRecord(pendingRecords.firstEntry().getValue(), nowNanos)) {
+    while (!pendingRecords.isEmpty()
+        && tryFinishRecord(pendingRecords.firstEntry().getValue(), nowNanos)) {
       pendingRecords.pollFirstEntry();
     }
-    if (hedgeInterval.tryRestart(nowNanos)) {
-      pendingRecords.values().forEach(pending -> hedgeCopy(pending, nowNanos));
+    for (PendingRecord pending : pendingRecords.values()) {
+      if (pending.holderIds.isEmpty()) {
+        hedgeLateCopies(pending, nowNanos);
+        sendMissingCopies(pending, nowNanos);
+      }
     }
+  }
+
+  private void recordOutcome(int node, RecordId id, boolean isSynced, long sendNanos) {
+    long nowNanos = environment.getNanoTime();
+    if (!isSynced) {
+      policy.recordFailure(node, nowNanos);
+    } else if (id.getIncarnation() == services.getReplica().getIncarnation()) {
+      policy.recordProgress(node, nowNanos - sendNanos, nowNanos);
+    }
+    PendingRecord pending = pendingRecords.get(id);
+    if (pending == null || !pending.holderIds.isEmpty()) {
+      return;
+    }
+    pending.awaitedNodes.remove(Integer.valueOf(node));
+    if (!isSynced) {
+      return;
+    }
+    for (int other : pending.syncedNodes) {
+      if (arePartners(node, other)) {
+        pending.holderIds = IntStream.of(node, other).sorted().mapToObj(candidateIds::get).toList();
+        policy.recordCompletedItems(1);
+        return;
+      }
+    }
+    pending.syncedNodes.add(node);
   }
 
   private boolean tryFinishRecord(PendingRecord pending, long nowNanos) {
-    boolean isSyncedTwice = pending.isSyncedLocally && pending.remoteHolderId != null;
-    if (!isSyncedTwice
-        && !pending.hasFailedLocally
-        && Math.min(nowNanos - pending.startNanos, nowNanos - lastFinishNanos)
-            < REPLICATION_TIMEOUT_NANOS) {
+    if (!pending.holderIds.isEmpty()) {
+      lastFinishNanos = nowNanos;
+    } else if (getWaitNanos(pending, nowNanos) < REPLICATION_TIMEOUT_NANOS) {
       return false;
     }
-    RecordReference.Builder reference =
+    pending.completion.accept(
         RecordReference.newBuilder()
             .setId(pending.record.getId())
             .setChecksum(pending.record.getChecksum())
-            .setPayloadBytes(pending.record.getPayload().size());
-    if (isSyncedTwice) {
-      reference.addHolderIds(environment.getNodeId()).addHolderIds(pending.remoteHolderId);
-      lastFinishNanos = nowNanos;
-      hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGE_BUDGET_PER_RECORD);
-      syncTimer.record(nowNanos - pending.startNanos, TimeUnit.NANOSECONDS);
-    }
-    pending.assignTarget(null);
-    pending.completion.accept(reference.build());
+            .setPayloadBytes(pending.record.getPayload().size())
+            .addAllHolderIds(pending.holderIds));
     return true;
   }
 
-  /**
-   * Sends the record again if the send was overtaken, was refused or timed out. A target that
-   * confirms other records gets the longer timeout, because a duplicate would add to its load.
-   */
-  private void hedgeCopy(PendingRecord pending, long nowNanos) {
-    if (pending.remoteHolderId != null) {
-      return;
-    }
-    if (leadingTarget != null
-        && leadingSendNanos - pending.sendNanos
-            >= timeouts.getReorderTimeoutNanos(pending.sendCount)
-        && hedgeBudget > RESERVED_HEDGE_BUDGET
-        && tryChargeHedge(pending)) {
-      if (pending.target != null && pending.target != leadingTarget) {
-        pending.target.recordOvertaking(nowNanos);
-      }
-      sendCopy(pending, leadingTarget, nowNanos);
-      return;
-    }
-    Target target = pending.target;
-    if (target != null && environment.getNetwork().isConnected(target.nodeId)) {
-      long waitNanos = pending.isSyncedLocally ? nowNanos - pending.waitStartNanos : 0;
-      if (pending.isSendRefused
-          || Math.min(waitNanos, nowNanos - target.lastSyncNanos)
-              >= timeouts.getInactivityTimeoutNanos(pending.sendCount)) {
-        targets.penalizeTarget(target.nodeId, nowNanos);
-      } else if (waitNanos < timeouts.getLossTimeoutNanos()
-          || !isCopyLost(pending, target, nowNanos)) {
-        return;
-      }
-      if (!pending.isSendRefused && !tryChargeHedge(pending)) {
-        return;
+  private long getWaitNanos(PendingRecord pending, long nowNanos) {
+    return Math.min(nowNanos - pending.startNanos, nowNanos - lastFinishNanos);
+  }
+
+  private void hedgeLateCopies(PendingRecord pending, long nowNanos) {
+    for (Integer node : List.copyOf(pending.awaitedNodes)) {
+      long ageNanos = nowNanos - pending.sendNanosByNode.getOrDefault(node, nowNanos);
+      if (!environment.getNetwork().isConnected(candidateIds.get(node))) {
+        pending.awaitedNodes.remove(node);
+      } else if (ageNanos > HedgePolicy.MARGIN_NANOS) {
+        pending.awaitedNodes.remove(node);
+        OptionalInt alternative = selectNode(pending, nowNanos);
+        if (alternative.isPresent()
+            && policy.tryHedge(node, alternative.getAsInt(), ageNanos, 1, nowNanos)) {
+          hedgeCounter.increment();
+          sendCopy(pending, alternative.getAsInt(), nowNanos);
+        } else {
+          pending.awaitedNodes.add(node);
+        }
       }
     }
-    sendCopy(pending, nowNanos);
   }
 
-  /**
-   * Returns whether {@code target} has confirmed a later send, or else whether {@code pending} has
-   * been the oldest record for the loss timeout. Any other copy is probably still queued.
-   */
-  private boolean isCopyLost(PendingRecord pending, Target target, long nowNanos) {
-    return pending.sendIndex < target.confirmedSendIndex
-        || (isOldest(pending) && nowNanos - lastFinishNanos >= timeouts.getLossTimeoutNanos());
-  }
-
-  private boolean isOldest(PendingRecord pending) {
-    return pending == pendingRecords.firstEntry().getValue();
-  }
-
-  /** Without budget, only the oldest record is hedged. */
-  private boolean tryChargeHedge(PendingRecord pending) {
-    if (hedgeBudget < 1 && !isOldest(pending)) {
-      return false;
+  private void sendMissingCopies(PendingRecord pending, long nowNanos) {
+    for (int count = pending.awaitedNodes.size() + Math.min(1, pending.syncedNodes.size());
+        count < 2;
+        count++) {
+      selectNode(pending, nowNanos).ifPresent(node -> sendCopy(pending, node, nowNanos));
     }
-    hedgeBudget = Math.max(0, hedgeBudget - 1);
-    hedgeCounter.increment();
-    return true;
   }
 
-  private void sendCopy(PendingRecord pending, long nowNanos) {
-    sendCopy(pending, targets.selectTarget(pending.target, nowNanos), nowNanos);
+  /** Selects a node that could complete the record together with a synced or awaited one. */
+  private OptionalInt selectNode(PendingRecord pending, long nowNanos) {
+    List<Integer> others =
+        pending.syncedNodes.isEmpty() ? pending.awaitedNodes : List.copyOf(pending.syncedNodes);
+    List<Integer> candidates =
+        IntStream.range(0, candidateIds.size())
+            .filter(node -> canReceive(pending, node, nowNanos))
+            .filter(
+                node ->
+                    others.isEmpty() || others.stream().anyMatch(other -> arePartners(node, other)))
+            .boxed()
+            .toList();
+    return candidates.isEmpty()
+        ? OptionalInt.empty()
+        : OptionalInt.of(policy.selectPeer(candidates, nowNanos));
   }
 
-  private void sendCopy(PendingRecord pending, Target target, long nowNanos) {
-    pending.assignTarget(target);
-    pending.sendIndex = nextSendIndex++;
-    pending.sendNanos = nowNanos;
-    pending.waitStartNanos = nowNanos;
-    pending.isSendRefused =
-        !environment
+  /** A node gets a record again only when the earlier send may have been lost. */
+  private boolean canReceive(PendingRecord pending, int node, long nowNanos) {
+    String nodeId = candidateIds.get(node);
+    Long sendNanos = pending.sendNanosByNode.get(node);
+    return !pending.syncedNodes.contains(node)
+        && (sendNanos == null || nowNanos - sendNanos > HedgePolicy.MAX_FAILURE_TIMEOUT_NANOS)
+        && (node == LOCAL_INDEX
+            || (environment.getNetwork().isConnected(nodeId)
+                && !services.getLiveness().hasTimedOut(nodeId, nowNanos)));
+  }
+
+  private boolean arePartners(int node, int other) {
+    return partnerIds.get(node).contains(candidateIds.get(other));
+  }
+
+  private void sendCopy(PendingRecord pending, int node, long nowNanos) {
+    StoreRecord record = pending.record.toBuilder().setSendNanos(nowNanos).build();
+    if (node != LOCAL_INDEX
+        && !environment
             .getNetwork()
-            .send(target.nodeId, NodeMessage.newBuilder().setStoreRecord(pending.record).build());
-    pending.sendCount += pending.isSendRefused ? 0 : 1;
+            .send(
+                candidateIds.get(node), NodeMessage.newBuilder().setStoreRecord(record).build())) {
+      policy.recordFailure(node, nowNanos);
+      return;
+    }
+    policy.recordSend(node, nowNanos);
+    pending.sendNanosByNode.put(node, nowNanos);
+    pending.awaitedNodes.add(node);
+    if (node == LOCAL_INDEX) {
+      services
+          .getHolder()
+          .storeRecord(record, isSynced -> recordOutcome(node, record.getId(), isSynced, nowNanos));
+    }
   }
 }

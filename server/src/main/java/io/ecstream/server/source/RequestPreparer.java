@@ -2,7 +2,6 @@ package io.ecstream.server.source;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.config.Names;
@@ -18,7 +17,7 @@ import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.payload.BoundedValues;
-import io.ecstream.server.payload.PayloadFormat;
+import io.ecstream.server.payload.PayloadFormat.Segment;
 import io.ecstream.server.wire.ProducerRange;
 
 /** The per-event work of accepting a request. Thread-safe, so it runs off the role thread. */
@@ -114,7 +113,7 @@ public final class RequestPreparer {
 
     return new PreparedRequest(
         createRange(request).setEventCount(Math.max(1, Columns.countEvents(request))).build(),
-        ByteString.EMPTY,
+        new Segment(PackedEvents.getDefaultInstance(), 0),
         ProduceResponse.newBuilder()
             .setStatus(status)
             .setFirstSequence(request.getFirstSequence())
@@ -124,9 +123,7 @@ public final class RequestPreparer {
 
   private static PreparedRequest createPreparedRequest(ProduceRequest request, ValidEvents valid) {
     return new PreparedRequest(
-        valid.range().build(),
-        PayloadFormat.writePayload(valid.packed(), request.getJobEpoch()),
-        null);
+        valid.range().build(), new Segment(valid.packed(), request.getJobEpoch()), null);
   }
 
   private static ValidEvents validateEvents(ProduceRequest request, EventValidator validator) {

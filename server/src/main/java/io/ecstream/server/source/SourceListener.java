@@ -1,13 +1,13 @@
 package io.ecstream.server.source;
 
-import com.google.protobuf.ByteString;
+import io.ecstream.server.payload.PayloadFormat.Segment;
 import io.ecstream.server.wire.ProducerRange;
 import org.jspecify.annotations.Nullable;
 
 /** Observes the requests of a {@link SourceRole}, on its role thread. */
 public interface SourceListener {
-  /** {@code payload} has the events of one request that passed the backlog bound. */
-  default void handleAdmission(ByteString payload) {}
+  /** {@code segment} has the events of one request that passed the backlog bound. */
+  default void handleAdmission(Segment segment) {}
 
   /** {@code reason} is null if the request only follows a refused one of its call. */
   default void handleRefusal(int eventCount, @Nullable String reason) {}

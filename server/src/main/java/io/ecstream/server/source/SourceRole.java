@@ -4,7 +4,6 @@ import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.CLIENT_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.IDLE_POLL_INTERVAL_NANOS;
 
-import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.OpenProducerRequest;
@@ -24,18 +23,16 @@ import io.ecstream.server.runtime.Role;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.wire.Command;
-import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ProducerRange;
-import io.ecstream.server.wire.RecordReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Accepts events. A request is accepted ({@link BacklogLimiter}), delayed if it is part of a flood
- * ({@link FloodThrottle}), packed into a record ({@link MicroBatcher}), synced on two nodes ({@link
- * RecordReplicator}), ordered by the controllers, and only then acknowledged.
+ * Accepts events. A request is accepted ({@link BacklogLimiter}), joins a run ({@link RunBuilder}),
+ * is synced on two nodes and ordered by the controllers ({@link RunCommitter}), and only then
+ * acknowledged.
  */
 public final class SourceRole implements Role {
   private final Environment environment;
@@ -43,12 +40,13 @@ public final class SourceRole implements Role {
   private final MetadataReplica replica;
   private final RecordLog payloadLog;
   private final long maxBacklogBytes;
-  private final ProducerShares shares = new ProducerShares();
+  private final BacklogShares shares = new BacklogShares();
   private final BacklogLimiter limiter;
   private final RequestPreparer preparer;
   private final JobDescriber jobDescriber;
-  private final FloodThrottle throttle;
-  private final MicroBatcher batcher;
+  private final CreditBalance credit;
+  private final RunBuilder runs;
+  private final RunCommitter committer;
   private final RecordReplicator replicator;
   private final ResultBackup resultBackup;
   private final List<ProduceCall> calls = new ArrayList<>();
@@ -61,8 +59,7 @@ public final class SourceRole implements Role {
     replica = services.getReplica();
     payloadLog = storage.payloadLog();
     maxBacklogBytes = config.settings().maxBacklogBytes();
-    replica.addProposalListener(
-        applied -> shares.recordProposal(applied, environment.getNanoTime()));
+    replica.addProposalListener(shares::recordProposal);
     int sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
     limiter =
         new BacklogLimiter(shares, maxBacklogBytes, environment.getMaxQueueBytes(), sourceCount);
@@ -70,14 +67,9 @@ public final class SourceRole implements Role {
     resultBackup = new ResultBackup(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());
     jobDescriber = new JobDescriber(replica);
-    batcher = new MicroBatcher(config.job().getBatchEventLimit(), this::storeBatch);
-    throttle =
-        new FloodThrottle(
-            shares,
-            new FloodWindow(
-                config.job().getBatchEventLimit(), sourceCount, environment.getNanoTime()),
-            range -> replica.getState().getProducers().findFinalResponse(range),
-            batcher::addRequest);
+    credit = new CreditBalance(environment.getNanoTime());
+    runs = new RunBuilder(sourceCount, credit, this::tryDiscardRequest, environment.getNanoTime());
+    committer = new RunCommitter(environment, config, replica, replicator);
   }
 
   public void setListener(SourceListener listener) {
@@ -125,7 +117,7 @@ public final class SourceRole implements Role {
       return;
     }
     long chargedBytes =
-        BacklogCharge.computeBatchCharge(request.payload().size(), range.getResultBytes());
+        BacklogCharge.computeBatchCharge(request.getPayloadBytes(), range.getResultBytes());
     if (chargedBytes > maxBacklogBytes) {
       call.answerRequest(createOversizeResponse(range, chargedBytes));
       return;
@@ -139,21 +131,16 @@ public final class SourceRole implements Role {
       call.refuseRequest(range, refusalReason.get());
       return;
     }
-    PendingRequest pending =
-        new PendingRequest(call, range, chargedBytes, environment.getNanoTime());
-    shares.addRequest(pending);
-    listener.handleAdmission(request.payload());
-    throttle.addRequest(pending, request.payload());
+    shares.addUncommittedBytes(range.getProducerId(), chargedBytes);
+    listener.handleAdmission(request.segment());
+    runs.addRequest(new PendingRequest(call, request, chargedBytes, environment.getNanoTime()));
   }
 
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
     services.handleMessage(senderId, message);
-    if (message.hasDispatch()) {
-      replicator.recordDriver(senderId);
-    }
-    if (message.hasDriverHeartbeat()) {
-      throttle.recordHeartbeat(message.getDriverHeartbeat(), environment.getNanoTime());
+    if (message.hasScoringCredit()) {
+      credit.recordCredit(message.getScoringCredit().getEndOffset(), environment.getNanoTime());
     }
     resultBackup.handleMessage(senderId, message);
     if (message.hasStoreOutcome()) {
@@ -170,13 +157,11 @@ public final class SourceRole implements Role {
         Math.min(retainedOffset, order.getCheckpoint().getNextOffset()),
         order.getNextOffset(),
         nowNanos);
-    throttle.poll(order, nowNanos);
     replicator.poll(nowNanos);
-    batcher.poll(nowNanos, replicator.isIdle());
+    runs.takeRuns(order.getNextOffset(), services.isUpdateChainBehind(), nowNanos)
+        .forEach(this::startRun);
     if (heartbeatInterval.tryRestart(nowNanos)) {
-      ProduceResponse heartbeat = ProduceResponse.newBuilder().setIsHealthy(isHealthy()).build();
-      calls.removeIf(ProduceCall::isClosed);
-      calls.forEach(call -> call.sendHeartbeat(heartbeat));
+      sendHeartbeats();
     }
     resultBackup.poll(nowNanos);
     services.poll(nowNanos);
@@ -225,68 +210,69 @@ public final class SourceRole implements Role {
         replica.getState().getOrder().getNextOffset());
   }
 
-  private void storeBatch(List<PendingRequest> requests, ByteString payload) {
-    listener.handleRecordStart(findAdmissionNanos(requests));
-    replicator.replicateRecord(payload, record -> commitRecord(requests, record));
+  /** The busy calls share twice the bound on uncommitted bytes, so that the next runs are here. */
+  private void sendHeartbeats() {
+    calls.removeIf(ProduceCall::isClosed);
+    long busyCount = calls.stream().filter(ProduceCall::isBusy).count();
+    ProduceResponse heartbeat =
+        ProduceResponse.newBuilder()
+            .setIsHealthy(isHealthy())
+            .setIsThrottled(runs.takeThrottledFlag())
+            .setCreditBytes(
+                Math.min(2 * RunBuilder.MAX_UNCOMMITTED_BYTES, environment.getMaxQueueBytes() / 4)
+                    / Math.max(1, busyCount))
+            .build();
+    calls.forEach(call -> call.sendHeartbeat(heartbeat));
   }
 
-  private static long findAdmissionNanos(List<PendingRequest> requests) {
-    return requests.stream().mapToLong(PendingRequest::arrivalNanos).min().orElseThrow();
-  }
-
-  private void commitRecord(List<PendingRequest> requests, RecordReference record) {
-    CommitRecord.Builder command =
-        CommitRecord.newBuilder().setRecord(record).setMaxBacklogBytes(maxBacklogBytes);
-    if (record.getHolderIdsCount() == 0) {
-      listener.handleRecordEnd(findAdmissionNanos(requests), 0);
-      for (PendingRequest request : requests) {
-        answerRequest(
-            request,
-            ProducerTable.createRefusal(request.range(), "two nodes could not sync the events"));
-      }
-      // A commit without ranges lets the holder of a single copy reclaim it.
-      replica.submitCommand(Command.newBuilder().setCommitRecord(command), outcome -> {});
-      return;
+  /** Disposes of a waiting request whose call has ended, or which another attempt has decided. */
+  private boolean tryDiscardRequest(PendingRequest request) {
+    Optional<ProduceResponse> response =
+        replica.getState().getProducers().findFinalResponse(request.getRange());
+    if (response.isEmpty() && !request.call().isClosed()) {
+      return false;
     }
-    requests.forEach(request -> command.addRanges(request.range()));
-    replica.submitCommand(
-        Command.newBuilder().setCommitRecord(command),
-        outcome -> handleOutcome(requests, record, outcome));
+    response.ifPresent(request.call()::answerRequest);
+    releaseRequest(request);
+    return true;
   }
 
-  private void handleOutcome(
-      List<PendingRequest> requests, RecordReference record, Outcome outcome) {
+  private void startRun(List<PendingRequest> requests) {
+    long admissionNanos =
+        requests.stream().mapToLong(PendingRequest::arrivalNanos).min().orElseThrow();
+    listener.handleRecordStart(admissionNanos);
+    committer.commitRun(
+        requests,
+        end -> {
+          int committedCount = answerRequests(requests, end.outcome());
+          listener.handleRecordEnd(admissionNanos, end.isOrdered() ? committedCount : 0);
+        });
+  }
+
+  /** Returns the number of committed events. */
+  private int answerRequests(List<PendingRequest> requests, Outcome outcome) {
     int committedCount = 0;
     for (int index = 0; index < requests.size(); index++) {
       PendingRequest request = requests.get(index);
-      if (outcome instanceof Outcome.RangeResponses ranges) {
-        ProduceResponse response = ranges.responses().get(index);
-        answerRequest(request, response);
-        if (response.getStatus() == ProduceResponse.Status.STATUS_COMMITTED) {
-          committedCount += request.range().getEventCount();
-        }
-      } else {
-        releaseRequest(request);
+      runs.finishRequest(request);
+      releaseRequest(request);
+      if (!(outcome instanceof Outcome.RangeResponses(var responses))) {
         request.call().failCall(((Outcome.Failed) outcome).status());
+        continue;
       }
+      ProduceResponse response = responses.get(index);
+      if (response.getStatus() == ProduceResponse.Status.STATUS_COMMITTED) {
+        committedCount += request.getRange().getEventCount();
+        listener.handleAcknowledgement(request.getRange(), request.arrivalNanos());
+      } else {
+        listener.handleRefusal(request.getRange().getEventCount(), response.getMessage());
+      }
+      request.call().answerRequest(response);
     }
-    // A record is not in the order if earlier attempts have committed all of its requests.
-    boolean isOrdered = replica.getState().getOrder().findRetainedRecord(record.getId()) != null;
-    listener.handleRecordEnd(findAdmissionNanos(requests), isOrdered ? committedCount : 0);
+    return committedCount;
   }
 
   private void releaseRequest(PendingRequest request) {
-    shares.removeRequest(request);
-    throttle.recordAnswer(request, replica.getState().getOrder());
-  }
-
-  private void answerRequest(PendingRequest request, ProduceResponse response) {
-    releaseRequest(request);
-    if (response.getStatus() == ProduceResponse.Status.STATUS_COMMITTED) {
-      listener.handleAcknowledgement(request.range(), request.arrivalNanos());
-    } else {
-      listener.handleRefusal(request.range().getEventCount(), response.getMessage());
-    }
-    request.call().answerRequest(response);
+    shares.addUncommittedBytes(request.getRange().getProducerId(), -request.chargedBytes());
   }
 }

@@ -1,6 +1,5 @@
 package io.ecstream.server.status;
 
-import com.google.protobuf.ByteString;
 import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
@@ -8,11 +7,10 @@ import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.payload.PayloadFormat.Segment;
 import io.ecstream.server.runtime.Environment;
-import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.status.FeatureStatistics.Summary;
 import io.ecstream.server.wire.FeatureFigures;
-import io.ecstream.server.wire.Payload;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -75,7 +73,7 @@ final class FeatureMonitor {
   }
 
   /** {@code payload} holds one validated request. */
-  void sampleRequest(ByteString payload, long nowNanos) {
+  void sampleRequest(Segment segment, long nowNanos) {
     if (isSampling || !budget.hasBalance(nowNanos)) {
       return;
     }
@@ -83,7 +81,7 @@ final class FeatureMonitor {
     isSampling = true;
     sampleNanos = nowNanos;
     environment.compute(
-        () -> addSample(payload, nowNanos),
+        () -> addSample(segment, nowNanos),
         outcome -> {
           isSampling = false;
           summary = outcome.summary();
@@ -111,7 +109,7 @@ final class FeatureMonitor {
     }
   }
 
-  private SampleOutcome addSample(ByteString payloadBytes, long seed) {
+  private SampleOutcome addSample(Segment segment, long seed) {
     Learner learner = jobs.findLearner(jobEpoch);
     if (learner == null) {
       return new SampleOutcome(Summary.EMPTY, TASK_COST);
@@ -119,9 +117,8 @@ final class FeatureMonitor {
     if (statistics == null) {
       statistics = new FeatureStatistics(learner.getJob());
     }
-    Payload payload = Protobufs.parseMessage(Payload.parser(), payloadBytes);
-    PackedEvents events = payload.getSegments(0);
-    FeatureMapping mapping = jobs.getMapping(payload.getJobEpochs(0), jobEpoch);
+    PackedEvents events = segment.events();
+    FeatureMapping mapping = jobs.getMapping(segment.jobEpoch(), jobEpoch);
     int columnCount = Math.max(mapping.getSourceCount(), learner.getJob().getFeatureCount());
     int[] rows =
         SamplingBudget.selectRows(

@@ -1,9 +1,9 @@
 package io.ecstream.server.status;
 
 import com.google.common.collect.TreeMultiset;
-import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.server.payload.PayloadFormat.Segment;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.LatencyTimers;
@@ -89,8 +89,8 @@ public final class ObservedSource implements Role, SourceListener {
   }
 
   @Override
-  public void handleAdmission(ByteString payload) {
-    features.sampleRequest(payload, lastPollNanos);
+  public void handleAdmission(Segment segment) {
+    features.sampleRequest(segment, lastPollNanos);
   }
 
   @Override

@@ -21,8 +21,8 @@ import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.PieceReply;
+import io.ecstream.server.wire.RecordId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -90,17 +90,22 @@ class DispatchEncoderTest {
             .setLabels(ByteString.copyFrom(new byte[EVENT_COUNT * Double.BYTES]))
             .setFeatures(drawValues(EVENT_COUNT * FEATURE_COUNT))
             .build();
-    ByteString payload = PayloadFormat.writePayload(EventPacker.packEvents(events), 0);
+    ByteString payload =
+        PayloadFormat.writePayload(
+            List.of(new PayloadFormat.Segment(EventPacker.packEvents(events), 0)));
     Dispatch.Builder dispatch = Dispatch.newBuilder().setDataPieceCount(8);
     IntStream.range(0, 9).forEach(index -> dispatch.addProcessorIds("processor-" + index));
-    Map<Long, ByteString> payloadsByBatch = new HashMap<>();
+
     for (long batch : BATCHES) {
       dispatch.addBatchesBuilder().setBatch(batch).setEventCount(EVENT_COUNT);
-      payloadsByBatch.put(batch, payload);
     }
     JobCatalog jobs = new JobCatalog(job, MetadataState::new);
     new DispatchEncoder(network, jobs, _ -> {})
-        .sendDispatch("sink-0", dispatch.build(), jobs.getLearner(0), payloadsByBatch);
+        .sendDispatch(
+            "sink-0",
+            dispatch.build(),
+            jobs.getLearner(0),
+            Map.of(RecordId.getDefaultInstance(), payload));
     return network.takeMessages(PARITY_PROCESSOR_ID);
   }
 

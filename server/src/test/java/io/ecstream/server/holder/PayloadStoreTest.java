@@ -47,11 +47,11 @@ final class PayloadStoreTest {
   void releasesADamagedRecordOnlyAfterItsReplacementIsSynced() {
     assertThat(loadPayload()).isEmpty();
     List<Boolean> outcomes = new ArrayList<>();
-    store.storeRecord(REPLACEMENT, outcomes::add);
+    store.storeRecord(REPLACEMENT, false, outcomes::add);
     log.appendCompletions.remove().accept(Optional.empty());
     assertThat(store.containsRecord(REFERENCE)).isFalse();
 
-    store.storeRecord(REPLACEMENT, outcomes::add);
+    store.storeRecord(REPLACEMENT, false, outcomes::add);
     assertThat(outcomes).containsExactly(false);
     assertThat(log.releasedRecords).isEmpty();
 

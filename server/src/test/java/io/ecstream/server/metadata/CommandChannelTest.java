@@ -18,8 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class CommandChannelTest {
   private static final String CONTROLLER_ID = "controller-0";
@@ -38,23 +36,16 @@ class CommandChannelTest {
               createNode("source-0", "127.0.0.1:2"),
               createNode("source-1", "127.0.0.1:3")));
 
-  @ParameterizedTest
-  @CsvSource({"1, 0", "2, 6", "4, 16", "100, 16"})
-  void waitsLongerAfterAProposalOfMoreCommands(int commandCount, int expectedDelayMillis) {
+  @Test
+  void proposesTheWaitingCommandsAsSoonAsThePreviousProposalIsApplied() {
     assertThat(commitNextProposal()).as("the proposal that opens the session").isTrue();
-    for (int index = 0; index < commandCount; index++) {
-      submitProgressReport();
+    for (int round = 0; round < 3; round++) {
+      for (int index = 0; index < 100; index++) {
+        submitProgressReport();
+      }
+      assertThat(commitNextProposal()).isTrue();
+      assertThat(commitNextProposal()).isFalse();
     }
-    assertThat(commitNextProposal()).isTrue();
-
-    submitProgressReport();
-    int delayMillis = 0;
-    while (!commitNextProposal() && delayMillis < 1000) {
-      scheduler.runFor(Duration.ofMillis(1));
-      delayMillis++;
-    }
-
-    assertThat(delayMillis).isEqualTo(expectedDelayMillis);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Payload;
+import io.ecstream.server.wire.RowRange;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,15 +59,28 @@ class PayloadFormatTest {
 
   @Test
   void omitsRejectedRows() {
-    assertRows(readBatch(acceptTwoRowsFrom(0, 20, 38), threeSegments), 0, 1, 20, 21, 38, 39);
-    assertRows(readBatch(acceptTwoRowsFrom(7), writeSegment(createEvents(0, 20))), 7, 8);
+    assertRows(readBatch(acceptRows(20, 1), threeSegments), 20);
+    assertRows(readBatch(acceptRows(20, 20), threeSegments), IntStream.range(20, 40).toArray());
+  }
+
+  @Test
+  void readsEachMicroBatchOfARun() {
+    List<MicroBatch> batches =
+        PayloadFormat.readMicroBatches(
+            List.of(acceptRows(0, 21), acceptRows(21, 19)), threeSegments, _ -> IDENTITY);
+
+    assertThat(batches).hasSize(2);
+    assertRows(batches.get(0), IntStream.range(0, 21).toArray());
+    assertRows(batches.get(1), IntStream.range(21, 40).toArray());
   }
 
   @Test
   void aRejectedSegmentAddsNoColumn() {
-    MicroBatch batch = readBatch(acceptTwoRowsFrom(18, 21), threeSegments);
+    MicroBatch batch =
+        readBatch(
+            acceptRows(0, 20).toBuilder().mergeFrom(acceptRows(21, 19)).build(), threeSegments);
 
-    assertRows(batch, 18, 19, 21, 22);
+    assertRows(batch, IntStream.range(0, 40).filter(id -> id != 20).toArray());
     assertThat(batch.resultColumns().getServedPredictions()).isEmpty();
   }
 
@@ -106,7 +120,13 @@ class PayloadFormatTest {
   }
 
   private static MicroBatch readBatch(OrderedBatch entry, ByteString payload) {
-    return PayloadFormat.readMicroBatch(entry, payload, _ -> IDENTITY);
+    return PayloadFormat.readMicroBatches(List.of(entry), payload, _ -> IDENTITY).getFirst();
+  }
+
+  private static OrderedBatch acceptRows(int firstRow, int rowCount) {
+    return OrderedBatch.newBuilder()
+        .addAcceptedRows(RowRange.newBuilder().setFirstRow(firstRow).setRowCount(rowCount))
+        .build();
   }
 
   private static OrderedBatch acceptTwoRowsFrom(int... firstRows) {
@@ -118,7 +138,8 @@ class PayloadFormatTest {
   }
 
   private static ByteString writeSegment(EventColumns events) {
-    return PayloadFormat.writePayload(EventPacker.packEvents(events), 0);
+    return PayloadFormat.writePayload(
+        List.of(new PayloadFormat.Segment(EventPacker.packEvents(events), 0)));
   }
 
   /** Returns events whose every field is a function of their id. */

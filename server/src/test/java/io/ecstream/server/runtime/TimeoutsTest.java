@@ -3,8 +3,6 @@ package io.ecstream.server.runtime;
 import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.COMMIT_TIME_RETENTION_NANOS;
 import static io.ecstream.server.runtime.Timeouts.CONTROLLER_TIMEOUT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.COPY_CHECK_INTERVAL_NANOS;
-import static io.ecstream.server.runtime.Timeouts.COPY_TARGET_BACKOFF_NANOS;
 import static io.ecstream.server.runtime.Timeouts.DELIVERY_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.DRIVER_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FIRST_PING_DELAY_NANOS;
@@ -17,13 +15,9 @@ import static io.ecstream.server.runtime.Timeouts.LIVENESS_PING_DELAY_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LIVENESS_SCAN_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LOST_RESULT_RETRY_INTERVAL_NANOS;
-import static io.ecstream.server.runtime.Timeouts.MAX_COPY_LOSS_TIMEOUT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.MAX_COPY_TARGET_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MAX_DRIVER_LAG_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MAX_HEARTBEAT_AGE_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MAX_PEER_DEFICIT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.MIN_COPY_LOSS_TIMEOUT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.MIN_COPY_TARGET_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_HEARTBEAT_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PAUSE_THRESHOLD_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PEER_SCAN_INTERVAL_NANOS;
@@ -38,12 +32,13 @@ import static io.ecstream.server.runtime.Timeouts.REPLICATION_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.REPLY_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.RESULT_LOSS_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.RESULT_SYNC_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SINK_STALL_TIMEOUT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.STORE_OUTCOME_RETRY_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.URGENT_PING_INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.protocol.HedgePolicy;
 import org.junit.jupiter.api.Test;
 
 /** The relations between the values of {@link Timeouts} that the protocols rely on. */
@@ -107,24 +102,13 @@ final class TimeoutsTest {
 
   @Test
   void sourceResendsACopyBeforeFailingItsRequests() {
-    assertThat(
-            new long[] {
-              COPY_CHECK_INTERVAL_NANOS,
-              MIN_COPY_TARGET_TIMEOUT_NANOS,
-              MAX_COPY_TARGET_TIMEOUT_NANOS,
-              MIN_COPY_LOSS_TIMEOUT_NANOS,
-              MAX_COPY_LOSS_TIMEOUT_NANOS
-            })
-        .isSorted();
-    assertThat(REPLICATION_TIMEOUT_NANOS)
-        .isGreaterThan(MAX_COPY_LOSS_TIMEOUT_NANOS + COPY_CHECK_INTERVAL_NANOS);
-    assertThat(STORE_OUTCOME_RETRY_TIMEOUT_NANOS)
-        .isGreaterThanOrEqualTo(MIN_COPY_LOSS_TIMEOUT_NANOS);
+    assertThat(REPLICATION_TIMEOUT_NANOS).isGreaterThan(2 * HedgePolicy.MAX_FAILURE_TIMEOUT_NANOS);
   }
 
   @Test
-  void failedCopyTargetIsAvoidedUntilTheNextTargetTimesOut() {
-    assertThat(COPY_TARGET_BACKOFF_NANOS).isGreaterThan(MAX_COPY_TARGET_TIMEOUT_NANOS);
+  void scoringCreditOutlastsATakeoverButNotTheFailoverLimit() {
+    assertThat(SCORING_OUTAGE_TIMEOUT_NANOS)
+        .isStrictlyBetween(PROGRESS_TIMEOUT_NANOS, FAILOVER_LIMIT_NANOS / 2);
   }
 
   @Test
@@ -141,7 +125,7 @@ final class TimeoutsTest {
 
   @Test
   void failoverTimeoutsSumToLessThanTheGuarantee() {
-    assertThat(2 * MAX_COPY_TARGET_TIMEOUT_NANOS + REPLICATION_STALL_TIMEOUT_NANOS)
+    assertThat(HedgePolicy.MAX_FAILURE_TIMEOUT_NANOS + REPLICATION_STALL_TIMEOUT_NANOS)
         .isLessThan(FAILOVER_LIMIT_NANOS);
     assertThat(DELIVERY_TIMEOUT_NANOS + PROGRESS_TIMEOUT_NANOS).isLessThan(FAILOVER_LIMIT_NANOS);
     assertThat(PIECE_TIMEOUT_NANOS).isGreaterThan(FAILOVER_LIMIT_NANOS);

@@ -21,7 +21,8 @@ class BatchTaskTest {
               .setRecord(RecordReference.getDefaultInstance())
               .build(),
           Job.MAX_FEATURES,
-          ErasureCode.of(8, 2));
+          ErasureCode.of(8, 2),
+          0);
 
   @Test
   void chargesOneWideRowForEachDataProcessor() {

@@ -37,7 +37,8 @@ class UpdateChainTest {
         new BatchTask(
             OrderedBatch.newBuilder().setLabelledCount(labelledCount).build(),
             1,
-            ErasureCode.of(DATA_PIECE_COUNT, 0));
+            ErasureCode.of(DATA_PIECE_COUNT, 0),
+            0);
     for (int index = 0; index < DATA_PIECE_COUNT; index++) {
       task.addReply(index, createReplyOfOneLabelledRow());
     }

@@ -48,6 +48,7 @@ final class CommittedHistory {
     return expectedResults;
   }
 
+  /** Returns the last micro-batch of the record. */
   Optional<OrderedBatch> findBatch(RecordId id) {
     return Optional.ofNullable(batchesByRecord.get(id));
   }

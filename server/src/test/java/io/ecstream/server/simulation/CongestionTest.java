@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class CongestionTest {
   private static final int FEATURE_COUNT = 10;
   private static final int PRODUCER_COUNT = 16;
+
+  private record Figures(long resultCount, double hedgeRatio) {}
 
   @ParameterizedTest
   @CsvSource({
@@ -33,8 +36,19 @@ final class CongestionTest {
   })
   void keepsHedgesNearTheirBudgetOnASaturatedLink(
       KindCase kind, long bytesPerSecond, boolean limitsResults) {
+    long offeredCount = measureLoad(_ -> {}).resultCount();
+
+    Figures figures = measureLoad(network -> network.limitBandwidth(kind, bytesPerSecond));
+
+    assertThat(figures.resultCount())
+        .isGreaterThanOrEqualTo(limitsResults ? offeredCount / 3 : offeredCount * 3 / 4)
+        .isLessThanOrEqualTo(limitsResults ? offeredCount * 19 / 20 : Long.MAX_VALUE);
+    assertThat(figures.hedgeRatio()).isLessThan(0.2);
+  }
+
+  private static Figures measureLoad(Consumer<SimulatedNetwork> fault) {
     SimulatedCluster cluster = new SimulatedCluster(new SplittableRandom(1), createScenario());
-    cluster.network.limitBandwidth(kind, bytesPerSecond);
+    fault.accept(cluster.network);
     TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
     EventGenerator generator = new EventGenerator(cluster.random, cluster.config.job());
     for (int index = 0; index < PRODUCER_COUNT; index++) {
@@ -51,12 +65,7 @@ final class CongestionTest {
     dispatchedCount += countBatches(cluster, "dispatched");
     hedgedCount += countBatches(cluster, "hedged");
 
-    long committedCount = cluster.history.getExpectedResults().getEndOffset();
-    assertThat(subscriber.getDurableOffset())
-        .as("results")
-        .isGreaterThanOrEqualTo(limitsResults ? committedCount / 3 : committedCount * 3 / 4)
-        .isLessThanOrEqualTo(limitsResults ? committedCount * 19 / 20 : committedCount);
-    assertThat(hedgedCount).isLessThan(0.2 * dispatchedCount);
+    return new Figures(subscriber.getDurableOffset(), hedgedCount / dispatchedCount);
   }
 
   static double countBatches(SimulatedCluster cluster, String counterName) {

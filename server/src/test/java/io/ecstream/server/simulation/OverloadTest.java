@@ -51,9 +51,9 @@ final class OverloadTest {
 
     Figures figures = run.measureInterval(FAULT_DURATION);
 
-    assertThat(figures.finalLagMillis())
-        .as("the lag, which shows the saturation")
-        .isGreaterThan(500);
+    assertThat(figures.resultCount())
+        .as("the results, which show the saturation")
+        .isLessThan(new LoadedCluster(seed).measureInterval(FAULT_DURATION).resultCount() * 7 / 8);
     assertThat(figures.twoDriverMillis()).isZero();
     assertThat(figures.takeoverCount()).isLessThan(7);
     assertThat(figures.dispatchesPerBatch()).isLessThan(2);
@@ -67,8 +67,8 @@ final class OverloadTest {
 
     Figures figures = run.measureInterval(Duration.ofSeconds(10));
 
-    assertThat(figures.finalLagMillis()).as("%s", figures).isBetween(500L, 2500L);
-    assertThat(figures.resultCount()).as("%s", figures).isGreaterThan(50_000);
+    assertThat(figures.finalLagMillis()).as("%s", figures).isLessThan(200);
+    assertThat(figures.resultCount()).as("%s", figures).isBetween(50_000L, 100_000L);
   }
 
   @ParameterizedTest

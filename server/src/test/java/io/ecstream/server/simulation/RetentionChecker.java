@@ -94,7 +94,11 @@ final class RetentionChecker {
 
   private void checkBacklogBound() {
     long payloadBytes =
-        streamRetainedBatches().mapToLong(batch -> batch.getRecord().getPayloadBytes()).sum();
+        streamRetainedBatches()
+            .map(OrderedBatch::getRecord)
+            .distinct()
+            .mapToLong(RecordReference::getPayloadBytes)
+            .sum();
     long resultBytes =
         history.getExpectedResults().getResultsFrom(getRetainedOffset()).stream()
             .mapToLong(ResultBatch::getSerializedSize)

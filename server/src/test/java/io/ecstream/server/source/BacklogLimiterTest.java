@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class BacklogLimiterTest {
   private static final int BOUND_BYTES = 1_000_000;
 
-  private final ProducerShares shares = new ProducerShares();
+  private final BacklogShares shares = new BacklogShares();
   private final BacklogLimiter limiter = new BacklogLimiter(shares, BOUND_BYTES, 200_000, 2);
   private long startOffset;
   private long endOffset;
@@ -52,10 +52,7 @@ class BacklogLimiterTest {
 
   @Test
   void reservesUncommittedBytesForAQuietProducer() {
-    ProducerRange range = ProducerRange.newBuilder().setProducerId("flood").build();
-    shares.addRequest(
-        new PendingRequest(
-            new ProduceCall(new FloodThrottleTest.DiscardingStream()), range, 150_000, 0));
+    shares.addUncommittedBytes("flood", 150_000);
 
     assertThat(findRefusalReason("flood", 10_000))
         .hasValueSatisfying(reason -> assertThat(reason).contains("overloaded"));
@@ -73,13 +70,12 @@ class BacklogLimiterTest {
                         .setEventCount(500)
                         .build())
             .toList();
-    ranges.forEach(range -> shares.recordCommit(range, 0));
-    shares.poll(0, 0, 0);
-    ProduceCall call = new ProduceCall(new FloodThrottleTest.DiscardingStream());
+    ranges.forEach(shares::recordCommit);
+    endOffset = 25_000;
 
     for (ProducerRange range : ranges) {
       while (findRefusalReason(range.getProducerId(), 1000).isEmpty()) {
-        shares.addRequest(new PendingRequest(call, range, 1000, 0));
+        shares.addUncommittedBytes(range.getProducerId(), 1000);
       }
     }
 
@@ -89,7 +85,7 @@ class BacklogLimiterTest {
   private void fillBacklog(String producerId) {
     while (findRefusalReason(producerId, 50_000).isEmpty()) {
       shares.recordCommit(
-          ProducerRange.newBuilder().setProducerId(producerId).setEventCount(50_000).build(), 0);
+          ProducerRange.newBuilder().setProducerId(producerId).setEventCount(50_000).build());
       endOffset += 50_000;
     }
   }

@@ -63,9 +63,9 @@ class PackedRequestTest {
 
   @Test
   void dropsATextIdColumnWithoutText() {
-    assertThat(prepareEvents(replaceColumn("text_ids", parseHex("00 01 0000 0000"))).payload())
-        .isNotEmpty()
-        .isEqualTo(prepareEvents(replaceColumn("text_ids", ByteString.EMPTY)).payload());
+    assertThat(prepareEvents(replaceColumn("text_ids", parseHex("00 01 0000 0000"))).segment())
+        .matches(segment -> segment.events().getEventCount() > 0)
+        .isEqualTo(prepareEvents(replaceColumn("text_ids", ByteString.EMPTY)).segment());
   }
 
   @ParameterizedTest

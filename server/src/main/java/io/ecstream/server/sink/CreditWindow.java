@@ -1,0 +1,155 @@
+package io.ecstream.server.sink;
+
+import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * The limit on committed events without results: what the cluster has recently scored in 80 ms.
+ * Results leave in one order, so a quiet producer can pass a flood only before the commit, and the
+ * flood must wait at its source (journal/fairness.md). Does no I/O.
+ *
+ * <ul>
+ *   <li>Where scoring takes longer than 40 ms even without a queue, the window covers twice that
+ *       base latency. To measure it, a window that is full and slow is drained to a quarter.
+ *   <li>While scoring has stopped there is no limit, because the backlog must absorb an outage.
+ *   <li>The limit falls gradually, so that producers continue meanwhile.
+ * </ul>
+ */
+final class CreditWindow {
+  private static final double MIN_TARGET_NANOS = 80e6;
+  private static final double MAX_TARGET_NANOS = 1e9;
+
+  private static final double RATE_TIME_CONSTANT_NANOS = 250e6;
+
+  /** The memory of the peak rate, and the period of the probes, in multiples of the target. */
+  private static final int MEMORY_TARGETS = 10;
+
+  /** The window of an idle cluster is the larger of these. */
+  private static final int MIN_BATCH_COUNT = 16;
+
+  private static final int MIN_EVENT_COUNT = 256;
+
+  private static final double FULL_FRACTION = 0.6;
+  private static final double DRAINED_FRACTION = 0.25;
+
+  /** While the limit falls, producers get the remainder of the scoring rate. */
+  private static final double DECREASE_PER_EVENT = 1.0 / 2;
+
+  private static final double DECREASE_PER_EVENT_AFTER_OUTAGE = 1.0 / 8;
+
+  /**
+   * An advance of the order.
+   *
+   * @param isProbe whether it is the first after the window was drained
+   */
+  private record Commit(long endOffset, long timeNanos, boolean isProbe) {}
+
+  private final double minEventCount;
+  private final Queue<Commit> commits = new ArrayDeque<>();
+  private long scoredOffset;
+  private long endOffset;
+  private long progressNanos;
+  private long periodStartNanos;
+  private double periodMinLatencyNanos;
+  private long pollNanos;
+  private double eventsPerNano;
+  private double peakEventsPerNano;
+  private double baseLatencyNanos;
+  private double limitCount;
+
+  /** The limit at which the next probe starts; infinite unless the window is being drained. */
+  private double probeLimitCount = Double.POSITIVE_INFINITY;
+
+  private boolean isSuspended;
+  private boolean followsOutage;
+
+  CreditWindow(int batchEventLimit, long nowNanos) {
+    pollNanos = nowNanos;
+    periodStartNanos = nowNanos;
+    progressNanos = nowNanos;
+    minEventCount = Math.max(MIN_EVENT_COUNT, (double) MIN_BATCH_COUNT * batchEventLimit);
+  }
+
+  /** Returns the offset up to which sources may fill the order. */
+  long getCreditEndOffset() {
+    return isSuspended ? Long.MAX_VALUE : scoredOffset + (long) limitCount;
+  }
+
+  /** The order ends at {@code newEndOffset}, and the results at {@code newScoredOffset}. */
+  void poll(long newScoredOffset, long newEndOffset, long nowNanos) {
+    long scoredCount = Math.max(0, newScoredOffset - scoredOffset);
+    if (scoredCount > 0 || scoredOffset >= endOffset) {
+      progressNanos = nowNanos;
+    }
+    // The first offset after a start covers the cluster's whole history.
+    updateRates(commits.isEmpty() ? 0 : scoredCount, nowNanos);
+    scoredOffset += scoredCount;
+    long unscoredCount = Math.max(0, newEndOffset - scoredOffset);
+    if (newEndOffset > endOffset) {
+      boolean isProbe = Double.isFinite(probeLimitCount) && limitCount <= probeLimitCount;
+      commits.add(new Commit(newEndOffset, nowNanos, isProbe));
+      endOffset = newEndOffset;
+      probeLimitCount = isProbe ? Double.POSITIVE_INFINITY : probeLimitCount;
+    }
+    while (!commits.isEmpty() && commits.element().endOffset() <= scoredOffset) {
+      recordSample(commits.remove(), nowNanos);
+    }
+    isSuspended = nowNanos - progressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
+    followsOutage = isSuspended || (followsOutage && limitCount > computeTargetCount());
+    double maxCount = (double) unscoredCount + computeWindowCount();
+    double decrease =
+        (double) scoredCount
+            * (followsOutage ? DECREASE_PER_EVENT_AFTER_OUTAGE : DECREASE_PER_EVENT);
+    limitCount =
+        isSuspended ? maxCount : Math.clamp(limitCount - decrease, computeTargetCount(), maxCount);
+  }
+
+  private void updateRates(long scoredCount, long nowNanos) {
+    double elapsedNanos = (double) (nowNanos - pollNanos);
+    pollNanos = nowNanos;
+    eventsPerNano =
+        eventsPerNano * StrictMath.exp(-elapsedNanos / RATE_TIME_CONSTANT_NANOS)
+            + (double) scoredCount / RATE_TIME_CONSTANT_NANOS;
+    peakEventsPerNano =
+        Math.max(
+            eventsPerNano,
+            peakEventsPerNano
+                * StrictMath.exp(-elapsedNanos / (MEMORY_TARGETS * getTargetNanos())));
+  }
+
+  private void recordSample(Commit commit, long nowNanos) {
+    double latencyNanos = (double) (nowNanos - commit.timeNanos());
+    if (latencyNanos == 0) {
+      // The results came from the other sink before their commit.
+      return;
+    }
+    if ((double) (nowNanos - periodStartNanos) > MEMORY_TARGETS * getTargetNanos()) {
+      if (Double.isInfinite(probeLimitCount)
+          && periodMinLatencyNanos > MIN_TARGET_NANOS
+          && (double) (endOffset - scoredOffset) > FULL_FRACTION * computeWindowCount()) {
+        probeLimitCount = DRAINED_FRACTION * computeWindowCount();
+      }
+
+      periodMinLatencyNanos = latencyNanos;
+      periodStartNanos = nowNanos;
+    }
+
+    periodMinLatencyNanos = Math.min(periodMinLatencyNanos, latencyNanos);
+    baseLatencyNanos = commit.isProbe() ? latencyNanos : Math.min(baseLatencyNanos, latencyNanos);
+  }
+
+  private double getTargetNanos() {
+    return Math.clamp(2 * baseLatencyNanos, MIN_TARGET_NANOS, MAX_TARGET_NANOS);
+  }
+
+  private double computeWindowCount() {
+    return Math.max(minEventCount, peakEventsPerNano * getTargetNanos());
+  }
+
+  /** Returns the value toward which the limit falls. */
+  private double computeTargetCount() {
+    return Math.min(probeLimitCount, computeWindowCount());
+  }
+}

@@ -1,0 +1,111 @@
+package io.ecstream.server.source;
+
+import static io.ecstream.server.runtime.Timeouts.RUN_INTERVAL_NANOS;
+
+import io.ecstream.core.plan.PlanSelector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The one batching point, and the one flow control. Requests wait in a {@link FairQueue}, and leave
+ * it in runs as far as the {@link CreditBalance} and the bound on uncommitted bytes allow. A run
+ * closes at once unless the previous one is recent, so it grows with the load (journal/runs.md).
+ */
+final class RunBuilder {
+  /** Covers 60 ms of commit latency at 500 MB/s, and takes a link of 1 Gbit/s about 250 ms. */
+  static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+
+  /** With one more request, a payload still fits a log record. */
+  private static final long MAX_RUN_BYTES = 4 << 20;
+
+  /** Keeps the commit, which holds every request's cursor, within the limit of a command. */
+  private static final int MAX_RANGE_BYTES = 1 << 20;
+
+  /** The runs of more sources than this are as frequent, per source, as with this many. */
+  private static final int MAX_PACED_SOURCE_COUNT = 6;
+
+  private final FairQueue queue = new FairQueue();
+  private final CreditBalance credit;
+  private final Predicate<PendingRequest> tryDiscard;
+  private final int pacedSourceCount;
+  private long closeNanos;
+  private long uncommittedBytes;
+  private boolean wasThrottled;
+
+  /** {@code tryDiscard} disposes of a request that needs no commit any more. */
+  RunBuilder(
+      int sourceCount, CreditBalance credit, Predicate<PendingRequest> tryDiscard, long nowNanos) {
+    this.credit = credit;
+    this.tryDiscard = tryDiscard;
+    pacedSourceCount = Math.min(sourceCount, MAX_PACED_SOURCE_COUNT);
+    closeNanos = nowNanos - getIntervalNanos(true);
+  }
+
+  void addRequest(PendingRequest request) {
+    queue.addRequest(request);
+  }
+
+  /** Returns the requests of each run that is due. There are several if one reaches its limits. */
+  List<List<PendingRequest>> takeRuns(long endOffset, boolean isUpdateChainBehind, long nowNanos) {
+    if (queue.findFirst() == null
+        || nowNanos - closeNanos < getIntervalNanos(isUpdateChainBehind)) {
+      return List.of();
+    }
+    credit.refillBalance(endOffset, nowNanos);
+    List<List<PendingRequest>> runs = new ArrayList<>();
+    for (List<PendingRequest> run = takeRun(); !run.isEmpty(); run = takeRun()) {
+      runs.add(run);
+      closeNanos = nowNanos;
+    }
+    queue.removeIdleCalls();
+    return runs;
+  }
+
+  private List<PendingRequest> takeRun() {
+    List<PendingRequest> run = new ArrayList<>();
+    long runBytes = 0;
+    int rangeBytes = 0;
+    for (PendingRequest request = queue.findFirst();
+        request != null
+            && runBytes < MAX_RUN_BYTES
+            && rangeBytes < MAX_RANGE_BYTES
+            && uncommittedBytes < MAX_UNCOMMITTED_BYTES;
+        request = queue.findFirst()) {
+      int payloadBytes = request.prepared().getPayloadBytes();
+      if (!tryDiscard.test(request)) {
+        if (!credit.tryTakeEvents(request.getRange().getEventCount())) {
+          wasThrottled = true;
+          break;
+        }
+        run.add(request);
+        runBytes += Math.max(payloadBytes, request.getRange().getResultBytes());
+        rangeBytes += request.getRange().getSerializedSize();
+        uncommittedBytes += payloadBytes;
+      }
+      queue.removeFirst();
+    }
+
+    return run;
+  }
+
+  /** Call for each request of a run when its outcome is known. */
+  void finishRequest(PendingRequest request) {
+    uncommittedBytes -= request.prepared().getPayloadBytes();
+  }
+
+  /** Returns whether a request has waited for scoring credit since the previous call. */
+  boolean takeThrottledFlag() {
+    boolean flag = wasThrottled;
+    wasThrottled = false;
+    return flag;
+  }
+
+  /**
+   * All sources together close a run per interval, or per hop of an update chain that is behind.
+   */
+  private long getIntervalNanos(boolean isUpdateChainBehind) {
+    return pacedSourceCount
+        * (isUpdateChainBehind ? PlanSelector.MAX_HANDOFF_INTERVAL_NANOS : RUN_INTERVAL_NANOS);
+  }
+}

@@ -1,0 +1,94 @@
+package io.ecstream.server.source;
+
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.metadata.ProducerTable;
+import io.ecstream.server.payload.PayloadFormat;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.StageTimers;
+import io.ecstream.server.runtime.StageTimers.Stage;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.RecordReference;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Takes a run through its two syncs and its commit. */
+final class RunCommitter {
+  /**
+   * The end of a run.
+   *
+   * @param outcome has a response for each request, unless the outcome is unknown
+   * @param isOrdered false if no request was accepted, as when earlier attempts had committed all
+   */
+  record RunOutcome(Outcome outcome, boolean isOrdered) {}
+
+  private final Environment environment;
+  private final MetadataReplica replica;
+  private final RecordReplicator replicator;
+  private final StageTimers stages;
+  private final int maxBatchEvents;
+
+  RunCommitter(
+      Environment environment,
+      ClusterConfig config,
+      MetadataReplica replica,
+      RecordReplicator replicator) {
+    this.environment = environment;
+    this.replica = replica;
+    this.replicator = replicator;
+    stages = new StageTimers(environment.getMeterRegistry());
+    maxBatchEvents = config.job().getBatchEventLimit();
+  }
+
+  void commitRun(List<PendingRequest> requests, Consumer<RunOutcome> completion) {
+    long startNanos = environment.getNanoTime();
+    requests.forEach(
+        request -> stages.recordTime(Stage.QUEUE, startNanos - request.arrivalNanos()));
+    replicator.replicateRecord(
+        PayloadFormat.writePayload(
+            requests.stream().map(request -> request.prepared().segment()).toList()),
+        record -> {
+          stages.recordTime(Stage.STORE, environment.getNanoTime() - startNanos, requests.size());
+          proposeRun(requests, record, completion);
+        });
+  }
+
+  private void proposeRun(
+      List<PendingRequest> requests,
+      RecordReference.Builder record,
+      Consumer<RunOutcome> completion) {
+    record.setRowCount(
+        requests.stream().mapToInt(request -> request.getRange().getEventCount()).sum());
+    CommitRecord.Builder command =
+        CommitRecord.newBuilder()
+            .setRecord(record)
+            .setMaxBacklogBytes(replica.getMaxBacklogBytes())
+            .setMaxBatchEvents(maxBatchEvents);
+    if (record.getHolderIdsCount() == 0) {
+      // A commit without ranges lets the holder of a single copy reclaim it.
+      replica.submitCommand(Command.newBuilder().setCommitRecord(command), _ -> {});
+      List<ProduceResponse> refusals =
+          requests.stream()
+              .map(
+                  request ->
+                      ProducerTable.createRefusal(
+                          request.getRange(), "two nodes could not sync the events"))
+              .toList();
+      completion.accept(new RunOutcome(new Outcome.RangeResponses(refusals), false));
+      return;
+    }
+    requests.forEach(request -> command.addRanges(request.getRange()));
+    long startNanos = environment.getNanoTime();
+    replica.submitCommand(
+        Command.newBuilder().setCommitRecord(command),
+        outcome -> {
+          stages.recordTime(Stage.COMMIT, environment.getNanoTime() - startNanos, requests.size());
+          boolean isOrdered =
+              replica.getState().getOrder().findRetainedRecord(record.getId()) != null;
+          completion.accept(new RunOutcome(outcome, isOrdered));
+        });
+  }
+}

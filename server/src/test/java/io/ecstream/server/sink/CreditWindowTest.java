@@ -1,0 +1,93 @@
+package io.ecstream.server.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The window in front of a model of scoring with a capacity and a fixed delay, in steps of 1 ms.
+ */
+final class CreditWindowTest {
+  private static final long FLOOD_PER_MILLI = 1_000_000;
+
+  private final CreditWindow window = new CreditWindow(10, 0);
+  private final Queue<Long> delayedOffsets = new ArrayDeque<>();
+  private long offeredPerMilli = FLOOD_PER_MILLI;
+  private long capacityPerMilli = 1000;
+  private int delayMillis = 10;
+  private long nowMillis;
+  private long offeredCount;
+  private long endOffset;
+  private long servedOffset;
+  private long scoredOffset;
+  private long maxUnscoredCount;
+  private long maxWaitingCount;
+
+  @Test
+  void aFloodUsesTheCapacityWithAQueueOfAbout100Millis() {
+    runFor(2000);
+
+    assertThat(runFor(10_000)).isEqualTo(10_000 * capacityPerMilli);
+    assertThat(maxUnscoredCount).isLessThan(110 * capacityPerMilli);
+  }
+
+  @Test
+  void theQueueFollowsAFallOfTheCapacityWithin3Seconds() {
+    runFor(3000);
+    capacityPerMilli = 200;
+    runFor(3000);
+
+    assertThat(runFor(10_000)).isEqualTo(10_000 * capacityPerMilli);
+    assertThat(maxUnscoredCount).isLessThan(110 * capacityPerMilli);
+  }
+
+  @Test
+  void aDelayAboveTheTargetDoesNotLowerASteadyRate() {
+    offeredPerMilli = 500;
+    runFor(3000);
+    delayMillis = 250;
+    runFor(10_000);
+
+    assertThat(runFor(10_000)).isEqualTo(10_000 * offeredPerMilli);
+    assertThat(maxWaitingCount).isZero();
+  }
+
+  @Test
+  void theBacklogAbsorbsAnOutageAndDrainsWithoutDelayingProducers() {
+    offeredPerMilli = 800;
+    runFor(3000);
+    capacityPerMilli = 0;
+    runFor(500);
+    runFor(2000);
+    assertThat(maxWaitingCount).isZero();
+
+    capacityPerMilli = 1000;
+    runFor(11_000);
+
+    assertThat(maxWaitingCount).isZero();
+    assertThat(endOffset - scoredOffset).isLessThan(20 * capacityPerMilli);
+  }
+
+  /** Returns the number of results. */
+  private long runFor(int durationMillis) {
+    long startOffset = scoredOffset;
+    maxUnscoredCount = 0;
+    maxWaitingCount = 0;
+    for (int step = 0; step < durationMillis; step++) {
+      offeredCount += offeredPerMilli;
+      endOffset = Math.max(endOffset, Math.min(offeredCount, window.getCreditEndOffset()));
+      servedOffset = Math.min(endOffset, servedOffset + capacityPerMilli);
+      delayedOffsets.add(servedOffset);
+      while (delayedOffsets.size() > delayMillis) {
+        scoredOffset = delayedOffsets.remove();
+      }
+      window.poll(scoredOffset, endOffset, ++nowMillis * 1_000_000);
+      maxUnscoredCount = Math.max(maxUnscoredCount, endOffset - scoredOffset);
+
+      maxWaitingCount = Math.max(maxWaitingCount, offeredCount - endOffset);
+    }
+    return scoredOffset - startOffset;
+  }
+}

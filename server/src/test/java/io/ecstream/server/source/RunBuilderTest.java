@@ -1,0 +1,163 @@
+package io.ecstream.server.source;
+
+import static io.ecstream.server.runtime.Timeouts.RUN_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.protocol.v1.PackedEvents;
+import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.payload.PayloadFormat.Segment;
+import io.ecstream.server.runtime.ResponseStream;
+import io.ecstream.server.storage.RecordLog;
+import io.ecstream.server.wire.ProducerRange;
+import io.grpc.Status;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** One source, whose requests have 10 events. */
+final class RunBuilderTest {
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  private final CreditBalance credit = new CreditBalance(0);
+  private final Set<String> discardedProducerIds = new HashSet<>();
+  private final RunBuilder builder =
+      new RunBuilder(
+          1, credit, request -> discardedProducerIds.contains(getProducerId(request)), 0);
+  private final Map<String, ProduceCall> calls = new HashMap<>();
+  private long nowNanos = SECOND_NANOS;
+
+  @Test
+  void closesARunAtOnceUnlessThePreviousOneIsRecent() {
+    addRequests("a", 1, 100, 0);
+    assertThat(takeRun()).containsExactly("a");
+
+    addRequests("a", 2, 100, 0);
+    nowNanos += RUN_INTERVAL_NANOS - 1;
+    assertThat(takeRun()).isEmpty();
+    nowNanos++;
+    assertThat(builder.takeRuns(0, true, nowNanos))
+        .as("while the update chain is behind")
+        .isEmpty();
+    assertThat(takeRun()).containsExactly("a", "a");
+  }
+
+  @Test
+  void aQuietProducerPassesAFloodThatWaitsForCredit() {
+    addRequests("flood", 100, 100, 0);
+    assertThat(takeRunWithCredit(30)).containsExactly("flood", "flood", "flood");
+    assertThat(builder.takeThrottledFlag()).isTrue();
+
+    addRequests("quiet", 1, 100, 0);
+
+    assertThat(takeRunWithCredit(20)).containsExactly("quiet", "flood");
+  }
+
+  @Test
+  void waitingProducersGetEqualBytes() {
+    addRequests("large", 100, 3000, 0);
+    addRequests("small", 100, 1000, 0);
+
+    assertThat(takeRunWithCredit(400)).hasSize(40).filteredOn("large"::equals).hasSize(10);
+  }
+
+  @Test
+  void aDiscardedRequestTakesNoCredit() {
+    addRequests("resent", 100, 100, 0);
+    addRequests("new", 5, 100, 0);
+    discardedProducerIds.add("resent");
+
+    assertThat(takeRunWithCredit(20)).containsExactly("new", "new");
+  }
+
+  @Test
+  void creditIsSuspendedWhenNoSinkSendsAny() {
+    addRequests("a", 3, 100, 0);
+    assertThat(takeRunWithCredit(0)).isEmpty();
+
+    nowNanos += SCORING_OUTAGE_TIMEOUT_NANOS + 1;
+
+    assertThat(takeRun()).hasSize(3);
+  }
+
+  @Test
+  void runsFitALogRecordAndStopAtTheBoundOnUncommittedBytes() {
+    addRequests("a", 20, 3 << 20, 0);
+
+    List<List<PendingRequest>> runs = takeAllRuns();
+
+    assertThat(runs).allMatch(run -> run.size() * (3 << 20) < RecordLog.MAX_VALUE_BYTES);
+    assertThat(runs.stream().mapToInt(List::size).sum()).isEqualTo(11);
+    assertThat(builder.takeThrottledFlag()).as("the source itself is slow").isFalse();
+    runs.forEach(run -> run.forEach(builder::finishRequest));
+    nowNanos += RUN_INTERVAL_NANOS;
+    assertThat(takeAllRuns().stream().mapToInt(List::size).sum()).isEqualTo(9);
+  }
+
+  @Test
+  void longCursorsDoNotOverflowACommand() {
+    addRequests("a", 2000, 1, 4096);
+
+    List<List<PendingRequest>> runs = takeAllRuns();
+
+    assertThat(runs).allMatch(run -> run.size() * 4096 < 2 << 20);
+    assertThat(runs.stream().mapToInt(List::size).sum()).isEqualTo(2000);
+  }
+
+  private void addRequests(String producerId, int requestCount, int featureBytes, int cursorBytes) {
+    ProducerRange range =
+        ProducerRange.newBuilder()
+            .setProducerId(producerId)
+            .setEventCount(10)
+            .setCursor(ByteString.copyFrom(new byte[cursorBytes]))
+            .build();
+    PackedEvents events =
+        PackedEvents.newBuilder().setFeatures(ByteString.copyFrom(new byte[featureBytes])).build();
+    ProduceCall call =
+        calls.computeIfAbsent(producerId, _ -> new ProduceCall(new DiscardingStream()));
+    PreparedRequest prepared = new PreparedRequest(range, new Segment(events, 0), null);
+    for (int index = 0; index < requestCount; index++) {
+      builder.addRequest(new PendingRequest(call, prepared, 0, nowNanos));
+    }
+  }
+
+  private List<String> takeRunWithCredit(int eventCount) {
+    nowNanos += SECOND_NANOS;
+    credit.recordCredit(eventCount, nowNanos);
+    return takeRun();
+  }
+
+  private List<String> takeRun() {
+    return takeAllRuns().stream().flatMap(List::stream).map(RunBuilderTest::getProducerId).toList();
+  }
+
+  private List<List<PendingRequest>> takeAllRuns() {
+    return builder.takeRuns(0, false, nowNanos);
+  }
+
+  private static String getProducerId(PendingRequest request) {
+    return request.getRange().getProducerId();
+  }
+
+  private static final class DiscardingStream implements ResponseStream<ProduceResponse> {
+    @Override
+    public boolean isReady() {
+      return true;
+    }
+
+    @Override
+    public boolean isClosed() {
+      return false;
+    }
+
+    @Override
+    public void send(ProduceResponse response) {}
+
+    @Override
+    public void close(Status status) {}
+  }
+}
