@@ -69,7 +69,7 @@ public record GeneratorProcess(
       }
     } catch (IOException e) {
       throw new IOException(
-          "no run with the checker at %s: %s".formatted(checkerName, e.getMessage()), e);
+          "the connection to the checker at %s failed: %s".formatted(checkerName, e.getMessage()), e);
     }
   }
 

@@ -65,7 +65,7 @@ final class LoadOptions {
       names = "--unique-ids",
       description =
           "Pack every request, as a real producer does. By default, a producer whose requests are"
-              + " full repeats them, event ids included, which halves this command's CPU time.")
+              + " full repeats them, event ids included, to save CPU time.")
   boolean requiresUniqueIds;
 
   @Option(
