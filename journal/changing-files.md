@@ -96,7 +96,7 @@ its cost is a refusal: an export that overwrites one path needs a `--producer-id
 | --- | --- |
 | The file's name without its directory | Refuses `DATE/events.csv` on the second day |
 | The path as the producer id, and no aliases | The least code. But 0.3.0 looks only for the leading events, so it would send every such file again |
-| A producer id that maps the real path to the input's id (chosen) | 344 more bytes of metadata per path. The id and the alias stay where 0.3.0 finds them |
+| A producer id that maps the real path to the input's id (chosen) | 334 more bytes of metadata per path. The id and the alias stay where 0.3.0 finds them |
 | Also record the path under `--producer-id` | Programs that delete their own ids would fill the metadata with paths |
 
 The hashes read `001` as 1, because 0.2.0 did, so a file with the ids 1 and 2 counted as sent. Derived ids keep that
@@ -129,3 +129,9 @@ A script rotated the output 16 times at 8,000 results/s, in eight combinations o
 SIGTERM and SIGKILL. With 0.3.0, 193,720 rows were missing and 89,820 repeated. The new code repeated 9,760 rows in one of its
 first two runs: it was killed after a restoration and before it cleared the state, and the restored file was then renamed. It now also
 looks for an archive of the rows that it is about to restore.
+After that, four runs of about 300,000 rows each had no missing or repeated row.
+
+With both sinks paused for 75 s and the file renamed meanwhile, 0.3.0 exited and then repeated 240 rows; the new code continued at the next offset.
+
+The second write costs time. 1,548,340 results took 2.0, 1.7 and 1.2 s, against 1.6, 1.6 and 0.9 s with 0.3.0 (alternating runs, ext4,
+22 cores at a load average of 60 from other programs, so only indicative).
