@@ -16,12 +16,12 @@ import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.StoreOutcome;
 import io.ecstream.server.wire.StoreRecord;
 import io.micrometer.core.instrument.Counter;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -46,10 +46,10 @@ final class RecordReplicator {
     final long startNanos;
     final Consumer<RecordReference.Builder> completion;
     final Map<Integer, Long> sendNanosByNode = new HashMap<>();
-    final TreeSet<Integer> syncedNodes = new TreeSet<>();
+    final Set<Integer> syncedNodes = new TreeSet<>();
 
     /** The nodes whose syncs would complete the record, and which have not been hedged. */
-    final List<Integer> awaitedNodes = new ArrayList<>();
+    final Set<Integer> awaitedNodes = new TreeSet<>();
 
     List<String> holderIds = List.of();
 
@@ -143,7 +143,7 @@ final class RecordReplicator {
     if (pending == null || !pending.holderIds.isEmpty()) {
       return;
     }
-    pending.awaitedNodes.remove(Integer.valueOf(node));
+    pending.awaitedNodes.remove(node);
     if (!isSynced) {
       return;
     }
@@ -177,7 +177,7 @@ final class RecordReplicator {
   }
 
   private void hedgeLateCopies(PendingRecord pending, long nowNanos) {
-    for (Integer node : List.copyOf(pending.awaitedNodes)) {
+    for (int node : List.copyOf(pending.awaitedNodes)) {
       long ageNanos = nowNanos - pending.sendNanosByNode.getOrDefault(node, nowNanos);
       if (!environment.getNetwork().isConnected(candidateIds.get(node))) {
         pending.awaitedNodes.remove(node);
@@ -205,8 +205,8 @@ final class RecordReplicator {
 
   /** Selects a node that could complete the record together with a synced or awaited one. */
   private OptionalInt selectNode(PendingRecord pending, long nowNanos) {
-    List<Integer> others =
-        pending.syncedNodes.isEmpty() ? pending.awaitedNodes : List.copyOf(pending.syncedNodes);
+    Set<Integer> others =
+        pending.syncedNodes.isEmpty() ? pending.awaitedNodes : pending.syncedNodes;
     List<Integer> candidates =
         IntStream.range(0, candidateIds.size())
             .filter(node -> canReceive(pending, node, nowNanos))
