@@ -2,14 +2,12 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
-from functools import partial
 from unittest.mock import Mock
 
 import pytest
 
-from ecstream._bundles import MessageParts, RequestFactory
-from ecstream._produce_session import PendingRequest, ProduceSession
+from ecstream._produce_session import ProduceSession
+from ecstream._request_sender import PendingRequest
 from ecstream.v1.ecstream_pb2 import OpenProducerResponse, ProduceResponse
 
 INPUT_EVENTS_PER_SECOND = 10_000
@@ -25,63 +23,47 @@ class SimulatedTime:
         return self.seconds
 
 
-class SimulatedStream:
-    """A healthy source. It expects the messages of `encode_range`."""
-
-    def __init__(self, time: SimulatedTime, commit_seconds: float) -> None:
+class SimulatedSource:
+    def __init__(self) -> None:
         self.events_per_second = FAST_LINK_RATE
-        self.request_count = 0
-        self.reader = Mock(has_ended=False)
-        self.is_usable = lambda: True
-        self.is_response_pending = lambda _: False
-        self.is_rejected = self.repair_call = lambda: False
-        self.describe_problem = lambda: "no commit"
-        self._time = time
-        self._commit_seconds = commit_seconds
-        self._transfer_end_seconds = 0.0
-        self._commits: deque[tuple[float, int]] = deque()
-
-    def send_request(self, create_request: RequestFactory) -> None:
-        first_sequence, end_sequence = (int.from_bytes(part) for part in create_request())
-        self.request_count += 1
-        self._transfer_end_seconds = max(self._transfer_end_seconds, self._time.seconds)
-        self._transfer_end_seconds += (end_sequence - first_sequence) / self.events_per_second
-        self._commits.append((self._transfer_end_seconds + self._commit_seconds, end_sequence))
-
-    def take_responses(self, timeout_seconds: float) -> Iterator[ProduceResponse]:
-        self._time.seconds += timeout_seconds
-        while self._commits and self._commits[0][0] <= self._time.seconds:
-            yield ProduceResponse(
-                status=ProduceResponse.STATUS_COMMITTED,
-                committed_sequence=self._commits.popleft()[1],
-            )
-
-    def reopen_call(self) -> None:
-        self._commits.clear()
-
-
-def encode_range(first_sequence: int, end_sequence: int) -> MessageParts:
-    return [first_sequence.to_bytes(8), end_sequence.to_bytes(8)]
+        self.event_count = 0
+        self.transfer_end_seconds = 0.0
+        self.commits: deque[tuple[float, PendingRequest]] = deque()
 
 
 class Simulation:
+    """Replaces the session's SourceStreams with two healthy sources."""
+
     def __init__(self, monkeypatch: pytest.MonkeyPatch, commit_seconds: float) -> None:
         self.time = SimulatedTime()
-        self.streams = [SimulatedStream(self.time, commit_seconds) for _ in range(2)]
+        self.sources = [SimulatedSource(), SimulatedSource()]
+        self._commit_seconds = commit_seconds
         monkeypatch.setattr("ecstream._streaming.time", self.time)
         monkeypatch.setattr("ecstream._produce_session.time", self.time)
-        monkeypatch.setattr(
-            "ecstream._produce_session.SourceStream", Mock(side_effect=self.streams)
+        monkeypatch.setattr("random.SystemRandom.sample", lambda *_: [0, 1])
+        streams = Mock(
+            try_send=self._send_request, take_responses=self._take_responses, take_ended_calls=list
         )
-        self._session = ProduceSession(Mock(__len__=lambda _: 2), "p", OpenProducerResponse(), 0)
+        monkeypatch.setattr("ecstream._produce_session.SourceStreams", lambda *_: streams)
+        opening = OpenProducerResponse(is_opened=True)
+        self._session = ProduceSession(
+            Mock(__len__=lambda _: 2, call_method=lambda *_: opening), "p"
+        )
+
+    def get_repeated_share(self) -> float:
+        sent_count = sum(source.event_count for source in self.sources)
+        return sent_count / self._session.committed_sequence - 1
 
     def send_events(self, event_count: int) -> None:
         start = self._session.committed_sequence
-        requests = []
-        for first in range(start, start + event_count, MAX_REQUEST_EVENTS):
-            end = min(first + MAX_REQUEST_EVENTS, start + event_count)
-            requests.append(PendingRequest(end, b"", partial(encode_range, first, end)))
-        self._session.commit_requests(requests, math.inf)
+        end = start + event_count
+        self._session.commit_requests(
+            (
+                PendingRequest(first, min(first + MAX_REQUEST_EVENTS, end), 1, b"", list)
+                for first in range(start, end, MAX_REQUEST_EVENTS)
+            ),
+            math.inf,
+        )
 
     def send_input(self, end_seconds: float) -> float:
         """Sends all events that have arrived, repeatedly, and returns their highest latency."""
@@ -94,6 +76,29 @@ class Simulation:
             max_latency_seconds = max(max_latency_seconds, latency_seconds)
         return max_latency_seconds
 
+    def _send_request(self, index: int, request: PendingRequest) -> bool:
+        source = self.sources[index]
+        event_count = request.end_sequence - request.first_sequence
+        source.event_count += event_count
+        source.transfer_end_seconds = max(source.transfer_end_seconds, self.time.seconds)
+        source.transfer_end_seconds += event_count / source.events_per_second
+        source.commits.append((source.transfer_end_seconds + self._commit_seconds, request))
+        return True
+
+    def _take_responses(self, _: int, timeout_seconds: float) -> list[tuple[int, ProduceResponse]]:
+        self.time.seconds += timeout_seconds
+        responses = [(index, ProduceResponse(is_healthy=True)) for index in (0, 1)]
+        for index, source in enumerate(self.sources):
+            while source.commits and source.commits[0][0] <= self.time.seconds:
+                request = source.commits.popleft()[1]
+                response = ProduceResponse(
+                    status=ProduceResponse.STATUS_COMMITTED,
+                    first_sequence=request.first_sequence,
+                    committed_sequence=request.end_sequence,
+                )
+                responses.append((index, response))
+        return responses
+
 
 @pytest.mark.parametrize("link_events_per_second", [4000, 6000, 7500, 9000, 10_000])
 def test_producer_leaves_a_link_that_is_slower_than_its_input(
@@ -101,9 +106,9 @@ def test_producer_leaves_a_link_that_is_slower_than_its_input(
 ) -> None:
     simulation = Simulation(monkeypatch, commit_seconds=0.01)
     simulation.send_input(end_seconds=1)
-    simulation.streams[0].events_per_second = link_events_per_second
+    simulation.sources[0].events_per_second = link_events_per_second
 
-    assert simulation.send_input(end_seconds=30) < 0.7
+    assert simulation.send_input(end_seconds=30) < 0.25
 
 
 def test_producer_leaves_a_link_that_slows_again_after_the_return(
@@ -111,29 +116,29 @@ def test_producer_leaves_a_link_that_slows_again_after_the_return(
 ) -> None:
     simulation = Simulation(monkeypatch, commit_seconds=0.01)
     for end_seconds, rate in [(1, FAST_LINK_RATE), (2, 2500), (9, FAST_LINK_RATE), (11, 2500)]:
-        simulation.streams[0].events_per_second = rate
-        assert simulation.send_input(end_seconds) < 0.7
+        simulation.sources[0].events_per_second = rate
+        assert simulation.send_input(end_seconds) < 0.25
 
 
-def test_producer_stays_on_a_source_with_a_high_commit_latency(
+def test_a_high_commit_latency_of_both_sources_adds_little_traffic(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     simulation = Simulation(monkeypatch, commit_seconds=0.2)
     simulation.send_input(end_seconds=30)
 
-    assert simulation.streams[1].request_count == 0
+    assert simulation.get_repeated_share() < 0.1
 
 
 @pytest.mark.parametrize(("event_count_increase", "idle_seconds"), [(0, 0), (1, 0.3)])
-def test_throttled_producer_without_a_backlog_stays_on_its_source(
+def test_two_slow_links_add_little_traffic(
     monkeypatch: pytest.MonkeyPatch, event_count_increase: int, idle_seconds: float
 ) -> None:
     simulation = Simulation(monkeypatch, commit_seconds=0.01)
     simulation.send_events(1000)
-    for stream in simulation.streams:
-        stream.events_per_second = 5000
-    for index in range(100):
+    for source in simulation.sources:
+        source.events_per_second = 5000
+    for index in range(1000):
         simulation.send_events(1000 + index * event_count_increase)
         simulation.time.seconds += idle_seconds
 
-    assert simulation.streams[1].request_count == 0
+    assert simulation.get_repeated_share() < 0.1

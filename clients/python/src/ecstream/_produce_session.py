@@ -1,90 +1,66 @@
-"""Drives a producer's requests to their commit; journal/client-failover.md gives the reasons."""
+"""Runs a producer's RequestSender on the sending thread, and turns its outcomes into errors."""
 
 import logging
+import random
 import time
-from collections import deque
 from collections.abc import Iterable
-from typing import NamedTuple
 
-from ecstream._backlog import BacklogEstimator
-from ecstream._bundles import RequestFactory
-from ecstream._nodes import Nodes
-from ecstream._source_selector import SourceSelector
-from ecstream._source_stream import SourceStream
+from ecstream._nodes import Nodes, create_token, describe_status
+from ecstream._request_sender import PendingRequest, RequestSender
+from ecstream._source_streams import SourceStreams
 from ecstream._streaming import TICK_SECONDS, Clock
 from ecstream.errors import ClientError, ProducerFencedError, UnknownOutcomeError
-from ecstream.v1.ecstream_pb2 import OpenProducerResponse, ProduceResponse
+from ecstream.v1.ecstream_pb2 import OpenProducerRequest, OpenProducerResponse, ProduceResponse
 
 _LOGGER = logging.getLogger("ecstream")
-_MAX_SENT_REQUESTS = 256
-_LIMIT_INCREASE_PER_COMMIT = 3
-_STALL_TIMEOUT_SECONDS = 0.4
-_MAX_STALL_DOUBLINGS = 5
-_MIN_REFUSAL_BACKOFF_SECONDS = 0.01
-_MAX_REFUSAL_BACKOFF_SECONDS = 0.1
 _WARNING_INTERVAL_SECONDS = 5
 
 
-class PendingRequest(NamedTuple):
-    end_sequence: int
-    cursor: bytes
-    create_message: RequestFactory
-
-
 class ProduceSession:
-    """Runs on the sending thread.
+    """Creating it opens `producer_id`."""
 
-    After a refusal it waits until the call has answered everything, backs off, and probes with one
-    request. It resends to a usable source when its own fails, times out or commits nothing. It
-    leaves a slow source once nothing is in flight, so that nothing is sent twice.
-    """
-
-    def __init__(
-        self, nodes: Nodes, producer_id: str, opening: OpenProducerResponse, source_index: int
-    ) -> None:
-        self.committed_sequence = opening.committed_sequence
+    def __init__(self, nodes: Nodes, producer_id: str) -> None:
+        self._nodes = nodes
+        self._producer_id = producer_id
+        token = create_token()
+        opening = self._open_epoch(token, expected_epoch=0)
+        while not opening.is_opened:
+            opening = self._open_epoch(token, opening.epoch)
+        self.epoch = opening.epoch
         self.cursor = opening.cursor
         self.refusal_count = 0
         self.failover_count = 0
-        self._nodes = nodes
-        self._producer_id = producer_id
         self._clock = Clock()
-        self._streams = [SourceStream(nodes, index, self._clock) for index in range(len(nodes))]
-        self._selector = SourceSelector(self._streams, source_index, self._clock)
-        self._backlog_estimator = BacklogEstimator(self._clock)
-        self._requests: deque[PendingRequest] = deque()
-        self._sent_count = 0
-        self._sent_limit = _MAX_SENT_REQUESTS
-        self._unanswered_count = 0
-        self._is_refused = False
+        self._streams = SourceStreams(nodes, self._clock)
+        # With a random order, the producers of a failed source spread over all others.
+        source_order = random.SystemRandom().sample(range(len(nodes)), len(nodes))
+        self._sender = RequestSender(source_order, opening.committed_sequence, self._streams, self)
+        self._sender.poll(0)
         self._refusal = ""
-        self._refusal_backoff_seconds = 0.0
-        self._resume_seconds = 0.0
-        self._progress_seconds = 0.0
-        self._failover_count_since_commit = 0
+        self._failure: ClientError | None = None
+
+    @property
+    def committed_sequence(self) -> int:
+        return self._sender.committed_sequence
 
     def commit_requests(self, requests: Iterable[PendingRequest], timeout_seconds: float) -> None:
         """Returns when all are committed. The timeout restarts at each commit."""
-        self._requests.extend(requests)
-        if not self._requests:
-            return
-        self._record_backlog()
-        self._progress_seconds = self._clock.seconds
+        for request in requests:
+            self._sender.add_request(request)
         commit_time = warning_time = time.monotonic()
-        while self._requests:
-            self._repair_calls()
-            self._fail_over_if_needed()
-            self._send_requests()
+        self._receive_responses(timeout_seconds=0)
+        while self._sender.requests:
+            if self._failure is not None:
+                raise self._failure
+            self._sender.poll(self._get_clock_nanos())
             previous_sequence = self.committed_sequence
-            for response in self._stream.take_responses(TICK_SECONDS):
-                self._handle_response(response)
-            self._clock.advance_time()
+            self._receive_responses(TICK_SECONDS)
             now = time.monotonic()
             if self.committed_sequence > previous_sequence:
                 commit_time = warning_time = now
                 self._nodes.record_success()
             elif now - commit_time >= timeout_seconds:
-                raise self._create_unknown_outcome(
+                self._stop_with_unknown_outcome(
                     f"nothing was committed for {timeout_seconds} s ({self._describe_problem()})"
                 )
             elif now - warning_time >= _WARNING_INTERVAL_SECONDS:
@@ -92,133 +68,85 @@ class ProduceSession:
                 _LOGGER.warning(
                     "producer %r waits: %s", self._producer_id, self._describe_problem()
                 )
-        self._backlog_estimator.end_send(time.monotonic())
 
     def close(self) -> None:
-        for stream in self._streams:
-            stream.close()
+        self._streams.close()
 
-    @property
-    def _stream(self) -> SourceStream:
-        return self._selector.active_stream
+    def on_committed(self, requests: list[PendingRequest]) -> None:
+        self.cursor = requests[-1].cursor
+        self._refusal = ""
 
-    def _record_backlog(self) -> None:
-        event_count = self._requests[-1].end_sequence - self.committed_sequence
-        wait_seconds = self._backlog_estimator.start_send(event_count, time.monotonic())
-        if wait_seconds > 0:
-            last_request = self._requests[min(self._sent_limit, len(self._requests)) - 1]
-            self._selector.record_backlog(last_request.end_sequence, wait_seconds)
+    def on_refused(self, message: str, is_first: bool) -> None:
+        self.refusal_count += 1
+        if is_first:
+            self._refusal = f"refused: {message}"
+
+    def on_failover(self, index: int) -> None:
+        if not self._refusal:
+            self.failover_count += 1
+            problem = self._describe_source(index)
+            _LOGGER.debug("producer %r resends after %s", self._producer_id, problem)
+
+    def on_stopped(self, response: ProduceResponse) -> None:
+        if response.status == ProduceResponse.STATUS_INVALID:
+            self._report_invalid(
+                f"the request at sequence {response.first_sequence} is invalid: {response.message}"
+            )
+        elif response.HasField("committed_sequence"):
+            self._failure = ProducerFencedError(self._producer_id, response.committed_sequence)
+        else:
+            self._stop_with_unknown_outcome(
+                "the producer id was deleted, or opened so often that the final sequence of this "
+                "instance is no longer recorded"
+            )
+
+    def _open_epoch(self, token: int, expected_epoch: int) -> OpenProducerResponse:
+        request = OpenProducerRequest(
+            producer_id=self._producer_id, owner_token=token, expected_epoch=expected_epoch
+        )
+        return self._nodes.call_method("Ingest/OpenProducer", request, OpenProducerResponse)
+
+    def _report_invalid(self, reason: str) -> None:
+        """Fences this instance first, since an attempt on an ended call could still commit."""
+        try:
+            opening = self._open_epoch(create_token(), self.epoch)
+        except ClientError:
+            opening = OpenProducerResponse()
+        if not opening.is_opened:
+            self._stop_with_unknown_outcome(f"{reason}. Fencing its earlier attempts failed")
+            return
+        self._sender.complete_requests(opening.committed_sequence)
+        self._failure = ClientError(
+            f"{reason}. Producer {self._producer_id!r} has stopped, and its events from sequence "
+            f"{opening.committed_sequence} on were not committed"
+        )
+
+    def _receive_responses(self, timeout_seconds: float) -> None:
+        active_index = self._sender.active_call.index
+        responses = self._streams.take_responses(active_index, timeout_seconds)
+        self._clock.advance_time()
+        now = self._get_clock_nanos()
+        for index, response in responses:
+            if self._failure is None:
+                self._sender.handle_response(index, response, now)
+        for index, call in self._streams.take_ended_calls():
+            self._sender.handle_close(index, describe_status(call), now)
+            if not self._nodes.record_failure(index, call) and index == active_index:
+                self._stop_with_unknown_outcome(self._describe_source(index))
+
+    def _get_clock_nanos(self) -> int:
+        return int(self._clock.seconds * 1e9)
+
+    def _describe_source(self, index: int) -> str:
+        problem = self._sender.calls[index].describe_problem(self._get_clock_nanos())
+        return f"{self._nodes.describe_node(index)}: {problem}"
 
     def _describe_problem(self) -> str:
-        return self._refusal or self._stream.describe_problem()
+        return self._refusal or self._describe_source(self._sender.active_call.index)
 
-    def _create_unknown_outcome(self, reason: str) -> UnknownOutcomeError:
-        return UnknownOutcomeError(
+    def _stop_with_unknown_outcome(self, reason: str) -> None:
+        self._failure = self._failure or UnknownOutcomeError(
             f"{reason}, so the outcome of the events of producer {self._producer_id!r} from "
             f"sequence {self.committed_sequence} on is unknown; open the producer again to learn "
             "its committed sequence"
         )
-
-    def _repair_calls(self) -> None:
-        if self._stream.is_rejected():
-            raise self._create_unknown_outcome(self._stream.describe_problem())
-        if self._stream.reader.has_ended:
-            # Before the repair, since a new call would look like a starting one.
-            self._fail_over_if_needed()
-        for stream in self._streams:
-            if stream.repair_call() and stream is self._stream:
-                self._rewind_requests()
-
-    def _fail_over_if_needed(self) -> None:
-        doubling_count = min(self._failover_count_since_commit, _MAX_STALL_DOUBLINGS)
-        stall_seconds = self._clock.seconds - self._progress_seconds
-        is_stalled = stall_seconds >= _STALL_TIMEOUT_SECONDS * 2**doubling_count
-        end_sequence = self._requests[max(0, self._sent_count - 1)].end_sequence
-        self._selector.check_sources(self.committed_sequence, end_sequence)
-        target = self._selector.find_failover_target(is_stalled)
-        if target is None:
-            return
-        if not self._refusal:
-            self.failover_count += 1
-            _LOGGER.info(
-                "producer %r resends after %s", self._producer_id, self._describe_problem()
-            )
-        if self._failover_count_since_commit > 0:
-            self._sent_limit = 1
-        self._failover_count_since_commit += 1
-        previous_stream = self._stream
-        self._selector.select_stream(target)
-        previous_stream.reopen_call()
-        self._progress_seconds = self._clock.seconds
-        self._rewind_requests()
-
-    def _rewind_requests(self) -> None:
-        self._sent_count = self._unanswered_count = 0
-        self._is_refused = False
-
-    def _send_requests(self) -> None:
-        if self._is_refused:
-            if self._unanswered_count > 0 or self._clock.seconds < self._resume_seconds:
-                return
-            self._rewind_requests()
-        if target := self._selector.find_move_target():
-            if self._unanswered_count > 0:
-                return
-            self._selector.select_stream(target)
-            self._rewind_requests()
-        while self._sent_count < min(self._sent_limit, len(self._requests)):
-            self._stream.send_request(self._requests[self._sent_count].create_message)
-            self._sent_count += 1
-            self._unanswered_count += 1
-
-    def _handle_response(self, response: ProduceResponse) -> None:
-        self._unanswered_count -= 1
-        if response.status == ProduceResponse.STATUS_COMMITTED:
-            self._complete_requests(response.committed_sequence)
-        elif response.status == ProduceResponse.STATUS_FENCED:
-            self._handle_fencing(response)
-        elif (
-            response.status == ProduceResponse.STATUS_INVALID
-            and response.first_sequence == self.committed_sequence
-        ):
-            raise ClientError(
-                f"the request at sequence {response.first_sequence} is invalid, and nothing from "
-                f"there on was committed: {response.message}"
-            )
-        else:  # An invalid request too is resent until those before it are committed.
-            self._handle_refusal(response)
-
-    def _complete_requests(self, committed_sequence: int) -> None:
-        while self._requests and self._requests[0].end_sequence <= committed_sequence:
-            self.committed_sequence, self.cursor, _ = self._requests.popleft()
-            self._sent_count = max(0, self._sent_count - 1)
-            self._sent_limit = min(
-                _MAX_SENT_REQUESTS, self._sent_limit + _LIMIT_INCREASE_PER_COMMIT
-            )
-            self._progress_seconds = self._clock.seconds
-            self._failover_count_since_commit = 0
-            self._refusal_backoff_seconds = 0
-            self._refusal = ""
-
-    def _handle_fencing(self, response: ProduceResponse) -> None:
-        if not response.HasField("committed_sequence"):
-            raise self._create_unknown_outcome(
-                "the producer id was deleted, or opened so often that the final sequence of this "
-                "instance is no longer recorded"
-            )
-        self._complete_requests(response.committed_sequence)
-        if self._requests:
-            raise ProducerFencedError(self._producer_id, response.committed_sequence)
-
-    def _handle_refusal(self, response: ProduceResponse) -> None:
-        self.refusal_count += 1
-        self._selector.clear_lag()
-        if not self._is_refused:
-            self._is_refused = True
-            self._refusal = f"refused: {response.message}"
-            self._refusal_backoff_seconds = min(
-                _MAX_REFUSAL_BACKOFF_SECONDS,
-                max(_MIN_REFUSAL_BACKOFF_SECONDS, 2 * self._refusal_backoff_seconds),
-            )
-            self._resume_seconds = self._clock.seconds + self._refusal_backoff_seconds
-            self._sent_limit = 1

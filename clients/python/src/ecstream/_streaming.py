@@ -13,8 +13,6 @@ ResponseT = TypeVar("ResponseT")
 
 TICK_SECONDS = 0.01
 INACTIVITY_TIMEOUT_SECONDS = 0.1
-# After this much inactivity, a new connection recovers sooner than TCP retransmission.
-CONNECTION_TIMEOUT_SECONDS = 2.0
 _MAX_TICK_CREDIT_SECONDS = 0.03
 
 

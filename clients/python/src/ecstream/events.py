@@ -131,6 +131,15 @@ class Events:
         columns.labels = self._labels[start:end].tobytes()
         columns.sample_weights = self._sample_weights[start:end].tobytes()
 
+    def count_bytes(self, start: int, end: int) -> int:
+        """Returns the size of the columns of the events from `start` up to `end`, not packed."""
+        numbers = (self._event_ids, self._labels, self._sample_weights, self._served_predictions)
+        return sum(column[start:end].nbytes for column in (self._features, *numbers)) + sum(
+            2 * (end - start) + int(text.lengths[start:end].sum())
+            for text in (self._streams, self._text_ids)
+            if text is not None
+        )
+
     def view_features(self, start: int, end: int) -> memoryview:
         """Returns the features from `start` up to `end`, if possible without a copy."""
         return np.ascontiguousarray(self._features[start:end]).data.cast("B")

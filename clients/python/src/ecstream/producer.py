@@ -1,7 +1,6 @@
 """Sending events."""
 
 import math
-import random
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Self
@@ -10,15 +9,18 @@ import pandas as pd
 
 from ecstream._bundles import MessageParts
 from ecstream._jobs import JobEpoch, convert_frame, fetch_jobs, list_feature_names
-from ecstream._nodes import OLDER_RELEASE_MESSAGE, Nodes, create_token
-from ecstream._produce_session import PendingRequest, ProduceSession
+from ecstream._nodes import Nodes
+from ecstream._produce_session import ProduceSession
 from ecstream._request_encoder import RequestEncoder
+from ecstream._request_sender import PendingRequest
 from ecstream.config import ClientConfig
 from ecstream.errors import ClientError
 from ecstream.events import Events
 from ecstream.v1 import ecstream_pb2 as messages
 
 _MAX_CURSOR_BYTES = 4096
+# The producer id, the numbers of a request, and the tags and lengths of its fields.
+_MAX_HEADER_BYTES = 384
 
 
 class Producer:
@@ -38,13 +40,10 @@ class Producer:
         self._is_closed = False
         try:
             self._jobs = fetch_jobs(self._nodes, job_epoch)
-            opening = self._open_epoch()
+            self._session = ProduceSession(self._nodes, producer_id)
         except BaseException:
             self._nodes.close()
             raise
-        self._epoch = opening.epoch
-        source_index = random.SystemRandom().randrange(len(self._nodes))
-        self._session = ProduceSession(self._nodes, producer_id, opening, source_index)
 
     @property
     def feature_names(self) -> list[str]:
@@ -94,6 +93,7 @@ class Producer:
         Raises:
             InvalidEventError: nothing was sent.
             ProducerFencedError: another instance opened the producer id.
+            ClientError: the cluster finds a request invalid; `committed_sequence` is final.
             UnknownOutcomeError: the timeout expired, or every source belongs to another cluster.
         """
         if self._is_closed:
@@ -128,20 +128,6 @@ class Producer:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def _open_epoch(self) -> messages.OpenProducerResponse:
-        request = messages.OpenProducerRequest(
-            producer_id=self._producer_id, owner_token=create_token()
-        )
-        while True:
-            response = self._nodes.call_method(
-                "Ingest/OpenProducer", request, messages.OpenProducerResponse
-            )
-            if not response.accepts_packed_events:
-                raise ClientError(OLDER_RELEASE_MESSAGE)
-            if response.is_opened:
-                return response
-            request.expected_epoch = response.epoch
-
     def _create_requests(
         self,
         events: Events,
@@ -154,7 +140,7 @@ class Producer:
         def create_message(start: int, end: int, request_cursor: bytes) -> MessageParts:
             request = messages.ProduceRequest(
                 producer_id=self._producer_id,
-                epoch=self._epoch,
+                epoch=self._session.epoch,
                 job_epoch=job.job_epoch,
                 first_sequence=first_sequence + start,
                 cursor=request_cursor,
@@ -173,7 +159,9 @@ class Producer:
                     f"found {request_cursor!r:.80}"
                 )
             yield PendingRequest(
+                first_sequence + start,
                 first_sequence + end,
+                events.count_bytes(start, end) + len(request_cursor) + _MAX_HEADER_BYTES,
                 request_cursor,
                 partial(create_message, start, end, request_cursor),
             )

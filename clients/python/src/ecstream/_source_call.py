@@ -1,0 +1,94 @@
+"""What a producer knows about its call to one source; Java's SourceCall documents each rule."""
+
+from typing import NamedTuple
+
+from ecstream.v1.ecstream_pb2 import ProduceResponse
+
+_REOPEN_DELAY_NANOS = 20_000_000
+_INACTIVITY_TIMEOUT_NANOS = 100_000_000
+_CONNECTION_TIMEOUT_NANOS = 2_000_000_000
+_MAX_ANSWER_TIMEOUT_NANOS = 32 * _CONNECTION_TIMEOUT_NANOS
+
+
+class Attempt(NamedTuple):
+    byte_count: int
+    sent_nanos: int
+    is_repeated: bool
+
+
+class SourceCall:
+    def __init__(self, index: int) -> None:
+        self.index = index
+        self.is_healthy = True
+        self.wait_start_nanos = self.throttled_nanos = self._progress_nanos = 0
+        self._activity_nanos = -_REOPEN_DELAY_NANOS
+        self._answer_timeout_nanos = _CONNECTION_TIMEOUT_NANOS
+        self._close_reason = ""
+        self._reset_call()
+
+    def _reset_call(self) -> None:
+        self.attempts: dict[int, Attempt] = {}
+        self.next_sequence = self._attempt_bytes = 0
+        self.is_refusing = self._is_open = False
+        self._credit_bytes: int | None = 0
+
+    def try_open(self, now: int) -> bool:
+        if self._is_open or now - self._activity_nanos < _REOPEN_DELAY_NANOS:
+            return False
+        self._is_open, self._activity_nanos = True, now
+        return True
+
+    def check_timeout(self, now: int) -> bool:
+        timeout_nanos = self._answer_timeout_nanos
+        if self.attempts and now - self._progress_nanos >= timeout_nanos:
+            self._answer_timeout_nanos = min(_MAX_ANSWER_TIMEOUT_NANOS, 2 * timeout_nanos)
+            return True
+        return self._is_open and now - self._activity_nanos >= _CONNECTION_TIMEOUT_NANOS
+
+    def record_close(self, reason: str, now: int) -> None:
+        self._reset_call()
+        self.is_healthy, self._activity_nanos, self._close_reason = False, now, reason
+
+    def record_heartbeat(self, heartbeat: ProduceResponse, now: int) -> None:
+        self.is_healthy, self._activity_nanos, self._close_reason = heartbeat.is_healthy, now, ""
+        self._credit_bytes = heartbeat.credit_bytes if heartbeat.HasField("credit_bytes") else None
+        if heartbeat.is_throttled:
+            self.wait_start_nanos = self.throttled_nanos = now
+        if heartbeat.is_throttled or not self.is_healthy:
+            self._progress_nanos = now
+
+    def record_attempt(self, first_sequence: int, end_sequence: int, attempt: Attempt) -> None:
+        if not self.attempts:
+            self._progress_nanos = attempt.sent_nanos
+        self.attempts[first_sequence] = attempt
+        self._attempt_bytes += attempt.byte_count
+        self.next_sequence = end_sequence
+
+    def record_answer(self, first_sequence: int, is_refusal: bool, now: int) -> Attempt | None:
+        self._activity_nanos = self._progress_nanos = now
+        attempt = self.attempts.pop(first_sequence, None)
+        self._attempt_bytes -= attempt.byte_count if attempt else 0
+        self.next_sequence = 0 if is_refusal else self.next_sequence
+        self.is_refusing = (self.is_refusing or is_refusal) and bool(self.attempts)
+        return attempt
+
+    def get_age_nanos(self, now: int) -> int:
+        return now - max(self.wait_start_nanos, next(iter(self.attempts.values())).sent_nanos)
+
+    def is_usable(self, now: int) -> bool:
+        return (
+            self._is_open and self.is_healthy and not self.is_refusing and self._is_responsive(now)
+        )
+
+    def can_send(self, byte_count: int) -> bool:
+        credit_bytes = self._credit_bytes
+        has_credit = credit_bytes is None or self._attempt_bytes + byte_count <= credit_bytes
+        return self._is_open and not self.is_refusing and (has_credit or not self.attempts)
+
+    def describe_problem(self, now: int) -> str:
+        if self._close_reason or not self._is_responsive(now):
+            return self._close_reason or "no heartbeat"
+        return "no commit" if self.is_healthy else "reports that it cannot commit"
+
+    def _is_responsive(self, now: int) -> bool:
+        return now - self._activity_nanos < _INACTIVITY_TIMEOUT_NANOS

@@ -1,0 +1,79 @@
+"""The gRPC calls of a producer."""
+
+import queue
+import time
+from collections.abc import Iterator
+
+import grpc
+
+from ecstream._bundles import RequestFactory, bundle_requests, prefetch_messages
+from ecstream._nodes import Nodes
+from ecstream._request_sender import PendingRequest
+from ecstream._streaming import Clock, ResponseReader
+from ecstream.v1.ecstream_pb2 import ProduceResponse
+
+# Two full bundles. More would only be sent in vain to a slow source.
+_MAX_QUEUED_REQUESTS = 64
+
+
+class SourceStreams:
+    def __init__(self, nodes: Nodes, clock: Clock) -> None:
+        self._nodes = nodes
+        self._clock = clock
+        self._queues: dict[int, queue.SimpleQueue[RequestFactory | None]] = {}
+        self._readers: dict[int, ResponseReader[ProduceResponse]] = {}
+
+    def open_call(self, index: int) -> None:
+        self._queues[index] = queue.SimpleQueue()
+        produce = self._nodes.get_channel(index).stream_stream(
+            "/ecstream.v1.Ingest/Produce", response_deserializer=ProduceResponse.FromString
+        )
+        messages = prefetch_messages(bundle_requests(self._queues[index]))
+        # Its queue is unbounded, but holds at most one response per request in flight.
+        self._readers[index] = ResponseReader(
+            produce(messages, metadata=self._nodes.call_metadata),
+            self._clock,
+            lambda response: response.status == ProduceResponse.STATUS_HEARTBEAT,
+            capacity=0,
+        )
+
+    def abort_call(self, index: int) -> None:
+        self._end_call(index)
+        self._nodes.replace_connection(index)
+
+    def try_send(self, index: int, request: PendingRequest) -> bool:
+        """Queues a request, which a thread builds when the connection can take it."""
+        if self._queues[index].qsize() >= _MAX_QUEUED_REQUESTS:
+            return False
+        self._queues[index].put(request.create_message)
+        return True
+
+    def take_responses(
+        self, awaited_index: int, timeout_seconds: float
+    ) -> list[tuple[int, ProduceResponse]]:
+        """Waits for an answer of one source, and returns the new responses of all, unbundled."""
+        if awaited_index not in self._readers:
+            time.sleep(timeout_seconds)
+        responses = []
+        for index in sorted(self._readers, key=lambda index: index != awaited_index):
+            reader = self._readers[index]
+            for response in reader.take_responses(timeout_seconds * (index == awaited_index)):
+                responses += [(index, part) for part in (response, *response.bundled_responses)]
+            heartbeat, reader.heartbeat = reader.heartbeat, None
+            if heartbeat is not None:
+                responses.append((index, heartbeat))
+        return responses
+
+    def take_ended_calls(self) -> Iterator[tuple[int, grpc.Call]]:
+        for index, reader in list(self._readers.items()):
+            if reader.is_exhausted():
+                self._end_call(index)
+                yield index, reader.call
+
+    def close(self) -> None:
+        for index in list(self._readers):
+            self._end_call(index)
+
+    def _end_call(self, index: int) -> None:
+        self._readers.pop(index).cancel()
+        self._queues.pop(index).put(None)
