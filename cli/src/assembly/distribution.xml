@@ -79,5 +79,23 @@
         </includes>
       </unpackOptions>
     </dependencySet>
+    <!-- Likewise for Kafka's codecs. -->
+    <dependencySet>
+      <outputDirectory>lib/codecs</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>com.github.luben:zstd-jni</include>
+        <include>org.xerial.snappy:snappy-java</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>linux/amd64/*.so</include>
+          <include>linux/aarch64/*.so</include>
+          <include>org/xerial/snappy/native/Linux/x86_64/*.so</include>
+          <include>org/xerial/snappy/native/Linux/aarch64/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -207,7 +207,8 @@ def test_a_producer_chooses_the_job_of_its_columns(
         Producer(cluster.read_config(), "latest-job", job_epoch="latest") as latest,
     ):
         assert (first.feature_names, latest.feature_names[-1]) == (FEATURE_NAMES, "appended")
-        first.send(frame.iloc[:3].drop(columns="appended"))
+        with pytest.warns(UserWarning, match="appended"):
+            first.send(frame.iloc[:3].drop(columns="appended"))
         first.send(frame.iloc[3:10].rename(columns={"label": "is_late"}))
         model = json.loads(run_command("model", "export", "--config", cluster.config_file))
         assert model["weights"][-1] != 0, "the appended feature or the renamed label was not sent"

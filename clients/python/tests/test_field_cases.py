@@ -24,6 +24,8 @@ def create_job(job: dict[str, Any]) -> JobDescription:
         stream_column=job.get("stream"),
         id_column=job.get("event_id"),
         label_column=job.get("label"),
+        negative_label=job.get("negative_label"),
+        positive_label=job.get("positive_label"),
     )
 
 

@@ -2,13 +2,15 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from decimal import Decimal, InvalidOperation
 from typing import Any
 
 import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from ecstream._numbers import convert_numbers
+from ecstream._numbers import convert_numbers, is_missing_word
 from ecstream.errors import InvalidEventError
 
 DEFAULT_STREAM = "default"
@@ -42,6 +44,17 @@ class FrameColumns:
     def convert_column(self, name: str) -> NDArray[np.float64]:
         return convert_numbers(f"column {name!r}", self.get_column(name))
 
+    def convert_labels(
+        self, name: str, label_values: tuple[str, str] | None
+    ) -> NDArray[np.float64]:
+        """`label_values` spell the classes 0 and 1; None if the labels are numbers."""
+        if label_values is None:
+            return self.convert_column(name)
+        indexes, values = pd.factorize(self.get_column(name))
+        labels = [_find_label(name, str(value), label_values) for value in values]
+        # The index of a missing value is -1.
+        return np.array([*labels, np.nan])[indexes]
+
     def convert_features(self, names: Sequence[str]) -> NDArray[np.float64]:
         indexes = np.array([self._get_index(name) for name in names], np.intp)
         if (self._frame.dtypes.iloc[indexes] == np.float64).all():
@@ -60,12 +73,31 @@ class FrameColumns:
         indexes = self._indexes_by_name[normalize_name(name)]
         indexes = [index for index in indexes if self._names[index] == name] or indexes
         if len(indexes) > 1:
-            first_name, second_name = (self._names[index] for index in indexes[:2])
             raise InvalidEventError(
-                f"{name!r} occurs twice, as {first_name!r} and as {second_name!r}; "
+                f"columns {indexes[0] + 1} and {indexes[1] + 1} are both named {name!r}; "
                 "rename or remove one"
             )
         return indexes[0]
+
+
+def _find_label(column_name: str, text: str, label_values: tuple[str, str]) -> float:
+    for label, value in enumerate(label_values):
+        if _normalize_label(text) == _normalize_label(value):
+            return label
+    if is_missing_word(text):
+        return np.nan
+    raise InvalidEventError(
+        f"column {column_name!r} has {text!r:.80}, expected the job's negative_label "
+        f"{label_values[0]!r}, its positive_label {label_values[1]!r} or a missing value"
+    )
+
+
+def _normalize_label(text: str) -> str | Decimal:
+    """Values are equal without regard to case and surrounding whitespace, and 2.0 equals 2."""
+    with suppress(InvalidOperation):
+        if (number := Decimal(text)).is_finite():
+            return number
+    return text.strip().lower()
 
 
 def require_feature_with_label(labels: NDArray[np.float64], features: NDArray[np.float64]) -> None:

@@ -43,10 +43,17 @@ def convert_frame(
             f"the frame has the features of an earlier job, so {missing_names} are missing",
             stacklevel=3,
         )
+    names = _select_column_names(columns, jobs)
+    label_job = next(
+        (job for job in reversed(jobs) if _list_column_names(job)[2] == names[2]), JobDescription()
+    )
     events = Events.convert_frame(
         frame,
         feature_names,
-        *_select_column_names(columns, jobs),
+        *names,
+        label_values=(label_job.negative_label, label_job.positive_label)
+        if label_job.positive_label
+        else None,
         allow_labels_without_features=allow_labels_without_features,
     )
     return events, selected_job

@@ -8,11 +8,16 @@ from numpy.typing import ArrayLike, NDArray
 
 from ecstream.errors import InvalidEventError
 
+_MISSING_WORDS = ("", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "?", "\\n")
 _VALUES_BY_WORD = {
-    **dict.fromkeys(("", "na", "n/a", "#n/a", "<na>", "null", "none", "?", "\\n"), math.nan),
+    **dict.fromkeys(_MISSING_WORDS, math.nan),
     **dict.fromkeys(("true", "t", "yes", "y"), 1.0),
     **dict.fromkeys(("false", "f", "no", "n"), 0.0),
 }
+
+
+def is_missing_word(text: str) -> bool:
+    return text.strip().lower() in _MISSING_WORDS
 
 
 def convert_numbers(description: str, values: ArrayLike) -> NDArray[np.float64]:

@@ -66,12 +66,13 @@ class Events:
         id_column: str = "event_id",
         label_column: str = "label",
         *,
+        label_values: tuple[str, str] | None = None,
         allow_labels_without_features: bool = False,
     ) -> Self:
         """Takes event_id, the features, and any stream, label, sample_weight, served_prediction.
 
-        Names match as in a CSV. A labelled row must have a value of some feature, unless
-        `allow_labels_without_features` is set.
+        Names match as in a CSV. `label_values` are the job's negative_label and positive_label. A
+        labelled row must have a value of some feature, unless `allow_labels_without_features`.
         """
         columns = FrameColumns(frame)
         required_names = [id_column, *feature_names]
@@ -83,11 +84,14 @@ class Events:
             columns.convert_streams(stream_column),
             columns.get_column(id_column).to_numpy(),
             columns.convert_features(feature_names),
+            columns.convert_labels(label_column, label_values)
+            if columns.has_column(label_column) and normalize_name(label_column) not in used_names
+            else None,
             *(
                 columns.convert_column(name)
                 if columns.has_column(name) and normalize_name(name) not in used_names
                 else None
-                for name in (label_column, "sample_weight", "served_prediction")
+                for name in ("sample_weight", "served_prediction")
             ),
         )
         if not allow_labels_without_features:

@@ -3,9 +3,11 @@ package io.ecstream.cli.csv;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import io.ecstream.config.fields.FieldNames;
+import io.ecstream.core.model.InputColumns;
+import io.ecstream.protocol.InvalidEventException;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -154,6 +156,17 @@ public record CsvHeader(
     return columns.isEmpty() ? -1 : columns.getFirst();
   }
 
+  /**
+   * Returns the columns of the stream, the id and the label, by the names that a job gives them.
+   */
+  InputColumns selectColumns(FieldNames fields) {
+    try {
+      return fields.selectColumns(names);
+    } catch (InvalidEventException e) {
+      throw new CsvException(inputName, line, e.getReason());
+    }
+  }
+
   /** Returns the index of each of {@code requiredNames}. */
   public int[] getColumns(List<String> requiredNames) {
     if (!findMissingNames(requiredNames).isEmpty()) {
@@ -172,9 +185,9 @@ public record CsvHeader(
 
   private List<Integer> findMatches(String name) {
     List<Integer> exactMatches = filterColumns(name::equals);
-    String normalized = normalizeName(name);
+    String normalized = FieldNames.normalizeName(name);
     return exactMatches.isEmpty()
-        ? filterColumns(candidate -> normalizeName(candidate).equals(normalized))
+        ? filterColumns(candidate -> FieldNames.normalizeName(candidate).equals(normalized))
         : exactMatches;
   }
 
@@ -185,15 +198,11 @@ public record CsvHeader(
         .toList();
   }
 
-  private static String normalizeName(String name) {
-    return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
-  }
-
   private List<String> findMissingNames(List<String> requiredNames) {
     Set<String> presentNames =
-        names.stream().map(CsvHeader::normalizeName).collect(Collectors.toSet());
+        names.stream().map(FieldNames::normalizeName).collect(Collectors.toSet());
     return requiredNames.stream()
-        .filter(name -> !presentNames.contains(normalizeName(name)))
+        .filter(name -> !presentNames.contains(FieldNames.normalizeName(name)))
         .toList();
   }
 

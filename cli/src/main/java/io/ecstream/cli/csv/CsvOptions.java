@@ -1,5 +1,6 @@
 package io.ecstream.cli.csv;
 
+import io.ecstream.config.fields.FieldValues;
 import io.ecstream.core.model.LabelValues;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -27,7 +28,16 @@ public final class CsvOptions {
           "Whether a label of -1 is class 0 or no label. Default: class 0 in a file whose labels are -1 and 1.")
   @Nullable MinusOneLabel minusOneLabel;
 
+  @Option(
+      names = FieldValues.LABELS_WITHOUT_FEATURES_OPTION,
+      description = "Train on a labelled row whose features are all missing.")
+  boolean allowsLabelsWithoutFeatures;
+
   @Nullable String timeColumn;
+
+  public void allowLabelsWithoutFeatures() {
+    allowsLabelsWithoutFeatures = true;
+  }
 
   /** Names the column of {@link EventCsvReader#getEpochSeconds}. */
   public void setTimeColumn(@Nullable String name) {

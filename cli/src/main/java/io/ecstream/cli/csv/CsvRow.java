@@ -1,6 +1,7 @@
 package io.ecstream.cli.csv;
 
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import io.ecstream.config.fields.FieldValues;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 
@@ -88,11 +89,11 @@ public final class CsvRow {
     try {
       return Long.parseLong(CharBuffer.wrap(text), start, end, 10);
     } catch (NumberFormatException _) {
-      try {
-        return Long.parseLong(new String(text, start, end - start).replaceFirst("[.,]00?$", ""));
-      } catch (NumberFormatException _) {
+      Long value = FieldValues.parseInteger(new String(text, start, end - start));
+      if (value == null) {
         throw createException(column, "is not a 64-bit integer in plain digits");
       }
+      return value;
     }
   }
 

@@ -3,7 +3,6 @@ package io.ecstream.cli.csv;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.EventParser.ParsedBlock;
-import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
@@ -46,7 +45,7 @@ public final class EventCsvReader implements Closeable {
     this.input = input;
     this.job = job;
     this.isMinusOneLabelKnown = options.minusOneLabel != null;
-    this.layout = EventLayout.findColumns(input.getHeader(), JobDescriptions.getColumns(job));
+    this.layout = EventLayout.findColumns(input.getHeader(), job);
     this.parser = new EventParser(input.getHeader(), layout, options, job);
     this.rowBlocks =
         input.splitBlocks(job.getMaxRequestEvents(), layout, parser.getNumberColumns());
@@ -97,7 +96,7 @@ public final class EventCsvReader implements Closeable {
   /** Selects the columns of {@code newJob}. Call this before {@link #readEvents}. */
   public void replaceJob(JobDescription newJob) {
     Preconditions.checkState(blocks == null, "readEvents was called");
-    layout = EventLayout.findColumns(getHeader(), JobDescriptions.getColumns(newJob));
+    layout = EventLayout.findColumns(getHeader(), newJob);
     parser = new EventParser(getHeader(), layout, options, newJob);
     job = newJob;
   }

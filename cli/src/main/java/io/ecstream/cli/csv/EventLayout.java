@@ -1,7 +1,10 @@
 package io.ecstream.cli.csv;
 
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.config.fields.FieldNames;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.LabelValues;
+import io.ecstream.protocol.v1.JobDescription;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +29,24 @@ public record EventLayout(
    * @throws CsvException if {@code names} has a non-default stream or id, and neither is found
    */
   public static EventLayout findColumns(CsvHeader header, InputColumns names) {
-    InputColumns defaults = InputColumns.DEFAULTS;
+    return findColumns(
+        header, JobDescriptions.replaceColumns(JobDescription.getDefaultInstance(), names));
+  }
+
+  /** Like the other overload, but never takes a feature of {@code job} as another column. */
+  static EventLayout findColumns(CsvHeader header, JobDescription job) {
+    FieldNames fields = new FieldNames(List.of(job));
+    InputColumns names = header.selectColumns(fields);
+    int label = header.findColumn(names.label());
     return new EventLayout(
-        findIdentifier(header, names.stream(), defaults.stream()),
-        findIdentifier(header, names.eventId(), defaults.eventId()),
-        findEither(header, names.label(), defaults.label()),
+        findIdentifier(header, names.stream(), InputColumns.DEFAULTS.stream()),
+        findIdentifier(header, names.eventId(), InputColumns.DEFAULTS.eventId()),
+        label,
         header.findColumn("sample_weight"),
-        header.findColumn(SERVED_PREDICTION),
-        header.findColumn(names.label()) < 0 ? null : names.labelValues());
+        fields.findField(SERVED_PREDICTION) == FieldNames.SERVED_PREDICTION
+            ? header.findColumn(SERVED_PREDICTION)
+            : -1,
+        label < 0 ? null : names.labelValues());
   }
 
   public IntStream listIndexes() {
@@ -41,12 +54,6 @@ public record EventLayout(
   }
 
   private static int findIdentifier(CsvHeader header, String name, String defaultName) {
-    int column = findEither(header, name, defaultName);
-    return column >= 0 || name.equals(defaultName) ? column : header.getColumns(List.of(name))[0];
-  }
-
-  private static int findEither(CsvHeader header, String name, String defaultName) {
-    int column = header.findColumn(name);
-    return column >= 0 ? column : header.findColumn(defaultName);
+    return name.equals(defaultName) ? header.findColumn(name) : header.getColumns(List.of(name))[0];
   }
 }

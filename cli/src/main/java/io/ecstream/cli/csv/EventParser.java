@@ -1,8 +1,8 @@
 package io.ecstream.cli.csv;
 
-import com.google.common.primitives.Ints;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
+import io.ecstream.config.fields.FieldValues;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
@@ -35,14 +35,11 @@ final class EventParser {
       LastColumnProfile lastColumnProfile,
       @Nullable String unterminatedValue) {}
 
-  private static final String DEFAULT_STREAM = "default";
-
   private final CsvOptions options;
   private final String inputName;
   private final EventValidator validator;
   private final boolean hasBinaryLabels;
   private final EventLayout layout;
-  private final int servedPredictionColumn;
   private final int timeColumn;
   private final int[] featureColumns;
 
@@ -56,8 +53,6 @@ final class EventParser {
     hasBinaryLabels = job.getLoss() == JobDescription.Loss.LOSS_LOGISTIC;
     this.layout = layout;
     featureColumns = header.getColumns(InputFeatures.listNames(job));
-    servedPredictionColumn =
-        Ints.contains(featureColumns, layout.servedPrediction()) ? -1 : layout.servedPrediction();
     timeColumn =
         options.timeColumn == null ? -1 : header.getColumns(List.of(options.timeColumn))[0];
     int lastIndex = header.names().size() - 1;
@@ -70,7 +65,7 @@ final class EventParser {
   int[] getNumberColumns() {
     return IntStream.concat(
             Arrays.stream(featureColumns),
-            IntStream.of(layout.label(), layout.sampleWeight(), servedPredictionColumn))
+            IntStream.of(layout.label(), layout.sampleWeight(), layout.servedPrediction()))
         .filter(column -> column >= 0)
         .toArray();
   }
@@ -108,13 +103,14 @@ final class EventParser {
     }
 
     void addRow(CsvRow row) {
-      String stream = layout.stream() < 0 ? DEFAULT_STREAM : row.getDecodedText(layout.stream());
+      String stream =
+          layout.stream() < 0 ? FieldValues.DEFAULT_STREAM : row.getDecodedText(layout.stream());
       String textId = layout.eventId() < 0 ? null : IdParser.findTextId(row, layout.eventId());
       long eventId = layout.eventId() < 0 || textId != null ? 0 : row.getInteger(layout.eventId());
-      double servedPrediction =
-          servedPredictionColumn < 0 ? Double.NaN : row.getNumber(servedPredictionColumn);
+      double servedPrediction = readOptionalNumber(row, layout.servedPrediction());
       double label = parseLabel(row);
-      double sampleWeight = parseSampleWeight(row);
+      double sampleWeight =
+          FieldValues.resolveSampleWeight(readOptionalNumber(row, layout.sampleWeight()));
       for (int index = 0; index < features.length; index++) {
         features[index] = row.getNumber(featureColumns[index]);
       }
@@ -122,6 +118,9 @@ final class EventParser {
           new Event(stream, eventId, label, sampleWeight, features, textId, servedPrediction);
       try {
         event.validateValues(validator);
+        if (!options.allowsLabelsWithoutFeatures) {
+          FieldValues.requireFeatureWithLabel(label, features);
+        }
       } catch (InvalidEventException e) {
         throw new CsvException(inputName, row.getLine(), e.getReason());
       }
@@ -137,9 +136,8 @@ final class EventParser {
       }
     }
 
-    private double parseSampleWeight(CsvRow row) {
-      double weight = layout.sampleWeight() < 0 ? 1 : row.getNumber(layout.sampleWeight());
-      return Double.isNaN(weight) ? 1 : weight;
+    private static double readOptionalNumber(CsvRow row, int column) {
+      return column < 0 ? Double.NaN : row.getNumber(column);
     }
 
     private double parseLabel(CsvRow row) {

@@ -1,14 +1,12 @@
 package io.ecstream.cli.csv;
 
 import com.google.common.primitives.Longs;
-import java.util.regex.Matcher;
+import io.ecstream.config.fields.FieldValues;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which fields of an id column are integers, and which are text. */
 public final class IdParser {
-  private static final Pattern INTEGER = Pattern.compile("\\s*([+-]?\\d+)([.,]00?)?\\s*");
-
   /** A spreadsheet's form of an integer of 12 or more digits, which has lost the last ones. */
   private static final Pattern ROUNDED_INTEGER = Pattern.compile("\\d[.,]\\d+E\\+[12]\\d");
 
@@ -19,8 +17,7 @@ public final class IdParser {
    * that integer in its cursors and result files.
    */
   public static @Nullable Long findIntegerValue(String textId) {
-    Matcher matcher = INTEGER.matcher(textId);
-    return matcher.matches() ? Longs.tryParse(matcher.group(1).replace("+", "")) : null;
+    return FieldValues.parseInteger(textId);
   }
 
   /**

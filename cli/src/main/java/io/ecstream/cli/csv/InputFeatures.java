@@ -1,13 +1,13 @@
 package io.ecstream.cli.csv;
 
 import io.ecstream.config.JobDescriptions;
+import io.ecstream.config.fields.FieldNames;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BinaryOperator;
 
 /** Selects the feature columns of an input for a cluster that has had several jobs. */
 public final class InputFeatures {
@@ -23,32 +23,14 @@ public final class InputFeatures {
       return jobs;
     }
     List<JobDescription> matches = new ArrayList<>();
-    InputColumns columns = InputColumns.DEFAULTS;
-    for (JobDescription job : jobs) {
-      columns = inheritColumns(header, job, columns);
+    for (int index = 0; index < jobs.size(); index++) {
+      JobDescription job = jobs.get(index);
       if (listNames(job).stream().allMatch(name -> header.findColumn(name) >= 0)) {
+        InputColumns columns = header.selectColumns(new FieldNames(jobs.subList(0, index + 1)));
         matches.add(JobDescriptions.replaceColumns(job, columns));
       }
     }
     return matches.isEmpty() ? List.of(jobs.getLast()) : matches;
-  }
-
-  private static InputColumns inheritColumns(
-      CsvHeader header, JobDescription job, InputColumns earlier) {
-    BinaryOperator<String> selectName =
-        (name, earlierName) ->
-            header.findColumn(name) < 0
-                    && header.findColumn(earlierName) >= 0
-                    && !listNames(job).contains(earlierName)
-                ? earlierName
-                : name;
-    InputColumns own = JobDescriptions.getColumns(job);
-    String label = selectName.apply(own.label(), earlier.label());
-    return new InputColumns(
-        selectName.apply(own.stream(), earlier.stream()),
-        selectName.apply(own.eventId(), earlier.eventId()),
-        label,
-        label.equals(own.label()) ? own.labelValues() : earlier.labelValues());
   }
 
   /** Returns the last of {@code jobs}, with the features that only the others have appended. */

@@ -1,9 +1,9 @@
 package io.ecstream.cli.csv;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import io.ecstream.config.fields.FieldValues;
 import io.ecstream.packing.Decimals;
 import java.util.Collections;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,14 +97,8 @@ record NumberParser(@Nullable DecimalMark mark, boolean allowsGroupedIntegers) {
   }
 
   private double parseWord(String text) throws InvalidNumberException {
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "?", "\\n" -> Double.NaN;
-      case "true", "t", "yes", "y" -> 1;
-      case "false", "f", "no", "n" -> 0;
-      case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
-      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
-      default -> parseFormattedNumber(text.replace('\u2212', '-'));
-    };
+    Double value = FieldValues.parseWord(text);
+    return value != null ? value : parseFormattedNumber(text.replace('\u2212', '-'));
   }
 
   private double parseFormattedNumber(String text) throws InvalidNumberException {

@@ -36,6 +36,7 @@ final class KafkaOptions {
   KafkaClients createClients() throws IOException {
     // At the default level, each client logs its whole configuration.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
+    NativeCodecs.selectLibraries(System.getProperties());
     Map<String, String> settings = new HashMap<>();
     if (propertiesFile != null) {
       Properties properties = new Properties();

@@ -67,6 +67,8 @@ public final class ReplayCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "each FILE of --input-epoch must be spelled as in its --input");
     }
+    // The results show that the cluster accepted these events.
+    csvOptions.allowLabelsWithoutFeatures();
     ReplayedRun run = new ReplayedRun(history);
     List<EventCsvReader> readers = new ArrayList<>();
     try {

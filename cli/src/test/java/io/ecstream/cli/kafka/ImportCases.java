@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.util.ZstdVersion;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.Main;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.AdminClient;
 import io.ecstream.config.JobFile;
 import io.ecstream.launcher.ClientConfigs;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +26,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.xerial.snappy.OSInfo;
 
 /** Imports of a topic that has lost no record. */
 abstract class ImportCases extends KafkaFixture {
@@ -207,6 +211,48 @@ abstract class ImportCases extends KafkaFixture {
     assertThat(margins)
         .containsExactly(new double[] {margins[0], margins[0] + 3, margins[0]}, within(1e-9));
     assertThat(log).content().containsOnlyOnce("lacks 'stop_count'");
+  }
+
+  @Test
+  void importsEveryCodecWithoutAUsableTemporaryDirectory() throws Exception {
+    List<String> codecs = List.of("zstd", "snappy", "lz4");
+    for (String codec : codecs) {
+      try (var compressing =
+          createProducer(
+              Map.of("bootstrap.servers", broker.address(), "compression.type", codec))) {
+        compressing.send(createRecord(0, codecs.indexOf(codec))).get();
+      }
+    }
+    Path libraryDirectory = directory.resolve("lib");
+    for (String name :
+        List.of(
+            "linux/%s/libzstd-jni-%s.so"
+                .formatted(System.getProperty("os.arch"), ZstdVersion.VERSION),
+            "org/xerial/snappy/native/%s/libsnappyjava.so"
+                .formatted(OSInfo.getNativeLibFolderPathForCurrentOS()))) {
+      Path file = libraryDirectory.resolve("codecs").resolve(name);
+      Files.createDirectories(file.getParent());
+      try (InputStream library = getClass().getResourceAsStream("/" + name)) {
+        Files.copy(library, file);
+      }
+    }
+    // No library can be extracted below a regular file.
+    Path log = Files.createFile(directory.resolve("codecs.log"));
+    List<String> jvmOptions =
+        List.of(
+            "-Djava.io.tmpdir=" + log.resolve("tmp"),
+            "-Decstream.library.directory=" + libraryDirectory);
+
+    try (var importer =
+        new JavaProcess(
+            JavaProcess.createProcessBuilder(
+                    jvmOptions, Main.class.getName(), List.of(listImportArguments("--until-end")))
+                .redirectError(log.toFile())
+                .start())) {
+      assertThat(importer.process().waitFor()).as(Files.readString(log)).isZero();
+    }
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L, 2L);
   }
 
   private void sendValue(@Nullable String key, String value) throws Exception {

@@ -2,6 +2,7 @@ package io.ecstream.config.fields;
 
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.InputColumns;
+import io.ecstream.core.model.LabelValues;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public final class FieldNames {
       new FieldNames(List.of(JobDescription.getDefaultInstance()));
 
   /** A name of {@code field} in the job that is {@code age} jobs before the current one. */
-  private record Alias(String name, int field, int age) {}
+  private record Alias(String name, int field, int age, @Nullable LabelValues labelValues) {}
 
   private final JobDescription job;
   private final List<String> currentNames = new ArrayList<>();
@@ -85,13 +86,35 @@ public final class FieldNames {
     return alias == null ? UNKNOWN : alias.field();
   }
 
+  /** Returns the spelling of the classes in the job that has {@code name} as its label. */
+  public @Nullable LabelValues findLabelValues(String name) {
+    Alias alias = findAlias(name);
+    return alias == null ? null : alias.labelValues();
+  }
+
+  /**
+   * Returns the job's names of the columns that {@link #matchNames} selects, and the current name
+   * where {@code names} has none.
+   */
+  public InputColumns selectColumns(List<String> names) {
+    int[] indexes = matchNames(names, "columns");
+    String[] selected = new String[LABEL + 1];
+    for (int field = 0; field <= LABEL; field++) {
+      Alias alias = indexes[field] < 0 ? null : findAlias(names.get(indexes[field]));
+      selected[field] = alias == null ? getName(field) : alias.name();
+    }
+    return new InputColumns(
+        selected[STREAM], selected[EVENT_ID], selected[LABEL], findLabelValues(selected[LABEL]));
+  }
+
   /**
    * Returns the index in {@code names} of each field, or -1. The name of the newest job is
    * preferred, and then an exact match.
    *
-   * @throws InvalidEventException if two names match a field equally well
+   * @param noun what a message calls the names, in the plural
+   * @throws InvalidEventException if two names match a current field equally well
    */
-  public int[] matchNames(List<String> names) {
+  public int[] matchNames(List<String> names, String noun) {
     int[] indexes = new int[getFieldCount()];
     int[] ranks = new int[getFieldCount()];
     int[] tiedIndexes = new int[getFieldCount()];
@@ -111,12 +134,11 @@ public final class FieldNames {
         tiedIndexes[alias.field()] = index;
       }
     }
-    for (int field = 0; field < tiedIndexes.length; field++) {
+    for (int field = 0; field < getFeatureEndIndex(); field++) {
       if (tiedIndexes[field] > 0) {
         throw new InvalidEventException(
-            "'%s' occurs twice, as '%s' and as '%s'; rename or remove one"
-                .formatted(
-                    getName(field), names.get(indexes[field]), names.get(tiedIndexes[field])));
+            "%s %d and %d are both named '%s'; rename or remove one"
+                .formatted(noun, indexes[field] + 1, tiedIndexes[field] + 1, getName(field)));
       }
     }
     return indexes;
@@ -145,7 +167,7 @@ public final class FieldNames {
       // Two features of one job may differ only in a space, a hyphen or an underscore.
       Alias alias = age == 0 ? null : findAlias(feature.getName());
       if (alias == null) {
-        alias = new Alias(feature.getName(), currentNames.size(), age);
+        alias = new Alias(feature.getName(), currentNames.size(), age, null);
         currentNames.add(feature.getName());
         addAlias(alias);
       }
@@ -158,7 +180,8 @@ public final class FieldNames {
     List<String> names = listColumnNames(columns);
     for (int field = 0; field < names.size(); field++) {
       if (age == 0 || findAlias(names.get(field)) == null) {
-        addAlias(new Alias(names.get(field), field, age));
+        addAlias(
+            new Alias(names.get(field), field, age, field == LABEL ? columns.labelValues() : null));
       }
     }
   }

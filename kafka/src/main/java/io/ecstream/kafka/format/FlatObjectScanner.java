@@ -3,6 +3,7 @@ package io.ecstream.kafka.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ecstream.config.fields.FieldNames;
+import io.ecstream.core.model.LabelValues;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class FlatObjectScanner {
 
   /** The {@code bytes} from the end of a value, or the start of the record, to the next value. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Prefix(byte[] bytes, int fieldIndex) {}
+  private record Prefix(byte[] bytes, int fieldIndex, @Nullable LabelValues labelValues) {}
 
   private final FieldNames names;
 
@@ -44,7 +45,7 @@ final class FlatObjectScanner {
         prefix = readPrefix(cursor, value, start, valueIndex);
       }
       cursor.skipWhitespace();
-      if (prefix == null || !readValue(cursor, value, prefix.fieldIndex(), fields)) {
+      if (prefix == null || !readValue(cursor, value, prefix, fields)) {
         return null;
       }
     }
@@ -59,11 +60,15 @@ final class FlatObjectScanner {
       prefixes = Arrays.copyOf(prefixes, 2 * prefixes.length);
     }
     prefixes[valueIndex] =
-        new Prefix(Arrays.copyOfRange(value, start, cursor.getOffset()), names.findField(name));
+        new Prefix(
+            Arrays.copyOfRange(value, start, cursor.getOffset()),
+            names.findField(name),
+            names.findLabelValues(name));
     return prefixes[valueIndex];
   }
 
-  private boolean readValue(JsonCursor cursor, byte[] value, int index, EventFields fields) {
+  private boolean readValue(JsonCursor cursor, byte[] value, Prefix prefix, EventFields fields) {
+    int index = prefix.fieldIndex();
     if (index != FieldNames.UNKNOWN) {
       if (fields.presentFields.get(index)) {
         return false;
@@ -75,6 +80,9 @@ final class FlatObjectScanner {
           ? cursor.readString() != null
           : readNumber(cursor, new double[1], 0);
     }
+    if (prefix.labelValues() != null) {
+      return readSpelledLabel(cursor, value, prefix.labelValues(), fields);
+    }
     if (index > FieldNames.EVENT_ID) {
       return readNumber(cursor, fields.numbers, index);
     }
@@ -83,6 +91,25 @@ final class FlatObjectScanner {
     }
     fields.stream = cursor.readString();
     return fields.stream != null;
+  }
+
+  private static boolean readSpelledLabel(
+      JsonCursor cursor, byte[] value, LabelValues values, EventFields fields) {
+    int start = cursor.getOffset();
+    if (cursor.skipBytes(NULL)) {
+      return true;
+    }
+    String text;
+    if (cursor.peekByte() == '"') {
+      text = cursor.readString();
+    } else {
+      text =
+          Double.isNaN(cursor.readNumber())
+              ? null
+              : new String(value, start, cursor.getOffset() - start, UTF_8);
+    }
+    fields.numbers[FieldNames.LABEL] = text == null ? Double.NaN : values.findLabel(text);
+    return !Double.isNaN(fields.numbers[FieldNames.LABEL]);
   }
 
   private static boolean readId(JsonCursor cursor, byte[] value, EventFields fields) {

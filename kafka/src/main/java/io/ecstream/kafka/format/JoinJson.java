@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.ecstream.client.Event;
 import io.ecstream.config.fields.FieldNames;
+import io.ecstream.core.model.LabelValues;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.JobDescription;
@@ -89,7 +90,12 @@ public final class JoinJson {
             generator.writeStartObject();
             copyOtherFields(parser, generator);
             generator.writeFieldName(names.getName(FieldNames.LABEL));
-            ResultJson.writeLabel(generator, label);
+            LabelValues values = names.findLabelValues(names.getName(FieldNames.LABEL));
+            if (values != null) {
+              generator.writeString(values.getValue(label));
+            } else {
+              ResultJson.writeLabel(generator, label);
+            }
             generator.writeNumberField(EventFormat.SERVED_PREDICTION_FIELD, servedPrediction);
             generator.writeEndObject();
           }

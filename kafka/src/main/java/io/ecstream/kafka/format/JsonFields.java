@@ -74,21 +74,24 @@ final class JsonFields {
   /** Converts the fields below {@code endField}. Of the others, it notes only the presence. */
   static EventFields convertValues(List<JsonValue> values, FieldNames names, int endField) {
     EventFields fields = new EventFields(names.getFieldCount());
-    int[] indexes = names.matchNames(values.stream().map(JsonValue::name).toList());
+    int[] indexes = names.matchNames(values.stream().map(JsonValue::name).toList(), "fields");
     for (int field = 0; field < indexes.length; field++) {
       if (indexes[field] >= 0) {
         fields.presentFields.set(field);
         if (field < endField) {
-          convertValue(values.get(indexes[field]), field, fields);
+          convertValue(values.get(indexes[field]), field, names, fields);
         }
       }
     }
     return fields;
   }
 
-  private static void convertValue(JsonValue value, int field, EventFields fields) {
+  private static void convertValue(
+      JsonValue value, int field, FieldNames names, EventFields fields) {
     if (field == STREAM) {
       fields.stream = value.convertToStream();
+    } else if (field == FieldNames.LABEL) {
+      fields.numbers[field] = value.convertToLabel(names.findLabelValues(value.name()));
     } else if (field != EVENT_ID) {
       fields.numbers[field] = value.convertToNumber();
     } else if (value.isString()) {

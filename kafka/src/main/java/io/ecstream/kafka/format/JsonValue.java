@@ -3,7 +3,9 @@ package io.ecstream.kafka.format;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.NumberInput;
 import io.ecstream.config.fields.FieldValues;
+import io.ecstream.core.model.LabelValues;
 import io.ecstream.protocol.InvalidEventException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value of the field {@code name}. Each conversion throws {@link InvalidEventException}.
@@ -43,7 +45,22 @@ record JsonValue(String name, JsonToken token, String text) {
     return number;
   }
 
-  InvalidEventException createTypeException(String expected) {
+  /** Returns NaN for a missing value. {@code values} is null if the label is a number. */
+  double convertToLabel(@Nullable LabelValues values) {
+    if (values == null || token == JsonToken.VALUE_NULL) {
+      return convertToNumber();
+    }
+    double label = values.findLabel(text);
+    Double word = FieldValues.parseWord(text.strip());
+    if (Double.isNaN(label) && (word == null || !word.isNaN())) {
+      throw createTypeException(
+          "the job's negative_label '%s', its positive_label '%s' or null"
+              .formatted(values.negative(), values.positive()));
+    }
+    return label;
+  }
+
+  private InvalidEventException createTypeException(String expected) {
     String quote = isString() ? "\"" : "";
     return new InvalidEventException(
         "field '%s' is %s%.80s%s, expected %s".formatted(name, quote, text, quote, expected));

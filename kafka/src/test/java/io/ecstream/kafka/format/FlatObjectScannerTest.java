@@ -19,6 +19,8 @@ class FlatObjectScannerTest {
       {"stream":"Köln","event_id":9223372036854775807,"label":true,"x":-0.125,"other":"a b"}
       {"stream":"","event_id":"S-1","label":false,"x":1.5E-7,"other":null}
       { "event_id" : -10, "other": 0e+1, "x": NaN, "label": null }
+      {"event_id":1,"late":1.0,"x":2}
+      {"event_id":1,"late":"LATE","x":2}
       {"x":-0,"event_id":0,"Label":0.12345678901234567,"note":1}
       """
           .lines()
@@ -28,7 +30,14 @@ class FlatObjectScannerTest {
 
   private final Random random = new Random(1);
   private final FieldNames names =
-      new FieldNames(List.of(RecordFormatTest.createJob("other"), RecordFormatTest.createJob("x")));
+      new FieldNames(
+          List.of(
+              RecordFormatTest.createJob("other").toBuilder()
+                  .setLabelColumn("late")
+                  .setNegativeLabel("1")
+                  .setPositiveLabel("late")
+                  .build(),
+              RecordFormatTest.createJob("x")));
   private final FlatObjectScanner scanner = new FlatObjectScanner(names);
 
   @Test

@@ -83,7 +83,7 @@ class RecordFormatTest {
           0.1 | [1] | is [, expected a number
           0.1 | 1e999 | is Infinity
           "y" | "z" | --allow-absent-features
-          "y" | "x" | occurs twice
+          "y" | "x" | fields 1 and 3 are both named
           "Köln" | null | expected a string
           "event_id" | "id" | is absent
           9007199254740993 | 1.5 | expected a 64-bit integer
@@ -118,6 +118,20 @@ class RecordFormatTest {
         .usingRecursiveComparison()
         .withComparatorForType(Double::compare, Double.class)
         .isEqualTo(Event.createUnlabelled("kiel", 4, 1, 2));
+  }
+
+  @Test
+  void joinsALabelInTheSpellingOfTheJob() {
+    JobDescription job = JOB.toBuilder().setNegativeLabel("1").setPositiveLabel("2").build();
+    JoinJson json = new JoinJson(job, new EventFormat(new FieldNames(List.of(job)), false, false));
+    byte[] event = "{\"event_id\":4,\"Label\":null,\"x\":1,\"y\":2}".getBytes(UTF_8);
+
+    double label = json.decodeLabel("{\"event_id\":4,\"label\":2}".getBytes(UTF_8)).label();
+
+    assertThat(label).isEqualTo(1);
+    assertThat(
+            createDecoder(false, job).decodeEvent(null, json.addLabel(event, label, 0.5)).label())
+        .isEqualTo(1);
   }
 
   @Test
