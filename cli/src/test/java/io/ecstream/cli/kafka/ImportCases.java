@@ -17,6 +17,7 @@ import io.ecstream.config.JobFile;
 import io.ecstream.launcher.ClientConfigs;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
