@@ -42,8 +42,8 @@ final class DataOptions {
         throw new IllegalArgumentException(
             "--input " + inputFile + " is not a regular file; name a CSV that can be read twice");
       }
-      return Job.withDefaults(
-          new JobInferenceOptions().inferJob(inputFile, csvOptions, errors).job().features());
+      Job derived = new JobInferenceOptions().inferJob(inputFile, csvOptions, errors).job();
+      return Job.withDefaults(derived.features()).withColumns(derived.columns());
     }
     return Objects.requireNonNullElse(syntheticData, SyntheticData.FREIGHT).createJob(featureCount);
   }

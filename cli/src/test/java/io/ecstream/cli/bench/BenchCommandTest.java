@@ -39,7 +39,7 @@ class BenchCommandTest {
     Path input =
         Files.writeString(
             directory.resolve("input.csv"),
-            "stream,event_id,label,distance,weight\na,1,0,7.5,\nbc,2,1,2.25,4\nd,3,,9,1\n");
+            "stream,event_id,label,distance,weight\na,1,ok,7.5,\nbc,2,late,2.25,4\nd,3,,9,1\n");
     JsonNode figures = runBench("--single-process", "--input", input, "--label-share", 0.3);
     assertThat(figures.get("data").asText()).isEqualTo(input.toString());
     assertThat(figures.get("reference").asText()).isEqualTo("formula");

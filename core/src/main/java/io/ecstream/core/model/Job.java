@@ -91,6 +91,11 @@ public record Job(
         features, initialWeights, initialIntercept, loss, optimizer, eventCount, columns);
   }
 
+  public Job withColumns(InputColumns names) {
+    return new Job(
+        features, initialWeights, initialIntercept, loss, optimizer, maxBatchEvents, names);
+  }
+
   public int getFeatureCount() {
     return features.size();
   }
