@@ -69,7 +69,8 @@ public record GeneratorProcess(
       }
     } catch (IOException e) {
       throw new IOException(
-          "the connection to the checker at %s failed: %s".formatted(checkerName, e.getMessage()), e);
+          "the connection to the checker at %s failed: %s".formatted(checkerName, e.getMessage()),
+          e);
     }
   }
 
