@@ -28,11 +28,15 @@ final class AdmissionGate {
     isClosed = true;
   }
 
+  boolean isClosed() {
+    return isClosed;
+  }
+
   void setCandidacySuspended(boolean isSuspended) {
     isCandidacySuspended = isSuspended;
   }
 
-  /** Sets a further condition for append requests and heartbeats, which runs on the I/O thread. */
+  /** Sets a further condition for append requests and heartbeats. */
   void setAppendCheck(Predicate<AppendEntriesRequestProto> check) {
     appendCheck = check;
   }

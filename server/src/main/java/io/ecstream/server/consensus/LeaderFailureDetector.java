@@ -71,11 +71,6 @@ final class LeaderFailureDetector {
     }
   }
 
-  /** Call in every poll of the leader. */
-  void sendHeartbeats(long nowNanos) {
-    sendToPeers(ConsensusControl.newBuilder(), nowNanos);
-  }
-
   /** Call in every poll of a follower. Returns true, once per term, if it must stand now. */
   boolean checkLeader(LeaderContact contact, long nowNanos) {
     long runningNanos = clock.advanceClock(nowNanos);

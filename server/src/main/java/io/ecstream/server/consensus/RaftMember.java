@@ -2,18 +2,16 @@ package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.files.FileIdentity;
+import io.ecstream.server.wire.RaftMessage;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
-import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
@@ -21,7 +19,6 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -35,10 +32,11 @@ import org.slf4j.LoggerFactory;
 /** One run of the Ratis server, from its start until it fails or is closed. */
 final class RaftMember implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
-  private static final int CONTACT_TIMEOUT_MILLIS = 2 * RaftSettings.MAX_ELECTION_TIMEOUT_MILLIS;
+  private static final long CONTACT_TIMEOUT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2 * RaftSettings.MAX_ELECTION_TIMEOUT_MILLIS);
 
   static {
-    // Ratis would call System.exit when it cannot listen. Loading ExitUtils also replaces the
+    // Ratis would call System.exit when it cannot start. Loading ExitUtils also replaces the
     // process's handler of uncaught exceptions, which has to stay.
     Thread.UncaughtExceptionHandler processHandler = Thread.getDefaultUncaughtExceptionHandler();
     ExitUtils.disableSystemExit();
@@ -47,7 +45,6 @@ final class RaftMember implements Closeable {
 
   private final AdmissionGate gate = new AdmissionGate();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-  private final List<Thread> proberThreads = new ArrayList<>();
   private final ClientId clientId = ClientId.randomId();
   private final RaftStateMachine stateMachine;
   private final RaftServer server;
@@ -56,12 +53,16 @@ final class RaftMember implements Closeable {
   private final FileIdentity logDirectoryIdentity;
   private final LogInspector logInspector;
   private final SlowLeaderMonitor slowLeaderMonitor;
-  private volatile boolean isInContact;
+  private final RaftEndpoint endpoint;
+  private final RaftRequestHandler requestHandler;
+  private volatile long contactEndNanos = System.nanoTime();
   private volatile boolean hasDiverged;
   private long nextCallId;
 
-  /** Verifies and opens the log, and listens. The member takes no part until its gate opens. */
-  RaftMember(RaftSettings settings, EntryDelivery delivery) throws IOException {
+  /** Verifies and opens the log. The member takes no part until its gate opens. */
+  RaftMember(RaftSettings settings, EntryDelivery delivery, RaftEndpoint.Sender sender)
+      throws IOException {
+    endpoint = new RaftEndpoint(sender, gate);
     RaftGroup group = settings.createGroup();
     directory = new RaftDirectory(settings.getStorageDirectory(), group.getGroupId());
     directory.prepareLog();
@@ -72,7 +73,7 @@ final class RaftMember implements Closeable {
             .setGroup(group)
             .setStateMachine(stateMachine)
             .setProperties(settings.createProperties())
-            .setParameters(settings.createParameters(gate))
+            .setParameters(RaftSettings.createParameters(endpoint))
             .setThreadGroup(createThreadGroup())
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
@@ -87,13 +88,7 @@ final class RaftMember implements Closeable {
     logInspector = new LogInspector(division, stateMachine);
     slowLeaderMonitor = new SlowLeaderMonitor(division, gate);
     gate.setAppendCheck(this::checkAppend);
-    for (RaftPeer peer : group.getPeers()) {
-      if (!peer.getId().equals(server.getId())) {
-        PeerProber prober = new PeerProber(GatedServerRpc.fromServer(server).grpc(), peer.getId());
-        proberThreads.add(
-            Thread.ofPlatform().name("raft-probe-" + peer.getId()).daemon().start(prober));
-      }
-    }
+    requestHandler = new RaftRequestHandler(division, gate, sender, this::recordFailure);
   }
 
   AdmissionGate getGate() {
@@ -123,32 +118,34 @@ final class RaftMember implements Closeable {
 
   /** A leader without a majority takes no entries, since Ratis steps down only when idle. */
   boolean isLeader() {
-    return isInContact && division.getInfo().isLeaderReady();
+    return isInContact() && division.getInfo().isLeaderReady();
   }
 
   /** Returns whether it has recently heard from its leader or, as the leader, from a majority. */
   boolean isInContact() {
-    return isInContact;
+    return System.nanoTime() - contactEndNanos < 0
+        && !gate.isClosed()
+        && division.getInfo().getLeaderId() != null;
   }
 
-  /** Updates {@link #isInContact}. May block. */
-  void refreshContact() {
-    RoleInfoProto role;
-    // Ratis holds this monitor while it changes role or term.
-    synchronized (division) {
-      role = division.getInfo().getRoleInfoProto();
+  /** For the role thread. */
+  void handleMessage(String peerId, RaftMessage message) {
+    try {
+      if (!message.getIsReply()) {
+        requestHandler.handleRequest(peerId, message);
+      } else if (endpoint.handleReply(peerId, message)) {
+        // Of three controllers, the leader and one follower are a majority.
+        contactEndNanos = System.nanoTime() + CONTACT_TIMEOUT_NANOS;
+      }
+    } catch (IOException | IllegalStateException exception) {
+      LOGGER.debug("Dropped a Raft message of {}", peerId, exception);
     }
-    List<ServerRpcProto> followers = role.getLeaderInfo().getFollowerInfoList();
-    long recentFollowerCount = followers.stream().filter(RaftMember::isRecent).count();
-    isInContact =
-        isRecent(role.getFollowerInfo().getLeaderInfo())
-            || (recentFollowerCount > 0 && 2 * recentFollowerCount >= followers.size());
   }
 
   /** Returns the number of votes requested so far if this is a candidate, and nothing otherwise. */
   OptionalLong findCandidacyProgress() {
     return division.getInfo().isCandidate()
-        ? OptionalLong.of(GatedServerRpc.fromServer(server).voteRequestCount().get())
+        ? OptionalLong.of(endpoint.getVoteRequestCount())
         : OptionalLong.empty();
   }
 
@@ -233,8 +230,7 @@ final class RaftMember implements Closeable {
   public void close() throws IOException {
     // Closing the server waits for the disk, so the gate refuses requests first.
     gate.close();
-    isInContact = false;
-    proberThreads.forEach(Thread::interrupt);
+    requestHandler.close();
     server.close();
   }
 
@@ -247,6 +243,9 @@ final class RaftMember implements Closeable {
   private boolean checkAppend(AppendEntriesRequestProto append) {
     if (logInspector.hasDivergedFrom(append)) {
       hasDiverged = true;
+    }
+    if (!hasDiverged && append.getLeaderTerm() >= getCurrentTerm()) {
+      contactEndNanos = System.nanoTime() + CONTACT_TIMEOUT_NANOS;
     }
     return !hasDiverged;
   }
@@ -264,9 +263,5 @@ final class RaftMember implements Closeable {
         recordFailure(exception);
       }
     };
-  }
-
-  private static boolean isRecent(ServerRpcProto peer) {
-    return peer.hasId() && peer.getLastRpcElapsedTimeMs() < CONTACT_TIMEOUT_MILLIS;
   }
 }

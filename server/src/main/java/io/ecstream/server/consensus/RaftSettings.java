@@ -1,19 +1,15 @@
 package io.ecstream.server.consensus;
 
 import io.ecstream.config.ClusterConfig;
-import io.ecstream.config.HostPort;
-import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
@@ -50,36 +46,18 @@ record RaftSettings(
     return config.getNode(nodeId).dataDirectory().resolve("raft");
   }
 
-  /** Ratis keeps the first address that it learns for a peer, so these override the logged ones. */
   RaftGroup createGroup() {
     UUID groupId = UUID.nameUUIDFromBytes(config.clusterId().getBytes(StandardCharsets.UTF_8));
     List<RaftPeer> peers =
         config.getNodes(NodeRole.CONTROLLER).stream()
-            .map(
-                node -> RaftPeer.newBuilder().setId(node.id()).setAddress(getAddress(node)).build())
+            .map(node -> RaftPeer.newBuilder().setId(node.id()).setAddress(node.address()).build())
             .toList();
     return RaftGroup.valueOf(RaftGroupId.valueOf(groupId), peers);
   }
 
-  String getListenAddress() {
-    NodeConfig node = config.getNode(nodeId);
-    return node.toListenAddress(getAddress(node));
-  }
-
-  Parameters createParameters(AdmissionGate gate) {
+  static Parameters createParameters(RaftEndpoint endpoint) {
     Parameters parameters = new Parameters();
-    parameters.put(GatedRpcType.GATE_PARAMETER, gate, AdmissionGate.class);
-    Path tlsDirectory = config.tlsDirectory();
-    if (tlsDirectory != null) {
-      GrpcConfigKeys.TLS.setConf(parameters, RaftTls.createConfig(tlsDirectory, nodeId));
-    }
-    List<String> controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
-    InboundFilter filter =
-        new InboundFilter(
-            gate, call -> tlsDirectory == null || RaftTls.isCallerAmong(call, controllerIds));
-    // An append only queues its entries, so the I/O thread handles it without a thread switch.
-    GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (builder, types) -> builder.directExecutor().intercept(filter));
+    parameters.put(NetworkRpcType.ENDPOINT_PARAMETER, endpoint, RaftEndpoint.class);
     return parameters;
   }
 
@@ -92,16 +70,10 @@ record RaftSettings(
     return properties;
   }
 
-  private void configureNetwork(RaftProperties properties) {
-    HostPort address = HostPort.parse(getListenAddress());
-    RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
-    GrpcConfigKeys.Server.setHost(properties, address.host());
-    GrpcConfigKeys.Server.setPort(properties, address.port());
-    GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
-    Rpc.setRequestTimeout(properties, ofMillis(1000));
-    // The defaults wait 1 ms between appends, and up to 5 s before trying a restarted follower.
-    Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
-    Log.Appender.setRetryPolicy(properties, "1ms,10, 20ms," + Integer.MAX_VALUE);
+  private static void configureNetwork(RaftProperties properties) {
+    RaftConfigKeys.Rpc.setType(properties, new NetworkRpcType());
+    // A chunk delays the heartbeats that share its connection.
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));
     // Proposers detect duplicates themselves, so cached replies are never read.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, ofMillis(2000));
   }
@@ -135,10 +107,6 @@ record RaftSettings(
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgePreservationLogNum(properties, snapshotInterval);
     Log.setPurgeGap(properties, 1);
-  }
-
-  private static String getAddress(NodeConfig controller) {
-    return Objects.requireNonNull(controller.raftAddress(), "raft_address");
   }
 
   private static TimeDuration ofMillis(long millis) {

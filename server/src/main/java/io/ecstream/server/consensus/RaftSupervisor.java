@@ -15,12 +15,13 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftSupervisor implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
-  static final long CHECK_PERIOD_MILLIS = 10;
+  private static final long CHECK_PERIOD_MILLIS = 100;
   private static final long RESTART_DELAY_MILLIS = 1000;
   private static final long CANDIDACY_TIMEOUT_MILLIS = 2000;
 
   private final RaftSettings settings;
   private final EntryDelivery delivery;
+  private final RaftEndpoint.Sender sender;
   private final FileIdentity lockFileIdentity;
   private final Thread thread;
   private volatile RaftMember member;
@@ -31,12 +32,17 @@ final class RaftSupervisor implements Closeable {
   private long stalledCheckCount;
 
   /** Starts the first member, and throws if that fails. */
-  RaftSupervisor(RaftSettings settings, EntryDelivery delivery, FileIdentity lockFileIdentity)
+  RaftSupervisor(
+      RaftSettings settings,
+      EntryDelivery delivery,
+      RaftEndpoint.Sender sender,
+      FileIdentity lockFileIdentity)
       throws IOException {
     this.settings = settings;
     this.delivery = delivery;
+    this.sender = sender;
     this.lockFileIdentity = lockFileIdentity;
-    member = new RaftMember(settings, delivery);
+    member = new RaftMember(settings, delivery, sender);
     thread = Thread.ofPlatform().name("raft-supervisor").daemon().start(this::superviseMembers);
   }
 
@@ -73,8 +79,7 @@ final class RaftSupervisor implements Closeable {
           discardDivergedLog();
           replaceMember();
         } else {
-          member.refreshContact();
-          member.getSlowLeaderMonitor().poll();
+          member.getSlowLeaderMonitor().probeTermSync();
           logLeaderChange();
           Thread.sleep(CHECK_PERIOD_MILLIS);
         }
@@ -140,7 +145,7 @@ final class RaftSupervisor implements Closeable {
           return;
         }
         new FreeSpace(settings).verifyAvailable();
-        member = new RaftMember(settings, delivery);
+        member = new RaftMember(settings, delivery, sender);
         return;
       } catch (IOException | RuntimeException exception) {
         LOGGER.warn(

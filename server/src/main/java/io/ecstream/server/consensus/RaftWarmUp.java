@@ -5,28 +5,34 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs an election and some commits in a temporary group of two members on loopback. Otherwise a
- * controller that leads for the first time links some 250 classes before its first append, which
- * can outlast the election timeout (journal/library-review.md).
+ * Runs commits and a failover in a temporary group whose members exchange messages in memory.
+ * Otherwise a controller's first election under load loads and interprets all of that code
+ * (journal/fast-failover.md).
  */
 final class RaftWarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftWarmUp.class);
   private static final String NAME = "warm-up";
-  private static final String HOST = "127.0.0.1";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
-  private static final int ENTRY_COUNT = 10;
+  private static final long POLL_INTERVAL_MILLIS = 1;
+  private static final int ELECTION_COUNT = 4;
+  private static final int ENTRIES_PER_TERM = 8;
+
+  private final List<RaftMember> members = new ArrayList<>();
+  private final BlockingQueue<Runnable> deliveries = new LinkedBlockingQueue<>();
+  private final long startNanos = System.nanoTime();
 
   private RaftWarmUp() {}
 
@@ -37,7 +43,7 @@ final class RaftWarmUp {
       new FreeSpace(settings).waitUntilAvailable();
       FileUtils.deleteFully(directory);
       try {
-        runGroup(createConfig(settings.config(), directory));
+        new RaftWarmUp().runGroup(createConfig(settings.config(), directory));
         return true;
       } finally {
         FileUtils.deleteFully(directory);
@@ -48,60 +54,85 @@ final class RaftWarmUp {
     }
   }
 
-  private static void runGroup(ClusterConfig config) throws IOException {
-    try (RaftMember first = startMember(config, 0);
-        RaftMember second = startMember(config, 1)) {
-      List<RaftMember> members = List.of(first, second);
-      members.forEach(
-          member -> member.getGate().setFloor(new AdmissionFloor(0, new LogPosition(0, 0))));
-      long startNanos = System.nanoTime();
-      while (!members.stream().allMatch(member -> member.getAppliedCount() >= ENTRY_COUNT)) {
-        if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-          throw new IOException("too few commits within " + TIMEOUT.toSeconds() + " s");
-        }
-        for (RaftMember member : members) {
-          member.refreshContact();
-          if (member.isLeader()) {
-            member.submitEntry(ByteString.copyFromUtf8(NAME));
-          }
-        }
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+  private void runGroup(ClusterConfig config) throws IOException {
+    try (RaftMember _ = startMember(config, 0);
+        RaftMember _ = startMember(config, 1)) {
+      for (int round = 0; round < ELECTION_COUNT; round++) {
+        // As after a failure of the leader, the follower stands without a pre-vote.
+        RaftMember candidate = members.get(round % 2);
+        long term = candidate.getCurrentTerm();
+        candidate.startElection(new LeaderContact(getNodeId(1 - round % 2), term, 0));
+        commitEntries(term + 1);
       }
       // A follower that closes before its leader logs an error for every later append.
-      if (first.isLeader()) {
-        first.close();
+      if (members.getFirst().isLeader()) {
+        members.getFirst().close();
       }
     }
   }
 
-  private static RaftMember startMember(ClusterConfig config, int index) throws IOException {
-    return new RaftMember(
-        new RaftSettings(config, config.nodes().get(index).id()), new EntryDelivery(_ -> {}));
-  }
-
-  private static ClusterConfig createConfig(ClusterConfig config, Path directory)
-      throws IOException {
-    InetAddress loopback = InetAddress.ofLiteral(HOST);
-    try (ServerSocket first = new ServerSocket(0, 1, loopback);
-        ServerSocket second = new ServerSocket(0, 1, loopback)) {
-      return new ClusterConfig(
-          NAME,
-          config.job(),
-          config.dataPieceCount(),
-          config.parityPieceCount(),
-          config.subscriptions(),
-          config.settings(),
-          /* tlsDirectory= */ null,
-          List.of(
-              createNode(first.getLocalPort(), directory),
-              createNode(second.getLocalPort(), directory)));
+  private void commitEntries(long minTerm) throws IOException {
+    long targetCount = members.getFirst().getAppliedCount() + ENTRIES_PER_TERM;
+    while (members.stream().anyMatch(member -> member.getAppliedCount() < targetCount)) {
+      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        throw new IOException("too few commits within " + TIMEOUT.toSeconds() + " s");
+      }
+      for (RaftMember member : members) {
+        if (member.isLeader() && member.getCurrentTerm() >= minTerm) {
+          member.submitEntry(ByteString.copyFromUtf8(NAME));
+        }
+      }
+      deliverMessages();
     }
   }
 
-  private static NodeConfig createNode(int port, Path directory) {
-    String id = NAME + "-" + port;
-    String address = HOST + ":" + port;
+  /** Returns once no message has arrived for {@link #POLL_INTERVAL_MILLIS}. */
+  private void deliverMessages() throws InterruptedIOException {
+    try {
+      Runnable delivery;
+      while ((delivery = deliveries.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) != null) {
+        delivery.run();
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private RaftMember startMember(ClusterConfig config, int index) throws IOException {
+    String nodeId = getNodeId(index);
+    RaftMember member =
+        new RaftMember(
+            new RaftSettings(config, nodeId),
+            new EntryDelivery(_ -> {}),
+            (_, message) ->
+                deliveries.add(() -> members.get(1 - index).handleMessage(nodeId, message)));
+    member.getGate().setFloor(new AdmissionFloor(0, new LogPosition(0, 0)));
+    members.add(member);
+    return member;
+  }
+
+  private static ClusterConfig createConfig(ClusterConfig config, Path directory) {
+    return new ClusterConfig(
+        NAME,
+        config.job(),
+        config.dataPieceCount(),
+        config.parityPieceCount(),
+        config.subscriptions(),
+        config.settings(),
+        /* tlsDirectory= */ null,
+        List.of(createNode(0, directory), createNode(1, directory)));
+  }
+
+  /** Nothing listens on or connects to the node's address. */
+  private static NodeConfig createNode(int index, Path directory) {
+    String id = getNodeId(index);
+    String address = "localhost:" + (index + 1);
     return new NodeConfig(
         id, NodeRole.CONTROLLER, address, null, address, null, directory.resolve(id), null);
+  }
+
+  private static String getNodeId(int index) {
+    return NAME + "-" + index;
   }
 }

@@ -9,7 +9,6 @@ import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.wire.ConsensusControl;
-import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.WitnessReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +27,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final Environment environment;
   private final ClusterConfig config;
   private final FileDisk directoryLock;
+  private final ControlChannel channel;
   private final EntryDelivery delivery;
   private final RaftSupervisor supervisor;
   private final SlowLinkDetector linkDetector;
@@ -35,10 +35,9 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private AdmissionExchange admission;
 
   /**
-   * Opens the log and listens on {@code raft_address}. Blocks on the disk, also while it is full,
-   * but needs no peer.
+   * Opens the log. Blocks on the disk, also while it is full, but needs no peer.
    *
-   * @throws FatalNodeException if the data directory or the address cannot be used
+   * @throws FatalNodeException if the data directory cannot be used
    */
   public static RatisConsensus create(Environment environment, ClusterConfig config) {
     RaftSettings settings = new RaftSettings(config, environment.getNodeId());
@@ -62,6 +61,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   RatisConsensus(Environment environment, RaftSettings settings) {
     this.environment = environment;
     config = settings.config();
+    List<String> peerIds =
+        config.getNodeIds(NodeRole.CONTROLLER).stream()
+            .filter(id -> !id.equals(settings.nodeId()))
+            .toList();
+    channel = new ControlChannel(environment, peerIds);
     delivery = new EntryDelivery(environment::execute);
     directoryLock = new FileDisk(settings.getStorageDirectory());
     try {
@@ -69,15 +73,13 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
           new RaftSupervisor(
               settings,
               delivery,
+              channel,
               new FileIdentity(settings.getStorageDirectory().resolve("storage.lock")));
     } catch (IOException | RuntimeException exception) {
       FatalNodeException failure =
           new FatalNodeException(
-              "cannot start Raft on raft_address %s with the log in %s: %s"
-                  .formatted(
-                      settings.getListenAddress(),
-                      settings.getStorageDirectory(),
-                      findRootCause(exception)));
+              "cannot start Raft with the log in %s: %s"
+                  .formatted(settings.getStorageDirectory(), findRootCause(exception)));
       failure.initCause(exception);
       try (directoryLock) {
         throw failure;
@@ -86,18 +88,17 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       }
     }
     admission = createAdmission(supervisor.getMember());
-    List<String> peerIds =
-        config.getNodeIds(NodeRole.CONTROLLER).stream()
-            .filter(id -> !id.equals(settings.nodeId()))
-            .toList();
     failureDetector =
         new LeaderFailureDetector(
-            settings.nodeId(), peerIds, environment.getNetwork()::isConnected, this::sendControl);
+            settings.nodeId(),
+            peerIds,
+            environment.getNetwork()::isConnected,
+            channel::sendControl);
     linkDetector =
         new SlowLinkDetector(
             peerIds,
             (peerId, probe) ->
-                sendControl(peerId, ConsensusControl.newBuilder().setLinkProbe(probe)));
+                channel.sendControl(peerId, ConsensusControl.newBuilder().setLinkProbe(probe)));
   }
 
   @Override
@@ -143,7 +144,9 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   public void handleControlMessage(String senderId, ByteString message) {
     ConsensusControl control = Protobufs.parseMessage(ConsensusControl.parser(), message);
     failureDetector.handleMessage(senderId, control, environment.getNanoTime());
-    if (control.hasLinkProbe()) {
+    if (control.hasRaftMessage()) {
+      supervisor.getMember().handleMessage(senderId, control.getRaftMessage());
+    } else if (control.hasLinkProbe()) {
       linkDetector.handleProbe(senderId, control.getLinkProbe(), environment.getNanoTime());
     } else if (control.hasStatusQuery()) {
       admission.handleQuery(senderId, control.getStatusQuery());
@@ -173,7 +176,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     admission.poll();
     detectLeaderFailure(member);
     linkDetector.poll(environment.getNanoTime());
-    member.getSlowLeaderMonitor().setLinkSlow(linkDetector.isSlowerThanPeers());
+    member.getSlowLeaderMonitor().poll(linkDetector.isSlowerThanPeers());
   }
 
   /** Stops the Raft server and unlocks the log. Blocks. A process may exit without calling it. */
@@ -188,7 +191,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   private void detectLeaderFailure(RaftMember member) {
     if (member.isLeader()) {
-      failureDetector.sendHeartbeats(environment.getNanoTime());
+      channel.sendHeartbeats(environment.getNanoTime());
     }
     LeaderContact contact = member.getGate().findLeaderContact().orElse(null);
     if (contact != null
@@ -213,15 +216,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         member,
         delivery,
         (peerId, query) ->
-            sendControl(peerId, ConsensusControl.newBuilder().setStatusQuery(query)));
-  }
-
-  private void sendControl(String peerId, ConsensusControl.Builder control) {
-    environment
-        .getNetwork()
-        .send(
-            peerId,
-            NodeMessage.newBuilder().setConsensusControl(control.build().toByteString()).build());
+            channel.sendControl(peerId, ConsensusControl.newBuilder().setStatusQuery(query)));
   }
 
   private static Throwable findRootCause(Throwable exception) {

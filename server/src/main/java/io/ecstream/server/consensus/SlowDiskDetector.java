@@ -2,9 +2,11 @@ package io.ecstream.server.consensus;
 
 /**
  * Compares the time in which this controller syncs an appended entry with the time in which a
- * majority without it does. It takes one sample per {@link RaftSupervisor#CHECK_PERIOD_MILLIS}.
+ * majority without it does. It takes one sample per {@link #SAMPLE_PERIOD_MILLIS}.
  */
 final class SlowDiskDetector {
+  static final int SAMPLE_PERIOD_MILLIS = 10;
+
   /** Samples are counted instead of time, so that a pause of the process counts as one sample. */
   static final int SLOW_SAMPLE_COUNT = 15;
 

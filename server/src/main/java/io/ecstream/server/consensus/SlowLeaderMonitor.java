@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import io.ecstream.server.runtime.Interval;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes a leader resign whose disk or link is much slower than its peers'. Ratis commits no entry
- * before the leader has synced it, and followers start no election while heartbeats arrive.
+ * before the leader has synced it, and followers start no election while heartbeats arrive. For the
+ * role thread, except {@link #probeTermSync}.
  */
 final class SlowLeaderMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlowLeaderMonitor.class);
@@ -32,33 +34,35 @@ final class SlowLeaderMonitor {
   private final RaftServer.Division division;
   private final AdmissionGate gate;
   private final SlowDiskDetector diskDetector = new SlowDiskDetector();
+  private final Interval sampleInterval = Interval.ofMillis(SlowDiskDetector.SAMPLE_PERIOD_MILLIS);
   private long backoffEndNanos = System.nanoTime();
-  private volatile long slowDiskEndNanos = System.nanoTime();
-  private volatile long lastPollNanos = System.nanoTime();
-  private volatile boolean isLinkSlow;
+  private long slowDiskEndNanos = System.nanoTime();
+  private volatile long lastProbeNanos = System.nanoTime();
 
   SlowLeaderMonitor(RaftServer.Division division, AdmissionGate gate) {
     this.division = division;
     this.gate = gate;
   }
 
-  void setLinkSlow(boolean isSlow) {
-    isLinkSlow = isSlow;
+  /** Blocks while Ratis holds its monitor to sync the term, which then counts as a stall. */
+  void probeTermSync() {
+    synchronized (division) {
+      lastProbeNanos = System.nanoTime();
+    }
   }
 
-  /**
-   * Polls stop while Ratis holds its monitor to sync the term, so their absence counts as a stall.
-   */
   boolean isDiskSlow() {
     long nowNanos = System.nanoTime();
     return nowNanos - slowDiskEndNanos < 0
-        || nowNanos - lastPollNanos > SlowDiskDetector.STALL_TIMEOUT_NANOS;
+        || nowNanos - lastProbeNanos > SlowDiskDetector.STALL_TIMEOUT_NANOS;
   }
 
-  /** Takes a sample, and resigns if that is due. For one thread; may block. */
-  void poll() {
+  /** Takes a sample, and resigns if that is due. */
+  void poll(boolean isLinkSlow) {
     long nowNanos = System.nanoTime();
-    lastPollNanos = nowNanos;
+    if (!sampleInterval.tryRestart(nowNanos)) {
+      return;
+    }
     boolean isInBackoff = nowNanos - backoffEndNanos < 0;
     gate.setCandidacySuspended(isInBackoff);
     try {
@@ -67,7 +71,7 @@ final class SlowLeaderMonitor {
           && division.getInfo().isLeader()
           && (isLinkSlow || diskDetector.isSlowerThanPeers())) {
         backoffEndNanos = nowNanos + RESIGNATION_BACKOFF_NANOS;
-        resignLeadership();
+        resignLeadership(isLinkSlow);
       }
     } catch (IOException | IllegalStateException closing) {
       LOGGER.debug("The Raft server closed while it was sampled", closing);
@@ -96,7 +100,7 @@ final class SlowLeaderMonitor {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed attempt is repeated after the backoff.
-  private void resignLeadership() throws IOException {
+  private void resignLeadership(boolean isLinkSlow) throws IOException {
     LOGGER.warn(
         "Resigning as leader: this controller's {} is much slower than that of the others",
         isLinkSlow ? "network link" : "disk");

@@ -11,6 +11,10 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +27,7 @@ class AdmissionTest {
   /** Long enough for the witness timeout and several elections. */
   private static final long OBSERVATION_MILLIS = 2000;
 
+  private final ExecutorService roleExecutor = Executors.newSingleThreadExecutor();
   private ControllerGroup group;
 
   @BeforeEach
@@ -89,9 +94,11 @@ class AdmissionTest {
   void losesCommittedEntriesWithoutTheRule() throws IOException {
     leaveEntriesOnlyOnController2();
     RecordedEntries entries = new RecordedEntries();
+    Map<String, RaftMember> members = new ConcurrentHashMap<>();
 
-    try (RaftMember first = startUngatedMember("controller-0", entries);
-        RaftMember second = startUngatedMember("controller-1", new RecordedEntries())) {
+    try (ExecutorService _ = roleExecutor;
+        RaftMember first = startUngatedMember("controller-0", entries, members);
+        RaftMember second = startUngatedMember("controller-1", new RecordedEntries(), members)) {
       waitUntil(
           "the two stale controllers commit",
           () -> {
@@ -214,10 +221,22 @@ class AdmissionTest {
     group.restoreDisk("controller-0");
   }
 
-  private RaftMember startUngatedMember(String nodeId, RecordedEntries entries) throws IOException {
+  private RaftMember startUngatedMember(
+      String nodeId, RecordedEntries entries, Map<String, RaftMember> members) throws IOException {
     EntryDelivery delivery = new EntryDelivery(Runnable::run);
     delivery.startDelivery(entries);
-    RaftMember member = new RaftMember(group.getSettings(nodeId), delivery);
+    RaftMember member =
+        new RaftMember(
+            group.getSettings(nodeId),
+            delivery,
+            (peerId, message) -> {
+              RaftMember peer = members.get(peerId);
+              if (peer != null) {
+                roleExecutor.execute(() -> peer.handleMessage(nodeId, message));
+              }
+              return peer != null;
+            });
+    members.put(nodeId, member);
     member.getGate().setFloor(new AdmissionFloor(0, new LogPosition(0, 0)));
     return member;
   }

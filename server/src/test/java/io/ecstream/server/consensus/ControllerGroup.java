@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.transport.SocketFixtures;
@@ -25,13 +24,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
-import org.jspecify.annotations.Nullable;
 
-/** Three controllers in this JVM, with real Raft ports and files, and small segments. */
+/** Three controllers in this JVM, with real files, and small segments. */
 final class ControllerGroup implements AutoCloseable {
   static final List<String> CONTROLLER_IDS =
       List.of("controller-0", "controller-1", "controller-2");
@@ -43,8 +42,8 @@ final class ControllerGroup implements AutoCloseable {
   private final Map<String, TestController> running = new ConcurrentHashMap<>();
   private final Map<String, Duration> syncDelays = new ConcurrentHashMap<>();
   private final Map<String, Duration> sendDelays = new ConcurrentHashMap<>();
-  private @Nullable Path tlsDirectory;
   private List<String> committedEntries = List.of();
+  private volatile double lossRatio;
   private int segmentBytes = 2048;
   private int nextEntryNumber;
 
@@ -63,18 +62,17 @@ final class ControllerGroup implements AutoCloseable {
     syncDelays.put(nodeId, delay);
   }
 
-  /** Delays the messages that the controller sends outside Raft. */
+  /** Delays the messages that the controller sends. */
   void setSendDelay(String nodeId, Duration delay) {
     sendDelays.put(nodeId, delay);
   }
 
-  Path enableTls() {
-    tlsDirectory = directory.resolve("tls");
-    CertificateGenerator.writeCertificates(getConfig());
-    return tlsDirectory;
+  /** Drops this share of all messages, unnoticed by their senders. */
+  void setLossRatio(double lossRatio) {
+    this.lossRatio = lossRatio;
   }
 
-  /** Gives the controller a new Raft address, which controllers see from their next start. */
+  /** Gives the controller a new address, which controllers see from their next start. */
   void assignAddress(String nodeId) {
     nodes.put(
         nodeId,
@@ -90,7 +88,7 @@ final class ControllerGroup implements AutoCloseable {
   }
 
   ClusterConfig getConfig() {
-    return SocketFixtures.createConfig(tlsDirectory, nodes.values().toArray(NodeConfig[]::new));
+    return SocketFixtures.createConfig(null, nodes.values().toArray(NodeConfig[]::new));
   }
 
   RaftSettings getSettings(String nodeId) {
@@ -261,7 +259,7 @@ final class ControllerGroup implements AutoCloseable {
       @Override
       public boolean send(String nodeId, NodeMessage message) {
         TestController receiver = running.get(nodeId);
-        if (receiver != null) {
+        if (receiver != null && ThreadLocalRandom.current().nextDouble() >= lossRatio) {
           long delayNanos = sendDelays.getOrDefault(senderId, Duration.ZERO).toNanos();
           CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
               .execute(() -> receiver.handleMessage(senderId, message));

@@ -88,6 +88,32 @@ class DegradedControllerTest {
   }
 
   @Test
+  void confirmsNoRepeatedEntryBeforeItsSync() throws InterruptedException {
+    group.stopController(followerIds.getFirst());
+    group.setSyncDelay(followerIds.getLast(), UNBOUNDED_DELAY);
+
+    leader.submitEntry("unsynced");
+    Thread.sleep(2 * RaftEndpoint.REQUEST_TIMEOUT_MILLIS);
+
+    assertThat(leader.getEntries()).doesNotContain("unsynced");
+    group.setSyncDelay(followerIds.getLast(), Duration.ZERO);
+    group.waitForConvergence();
+  }
+
+  @Test
+  void commitsAndRefillsAControllerWhileMessagesAreLost() throws IOException {
+    group.stopController(followerIds.getFirst());
+    group.eraseDisk(followerIds.getFirst());
+    group.commitEntries(3 * ControllerGroup.SNAPSHOT_INTERVAL);
+    group.setLossRatio(0.05);
+
+    group.startAll();
+    group.commitEntries(20);
+
+    group.waitForConvergence();
+  }
+
+  @Test
   void stopsAnIdleLeaderWhoseDataDirectoryIsDeleted() throws IOException {
     group.eraseDisk(leaderId);
 

@@ -7,11 +7,8 @@ import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ecstream.config.HostPort;
 import io.ecstream.server.runtime.FatalNodeException;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -222,17 +219,6 @@ class RatisConsensusTest {
     assertThat(RaftWarmUp.warmUpLeaderPath(settings)).isTrue();
 
     assertThat(settings.getStorageDirectory().getParent()).isEmptyDirectory();
-  }
-
-  @Test
-  void reportsAnAddressInUse() throws IOException {
-    String address = group.getSettings("controller-0").getListenAddress();
-    try (ServerSocket _ =
-        new ServerSocket(HostPort.parse(address).port(), 1, InetAddress.getLoopbackAddress())) {
-      assertThatThrownBy(() -> group.startController("controller-0"))
-          .isInstanceOf(FatalNodeException.class)
-          .hasMessageContaining("raft_address " + address);
-    }
   }
 
   @Test

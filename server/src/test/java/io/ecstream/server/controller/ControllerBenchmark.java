@@ -1,24 +1,27 @@
 package io.ecstream.server.controller;
 
-import com.google.protobuf.ByteString;
+import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
+
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.NodeExecutors;
+import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
-import io.ecstream.server.runtime.RoleThread;
+import io.ecstream.server.storage.FileDisk;
+import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.NettyNetwork;
-import io.ecstream.server.wire.FollowMetadata;
 import io.ecstream.server.wire.NodeMessage;
-import io.ecstream.server.wire.Proposal;
-import io.ecstream.server.wire.Propose;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
@@ -26,35 +29,37 @@ import java.util.stream.Stream;
  * scratch cluster of which only the controllers run. Arguments: cluster.yaml, seconds.
  */
 final class ControllerBenchmark implements Role {
-  private static final long PROPOSAL_PERIOD_NANOS = 4_000_000;
+  private static final long PROPOSAL_PERIOD_NANOS = 8_000_000;
+  private static final long SINK_PROPOSAL_PERIOD_NANOS = 50_000_000;
   private static final long REPORTED_STALL_NANOS = 50_000_000;
   private static final int COLD_PROPOSAL_COUNT = 1000;
   private static final Queue<Long> LATENCY_NANOS = new ConcurrentLinkedQueue<>();
 
-  private final String nodeId;
-  private final List<String> controllerIds;
-  private final NettyNetwork network;
-  private final Interval followInterval = Interval.ofMillis(20);
-  private final Interval retryInterval = Interval.ofMillis(50);
-  private ByteString proposal = ByteString.EMPTY;
-  private long proposedNanos;
-  private long appliedCount = -1;
+  private final MetadataReplica replica;
+  private final Interval proposalInterval;
+  private boolean isProposalInFlight;
 
-  private ControllerBenchmark(ClusterConfig config, String nodeId) {
-    this.nodeId = nodeId;
-    controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
+  private ControllerBenchmark(ClusterConfig config, NodeConfig node) {
     SimpleMeterRegistry registry = new SimpleMeterRegistry();
-    RoleThread thread = new RoleThread(Thread.ofPlatform().daemon().factory(), registry);
-    network = new NettyNetwork(config, nodeId, EventLoops.createGroup("io", 1), thread, registry);
+    EventLoopGroup group = EventLoops.createGroup("io", 1);
+    NodeExecutors executors =
+        NodeExecutors.createOnEventLoop((_, failure) -> failure.printStackTrace(), group.next());
+    NettyNetwork network = new NettyNetwork(config, node.id(), group, executors.role(), registry);
+    Environment environment = new ProcessEnvironment(node.id(), executors, network, registry);
+    NodeStorage storage = NodeStorage.open(environment, new FileDisk(node.dataDirectory()));
+    replica = new MetadataReplica(environment, config, storage.historyLog());
+    proposalInterval =
+        Interval.ofNanos(
+            node.role() == NodeRole.SOURCE ? PROPOSAL_PERIOD_NANOS : SINK_PROPOSAL_PERIOD_NANOS);
     network.start(this::handleMessage);
-    thread.start(this);
+    executors.role().start(this);
   }
 
   public static void main(String[] arguments) throws InterruptedException {
     ClusterConfig config = ClusterConfigFile.read(Path.of(arguments[0]));
     Stream.of(NodeRole.SOURCE, NodeRole.SINK)
-        .flatMap(role -> config.getNodeIds(role).stream())
-        .forEach(nodeId -> new ControllerBenchmark(config, nodeId));
+        .flatMap(role -> config.getNodes(role).stream())
+        .forEach(node -> new ControllerBenchmark(config, node));
     Thread.sleep(Long.parseLong(arguments[1]) * 1000);
     printLatencies("cold", LATENCY_NANOS.stream().limit(COLD_PROPOSAL_COUNT));
     printLatencies("warm", LATENCY_NANOS.stream().skip(COLD_PROPOSAL_COUNT));
@@ -63,48 +68,24 @@ final class ControllerBenchmark implements Role {
 
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
-    if (message.hasMetadataSnapshot()) {
-      appliedCount = Math.max(appliedCount, message.getMetadataSnapshot().getAppliedCount());
-      return;
-    }
-    long firstCount = message.getMetadataEntries().getAppliedCount();
-    List<ByteString> proposals = message.getMetadataEntries().getProposalsList();
-    if (firstCount > appliedCount) {
-      return;
-    }
-    appliedCount = Math.max(appliedCount, firstCount + proposals.size());
-    if (proposals.contains(proposal)) {
-      long latencyNanos = System.nanoTime() - proposedNanos;
-      LATENCY_NANOS.add(latencyNanos);
-      proposal = ByteString.EMPTY;
-      if (latencyNanos > REPORTED_STALL_NANOS && nodeId.equals("source-0")) {
-        System.out.printf("entry %d took %d ms%n", appliedCount, latencyNanos / 1_000_000);
-      }
+    if (message.hasCommitAnnouncement()) {
+      replica.handleAnnouncement(senderId, message.getCommitAnnouncement());
+    } else if (message.hasMetadataEntries()) {
+      replica.handleEntries(senderId, message.getMetadataEntries());
+    } else if (message.hasMetadataSnapshot()) {
+      replica.handleSnapshot(message.getMetadataSnapshot());
     }
   }
 
   @Override
   public long poll() {
     long nowNanos = System.nanoTime();
-    if (followInterval.tryRestart(nowNanos)) {
-      sendToControllers(
-          NodeMessage.newBuilder()
-              .setFollowMetadata(
-                  FollowMetadata.newBuilder()
-                      .setAppliedCount(Math.max(appliedCount, 0))
-                      .setNeedsSnapshot(appliedCount < 0)));
+    if (replica.isSessionOpen() && !isProposalInFlight && proposalInterval.tryRestart(nowNanos)) {
+      isProposalInFlight = true;
+      replica.readCurrentState(System.out::println, _ -> recordCommit(nowNanos));
     }
-    if (!proposal.isEmpty()) {
-      if (retryInterval.tryRestart(nowNanos)) {
-        sendProposal(true);
-      }
-    } else if (appliedCount >= 0 && nowNanos - proposedNanos >= PROPOSAL_PERIOD_NANOS) {
-      proposal = createProposal();
-      proposedNanos = System.nanoTime();
-      retryInterval.restart(nowNanos);
-      sendProposal(false);
-    }
-    return 200_000;
+    replica.poll(nowNanos);
+    return BUSY_POLL_INTERVAL_NANOS;
   }
 
   @Override
@@ -128,24 +109,13 @@ final class ControllerBenchmark implements Role {
         millis[count - 1]);
   }
 
-  /** Returns a proposal without effect: 0.1 to 5 KB, and one in 2,000 of 200 KB. */
-  private static ByteString createProposal() {
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    int paddingBytes = random.nextInt(2000) == 0 ? 200_000 : random.nextInt(100, 5000);
-    return Proposal.newBuilder()
-        .setNodeId(random.nextLong() + "x".repeat(paddingBytes))
-        .build()
-        .toByteString();
-  }
-
-  private void sendProposal(boolean isRetry) {
-    sendToControllers(
-        NodeMessage.newBuilder()
-            .setPropose(Propose.newBuilder().setProposal(proposal).setIsRetry(isRetry)));
-  }
-
-  private void sendToControllers(NodeMessage.Builder builder) {
-    NodeMessage message = builder.build();
-    controllerIds.forEach(controllerId -> network.send(controllerId, message));
+  private void recordCommit(long proposedNanos) {
+    isProposalInFlight = false;
+    long latencyNanos = System.nanoTime() - proposedNanos;
+    LATENCY_NANOS.add(latencyNanos);
+    if (latencyNanos > REPORTED_STALL_NANOS) {
+      System.out.printf(
+          "entry %d took %d ms%n", replica.getState().getAppliedCount(), latencyNanos / 1_000_000);
+    }
   }
 }

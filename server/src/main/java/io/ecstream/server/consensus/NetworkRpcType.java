@@ -1,9 +1,6 @@
 package io.ecstream.server.consensus;
 
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.grpc.GrpcFactory;
-import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
@@ -14,37 +11,35 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 
 /**
- * Plugs {@link GatedServerRpc} and {@link RewindingLogAppender} into Ratis, which instantiates this
+ * Plugs {@link RaftEndpoint} and {@link NetworkLogAppender} into Ratis, which instantiates this
  * class by name.
  */
-public final class GatedRpcType implements RpcType {
-  static final String GATE_PARAMETER = "ecstream.admission.gate";
+public final class NetworkRpcType implements RpcType {
+  static final String ENDPOINT_PARAMETER = "ecstream.raft.endpoint";
 
   @Override
   public String name() {
-    return GatedRpcType.class.getName();
+    return NetworkRpcType.class.getName();
   }
 
   @Override
   public RpcFactory newFactory(Parameters parameters) {
+    RaftEndpoint endpoint = parameters.getNonNull(ENDPOINT_PARAMETER, RaftEndpoint.class);
     return new ServerFactory() {
       @Override
       public RpcType getRpcType() {
-        return GatedRpcType.this;
+        return NetworkRpcType.this;
       }
 
       @Override
       public RaftServerRpc newRaftServerRpc(RaftServer server) {
-        return new GatedServerRpc(
-            (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(server),
-            parameters.getNonNull(GATE_PARAMETER, AdmissionGate.class),
-            new AtomicLong());
+        return endpoint;
       }
 
       @Override
       public LogAppender newLogAppender(
           RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-        return new RewindingLogAppender(server, state, follower);
+        return new NetworkLogAppender(server, state, follower, endpoint);
       }
     };
   }
