@@ -37,6 +37,7 @@ public final class ClusterConfigFile {
           "group",
           "address",
           "api_address",
+          // Files of 0.3.0 and earlier have it. It is ignored.
           "raft_address",
           "http_address",
           "listen_host",
@@ -139,7 +140,6 @@ public final class ClusterConfigFile {
         node.getRequired("role").asEnum(NodeRole.class),
         parseAddress(node.getRequired("address")),
         parseOptionalAddress(node, "api_address"),
-        parseOptionalAddress(node, "raft_address"),
         parseOptionalAddress(node, "http_address"),
         node.getRequired("data_directory").asPath(),
         node.getOptional("group").map(YamlValue::asInt).orElse(null),
@@ -182,7 +182,6 @@ public final class ClusterConfigFile {
     entry.put("group", node.group());
     entry.put("address", node.address());
     entry.put("api_address", node.apiAddress());
-    entry.put("raft_address", node.raftAddress());
     entry.put("http_address", node.httpAddress());
     entry.put("listen_host", node.listenHost());
     entry.put("data_directory", formatPath(node.dataDirectory(), directory));

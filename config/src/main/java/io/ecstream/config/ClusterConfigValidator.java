@@ -81,15 +81,13 @@ public final class ClusterConfigValidator {
           node.dataDirectory());
       boolean hasApi = node.role() == NodeRole.SOURCE || node.role() == NodeRole.SINK;
       validatePresence(node, "api_address", node.apiAddress() != null, hasApi);
-      validatePresence(
-          node, "raft_address", node.raftAddress() != null, node.role() == NodeRole.CONTROLLER);
       validatePresence(node, "group", node.group() != null, node.role() == NodeRole.PROCESSOR);
     }
   }
 
   private static void validateHosts(NodeConfig node, boolean usesTls) {
     for (String address : node.getAddresses()) {
-      boolean usesGrpc = address.equals(node.apiAddress()) || address.equals(node.raftAddress());
+      boolean usesGrpc = address.equals(node.apiAddress());
       HostPort parsed = HostPort.parse(address);
       requireCondition(
           parsed.hasStandardHost() || !(usesGrpc || usesTls),

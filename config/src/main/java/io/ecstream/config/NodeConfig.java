@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address where other nodes connect to it
  * @param apiAddress the public gRPC API of a source or sink
- * @param raftAddress the Raft endpoint of a controller
  * @param httpAddress metrics and health
  * @param group the group of a processor
  * @param listenHost the host on which every port is bound, or null for the host of its address
@@ -21,7 +20,6 @@ public record NodeConfig(
     NodeRole role,
     String address,
     @Nullable String apiAddress,
-    @Nullable String raftAddress,
     @Nullable String httpAddress,
     Path dataDirectory,
     @Nullable Integer group,
@@ -33,11 +31,10 @@ public record NodeConfig(
       NodeRole role,
       String address,
       @Nullable String apiAddress,
-      @Nullable String raftAddress,
       @Nullable String httpAddress,
       Path dataDirectory,
       @Nullable Integer group) {
-    this(id, role, address, apiAddress, raftAddress, httpAddress, dataDirectory, group, null);
+    this(id, role, address, apiAddress, httpAddress, dataDirectory, group, null);
   }
 
   /** Returns the address to bind for {@code advertisedAddress}, one of {@link #getAddresses}. */
@@ -54,9 +51,7 @@ public record NodeConfig(
 
   /** Returns every advertised address, to which other nodes and clients connect. */
   public List<String> getAddresses() {
-    return Stream.of(address, apiAddress, raftAddress, httpAddress)
-        .filter(Objects::nonNull)
-        .toList();
+    return Stream.of(address, apiAddress, httpAddress).filter(Objects::nonNull).toList();
   }
 
   /** Returns the host of {@link #address}. */

@@ -115,7 +115,6 @@ class ClusterConfigFileTest {
           127.0.0.2:16      | 127.0.0.2:15       | 127.0.0.2:15 is used twice
           127.0.0.2:16      | 127.0.0.2          | line 15: nodes[8].address: expected host:port
           127.0.0.2:16      | 127.0.0.2:70000    | port from 1 to 65535
-          localhost:2       | db_1:2             | node c0: gRPC and TLS reject the host 'db_1'
           localhost:10      | db_1:10            | node s1: gRPC and TLS reject the host 'db_1'
           id: p1            | "id: p1, listen_host: 'a:1'" | listen_host 'a:1' must be a host name
           directory: p1     | directory: p0      | belongs to another node

@@ -81,12 +81,14 @@ public final class ConfigGenerator {
     String id = formatNodeId(role, index);
     String host = placement.assignHost(role, index);
     Supplier<String> addresses = () -> new HostPort(host, placement.allocatePort(host)).toString();
+    String address = addresses.get();
+    // A controller leaves this port unused, which keeps the documented numbering of a host's ports.
+    String apiAddress = role == NodeRole.PROCESSOR ? null : addresses.get();
     return new NodeConfig(
         id,
         role,
-        addresses.get(),
-        role == NodeRole.SOURCE || role == NodeRole.SINK ? addresses.get() : null,
-        role == NodeRole.CONTROLLER ? addresses.get() : null,
+        address,
+        role == NodeRole.SOURCE || role == NodeRole.SINK ? apiAddress : null,
         addresses.get(),
         dataRoot.resolve(id),
         group,

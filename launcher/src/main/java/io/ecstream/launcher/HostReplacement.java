@@ -112,7 +112,6 @@ public record HostReplacement(ClusterConfig config, String newHost) {
         node.role(),
         moveAddress.apply(node.address()),
         mapAddress(node.apiAddress(), moveAddress),
-        mapAddress(node.raftAddress(), moveAddress),
         mapAddress(node.httpAddress(), moveAddress),
         node.dataDirectory(),
         node.group(),

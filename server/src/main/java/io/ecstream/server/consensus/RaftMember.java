@@ -121,6 +121,10 @@ final class RaftMember implements Closeable {
     return isInContact() && division.getInfo().isLeaderReady();
   }
 
+  boolean isFollower() {
+    return division.getInfo().isFollower();
+  }
+
   /** Returns whether it has recently heard from its leader or, as the leader, from a majority. */
   boolean isInContact() {
     return System.nanoTime() - contactEndNanos < 0

@@ -61,8 +61,11 @@ final class RaftWarmUp {
         // As after a failure of the leader, the follower stands without a pre-vote.
         RaftMember candidate = members.get(round % 2);
         long term = candidate.getCurrentTerm();
-        candidate.startElection(new LeaderContact(getNodeId(1 - round % 2), term, 0));
-        commitEntries(term + 1);
+        long minTerm = candidate.isLeader() ? term : term + 1;
+        if (candidate.isFollower()) {
+          candidate.startElection(new LeaderContact(getNodeId(1 - round % 2), term, 0));
+        }
+        commitEntries(minTerm);
       }
       // A follower that closes before its leader logs an error for every later append.
       if (members.getFirst().isLeader()) {
@@ -129,7 +132,7 @@ final class RaftWarmUp {
     String id = getNodeId(index);
     String address = "localhost:" + (index + 1);
     return new NodeConfig(
-        id, NodeRole.CONTROLLER, address, null, address, null, directory.resolve(id), null);
+        id, NodeRole.CONTROLLER, address, null, null, directory.resolve(id), null);
   }
 
   private static String getNodeId(int index) {

@@ -81,7 +81,6 @@ final class ControllerGroup implements AutoCloseable {
             NodeRole.CONTROLLER,
             allocateAddress(),
             null,
-            allocateAddress(),
             null,
             directory.resolve(nodeId),
             null));

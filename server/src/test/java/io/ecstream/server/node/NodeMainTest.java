@@ -28,9 +28,9 @@ class NodeMainTest {
       code: {data_pieces: 1, parity_pieces: 0}
       job: {features: [{name: distance_km}]}
       nodes:
-        - {id: c0, role: controller, address: ADDRESS, raft_address: ADDRESS, data_directory: c0}
-        - {id: c1, role: controller, address: ADDRESS, raft_address: ADDRESS, data_directory: c1}
-        - {id: c2, role: controller, address: ADDRESS, raft_address: ADDRESS, data_directory: c2}
+        - {id: c0, role: controller, address: ADDRESS, data_directory: c0}
+        - {id: c1, role: controller, address: ADDRESS, data_directory: c1}
+        - {id: c2, role: controller, address: ADDRESS, data_directory: c2}
         - {id: s0, role: source, address: ADDRESS, api_address: ADDRESS, data_directory: s0}
         - {id: s1, role: source, address: ADDRESS, api_address: ADDRESS, data_directory: s1}
         - {id: k0, role: sink, address: ADDRESS, api_address: ADDRESS, data_directory: k0}

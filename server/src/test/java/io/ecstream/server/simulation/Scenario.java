@@ -132,7 +132,7 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
     for (int index = 0; index < count; index++) {
       String id = role.name().toLowerCase(Locale.ROOT) + "-" + index;
       Integer group = role == NodeRole.PROCESSOR ? Integer.valueOf(index / groupSize) : null;
-      nodes.add(new NodeConfig(id, role, id + ":1", null, null, null, Path.of(id), group));
+      nodes.add(new NodeConfig(id, role, id + ":1", null, null, Path.of(id), group));
     }
   }
 }

@@ -26,7 +26,7 @@ public final class SocketFixtures {
   public static NodeConfig createNode(String nodeId, String address) {
     NodeRole role =
         NodeRole.valueOf(nodeId.substring(0, nodeId.indexOf('-')).toUpperCase(Locale.ROOT));
-    return new NodeConfig(nodeId, role, address, null, null, null, Path.of(nodeId), null);
+    return new NodeConfig(nodeId, role, address, null, null, Path.of(nodeId), null);
   }
 
   public static NodeConfig createNode(String nodeId) {
