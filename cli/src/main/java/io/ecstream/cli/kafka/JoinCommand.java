@@ -3,7 +3,7 @@ package io.ecstream.cli.kafka;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.cli.ConfigOption;
-import io.ecstream.kafka.join.JoinCounter;
+import io.ecstream.kafka.join.JoinCounters;
 import io.ecstream.kafka.join.JoinListener;
 import io.ecstream.kafka.join.JoinOptions;
 import io.ecstream.kafka.join.LabelJoin;
@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +82,12 @@ final class JoinCommand implements Callable<Integer> {
   private double keptShare = 1;
 
   @Option(
+      names = "--ids-span-streams",
+      description =
+          "Apply a label without a stream field to its id in every stream, and ignore its key.")
+  private boolean idsSpanStreams;
+
+  @Option(
       names = "--partitions",
       paramLabel = "N",
       description = "The partitions of the state, fixed at the first start. Default: 8.")
@@ -105,6 +110,7 @@ final class JoinCommand implements Callable<Integer> {
             keptShare,
             partitionCount,
             recordOptions.createFormat(jobs),
+            idsSpanStreams,
             recordOptions.skipsInvalid,
             recordOptions.skipsDeleted);
     LabelJoin join =
@@ -133,10 +139,12 @@ final class JoinCommand implements Callable<Integer> {
 
   private record PrintingListener(PrintWriter output, PrintWriter errors) implements JoinListener {
     @Override
-    public void onCounters(int partitionCount, Map<JoinCounter, Long> counters) {
-      ObjectNode line = JsonNodeFactory.instance.objectNode().put("partitions", partitionCount);
-      counters.forEach(
-          (counter, count) -> line.put(counter.name().toLowerCase(Locale.ROOT), count));
+    public void onCounters(JoinCounters.Totals totals) {
+      ObjectNode line =
+          JsonNodeFactory.instance.objectNode().put("partitions", totals.partitionCount());
+      totals
+          .counts()
+          .forEach((counter, count) -> line.put(counter.name().toLowerCase(Locale.ROOT), count));
       output.println(line);
     }
 

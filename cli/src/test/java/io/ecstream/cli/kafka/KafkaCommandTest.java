@@ -38,4 +38,10 @@ class KafkaCommandTest {
 
   @Nested
   class Join extends JoinCases {}
+
+  @Nested
+  class JoinInput extends JoinInputCases {}
+
+  @Nested
+  class JoinState extends JoinStateCases {}
 }

@@ -78,8 +78,8 @@ public final class JoinJson {
   }
 
   /**
-   * Returns the valid JSON {@code event} with a label and a served prediction. Numbers keep their
-   * digits.
+   * Returns the valid JSON {@code event} with a label, and a served prediction unless that is NaN.
+   * Numbers keep their digits.
    */
   public byte[] addLabel(byte[] event, double label, double servedPrediction) {
     return JsonFields.parseObject(
@@ -96,7 +96,9 @@ public final class JoinJson {
             } else {
               ResultJson.writeLabel(generator, label);
             }
-            generator.writeNumberField(EventFormat.SERVED_PREDICTION_FIELD, servedPrediction);
+            if (!Double.isNaN(servedPrediction)) {
+              generator.writeNumberField(EventFormat.SERVED_PREDICTION_FIELD, servedPrediction);
+            }
             generator.writeEndObject();
           }
           return bytes.toByteArray();

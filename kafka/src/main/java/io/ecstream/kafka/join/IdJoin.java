@@ -4,143 +4,154 @@ import com.google.protobuf.ByteString;
 import io.ecstream.kafka.join.JoinEntry.Kind;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /**
- * The rules of the join, applied to the entries of one id. Each call stores the changed entries.
+ * The steps of the join, applied to the entries of one id. Each call stores the changed entries.
+ *
+ * <p>The inputs arrive in any order, so an arrival decides nothing. A label is applied after the
+ * {@link InputBarrier} that follows it, when every record that was written before it has arrived.
  */
 final class IdJoin {
-  /**
-   * Keeps an id's entries, with stream names of up to 1,024 bytes, within Kafka's 1 MB per record.
-   */
-  static final int MAX_ENTRY_COUNT = 900;
-
-  /** Receives the labelled events. */
+  /** Receives the labelled events. {@code servedPrediction} is NaN if it is ambiguous. */
   interface Output {
     void writeEvent(String stream, byte[] json, double label, double servedPrediction);
   }
 
   private final JoinState state;
   private final String id;
-  private final List<JoinEntry> entries;
+  private final IdEntries entries;
+  private final long barrierNanos;
+  private final boolean idsSpanStreams;
+  private final Output output;
 
-  IdJoin(JoinState state, String id) {
+  IdJoin(JoinState state, String id, long barrierNanos, boolean idsSpanStreams, Output output) {
     this.state = state;
     this.id = id;
-    this.entries = state.readEntries(id);
+    this.entries = new IdEntries(state, id);
+    this.barrierNanos = barrierNanos;
+    this.idsSpanStreams = idsSpanStreams;
+    this.output = output;
   }
 
-  void addInput(JoinInput input, Output output) {
-    JoinEntry entry = input.entry();
-    switch (entry.kind()) {
-      case UNSCORED_EVENT -> addEvent(entry, input.json());
-      case RESULT -> addResult(entry);
-      case WAITING_LABEL -> addLabel(entry);
-      default ->
-          throw new IllegalArgumentException("an input cannot have the kind " + entry.kind());
+  void addInput(JoinInput input) {
+    if (input.entry().kind() == Kind.UNSCORED_EVENT) {
+      state.incrementCounter(JoinCounter.KEPT_EVENTS);
     }
-    labelScoredEvents(output);
-    if (entries.size() > MAX_ENTRY_COUNT) {
-      state.deleteArrival(entries.removeFirst());
-      state.incrementCounter(JoinCounter.EVICTED_RECORDS);
+    if (input.entry().isEvent()) {
+      // A result that precedes the barrier cannot be that of the new event.
+      ResultPairing.pairResults(entries, barrierNanos);
     }
-    state.writeEntries(id, entries);
+    JoinEntry entry = entries.appendEntry(input.entry(), input.json());
+    if (!entries.findEntries(Kind.WAITING_LABEL).isEmpty()) {
+      state.addPendingArrival(entry.arrivalNanos(), id);
+    }
+    entries.evictOldestEntries();
+    entries.storeChanges();
+  }
+
+  void applyLabels() {
+    resolveEntries();
+    entries.storeChanges();
   }
 
   void expireEntry(long arrivalNanos) {
-    JoinEntry entry =
-        entries.remove(findIndex(candidate -> candidate.arrivalNanos() == arrivalNanos));
-    state.deleteArrival(entry);
-    switch (entry.kind()) {
-      case SCORED_EVENT -> {
-        state.incrementCounter(JoinCounter.EXPIRED_EVENTS);
-        appendEntry(entry.withKind(Kind.EXPIRED_EVENT), ByteString.EMPTY);
-      }
-      case UNSCORED_EVENT -> state.incrementCounter(JoinCounter.UNSCORED_EVENTS);
-      case WAITING_LABEL -> state.incrementCounter(JoinCounter.UNMATCHED_LABELS);
-      case RESULT, EXPIRED_EVENT, SETTLED_LABEL -> {}
+    resolveEntries();
+    List<JoinEntry> expired = entries.findEntries(entry -> entry.arrivalNanos() == arrivalNanos);
+    if (expired.isEmpty()) {
+      state.deleteArrival(arrivalNanos);
     }
-    state.writeEntries(id, entries);
-  }
-
-  /** The events of one stream and id are paired with their results in order. */
-  private void addEvent(JoinEntry event, ByteString json) {
-    state.incrementCounter(JoinCounter.KEPT_EVENTS);
-    int resultIndex = findCoveredIndex(event, Kind.RESULT);
-    appendEntry(resultIndex < 0 ? event : event.withPrediction(removeResult(resultIndex)), json);
-  }
-
-  private double removeResult(int index) {
-    JoinEntry result = entries.remove(index);
-    state.deleteArrival(result);
-    return result.value();
-  }
-
-  private void addResult(JoinEntry result) {
-    int eventIndex = findCoveredIndex(result, Kind.UNSCORED_EVENT);
-    if (eventIndex < 0) {
-      appendEntry(result, ByteString.EMPTY);
-    } else {
-      entries.set(eventIndex, entries.get(eventIndex).withPrediction(result.value()));
-    }
-  }
-
-  private void addLabel(JoinEntry label) {
-    int earlierIndex = findLabelIndex(label);
-    if (earlierIndex >= 0) {
-      boolean isEqual = entries.get(earlierIndex).value() == label.value();
-      state.incrementCounter(
-          isEqual ? JoinCounter.DUPLICATE_LABELS : JoinCounter.CONFLICTING_LABELS);
-    } else if (findCoveredIndex(label, Kind.EXPIRED_EVENT) >= 0
-        && findCoveredIndex(label, Kind.SCORED_EVENT) < 0
-        && findCoveredIndex(label, Kind.UNSCORED_EVENT) < 0) {
-      state.incrementCounter(JoinCounter.EXPIRED_LABELS);
-      appendEntry(label.withKind(Kind.SETTLED_LABEL), ByteString.EMPTY);
-    } else {
-      appendEntry(label, ByteString.EMPTY);
-    }
-  }
-
-  private void labelScoredEvents(Output output) {
-    for (int index = 0; index < entries.size(); index++) {
-      JoinEntry label = entries.get(index);
-      int eventIndex = label.isLabel() ? findCoveredIndex(label, Kind.SCORED_EVENT) : -1;
-      while (eventIndex >= 0) {
-        entries.set(index, label.withKind(Kind.SETTLED_LABEL));
-        JoinEntry event = entries.remove(eventIndex);
-        if (eventIndex < index) {
-          index--;
+    for (JoinEntry entry : expired) {
+      entries.removeEntry(entry);
+      switch (entry.kind()) {
+        case SCORED_EVENT -> {
+          state.incrementCounter(JoinCounter.EXPIRED_EVENTS);
+          entries.appendEntry(entry.withKind(Kind.EXPIRED_EVENT), ByteString.EMPTY);
         }
-        output.writeEvent(
-            Objects.requireNonNull(event.stream()),
-            state.takeJson(event),
-            label.value(),
-            event.value());
-        state.incrementCounter(JoinCounter.LABELLED_EVENTS);
-        eventIndex = findCoveredIndex(label, Kind.SCORED_EVENT);
+        case UNSCORED_EVENT -> {
+          state.incrementCounter(JoinCounter.UNSCORED_EVENTS);
+          entries.appendEntry(entry.withKind(Kind.DROPPED_EVENT), ByteString.EMPTY);
+        }
+        case WAITING_LABEL -> state.incrementCounter(JoinCounter.UNMATCHED_LABELS);
+        case RESULT, EXPIRED_EVENT, DROPPED_EVENT, SETTLED_LABEL -> {}
+      }
+    }
+    entries.storeChanges();
+  }
+
+  private void resolveEntries() {
+    ResultPairing.pairResults(entries, barrierNanos);
+    for (LabelGroup group : LabelGroup.formGroups(entries)) {
+      List<JoinEntry> labels = group.labels().stream().filter(this::precedesBarrier).toList();
+      if (group.isSettled()) {
+        labels.stream()
+            .skip(1)
+            .forEach(
+                label -> removeRepeat(label, labels.getFirst(), JoinCounter.CONFLICTING_LABELS));
+      } else if (isComplete(group, labels)) {
+        resolveGroup(group, labels);
       }
     }
   }
 
-  private void appendEntry(JoinEntry entry, ByteString json) {
-    entries.add(state.addArrival(id, entry, json));
+  /** After the barrier, only a duplicate label may have arrived. */
+  private boolean isComplete(LabelGroup group, List<JoinEntry> labels) {
+    return !group.lacksEvents()
+        && group.events().stream().filter(JoinEntry::isWaitingEvent).allMatch(this::precedesBarrier)
+        && precedesBarrier(group.labels().getFirst())
+        && group.labels().stream()
+            .allMatch(label -> precedesBarrier(label) || label.value() == labels.getLast().value());
   }
 
-  private int findLabelIndex(JoinEntry covered) {
-    return findIndex(entry -> entry.isLabel() && entry.coversStream(covered));
+  private void resolveGroup(LabelGroup group, List<JoinEntry> labels) {
+    JoinEntry label = labels.getLast();
+    List<JoinEntry> events = group.events().stream().filter(JoinEntry::isWaitingEvent).toList();
+    List<JoinEntry> expiredEvents =
+        group.events().stream().filter(event -> event.kind() == Kind.EXPIRED_EVENT).toList();
+    JoinCounter earlierLabelCounter = JoinCounter.CONFLICTING_LABELS;
+    if (events.isEmpty()) {
+      state.incrementCounter(
+          expiredEvents.isEmpty() ? JoinCounter.UNMATCHED_LABELS : JoinCounter.EXPIRED_LABELS);
+    } else if (group.isAmbiguous(idsSpanStreams)) {
+      for (JoinEntry event : events) {
+        entries.replaceEntry(event.withKind(Kind.DROPPED_EVENT));
+        state.incrementCounter(JoinCounter.AMBIGUOUS_EVENTS);
+      }
+    } else {
+      List<JoinEntry> scoredEvents =
+          events.stream().filter(event -> event.kind() == Kind.SCORED_EVENT).toList();
+      scoredEvents.forEach(event -> writeEvent(event, label));
+      if (scoredEvents.size() < events.size()) {
+        return;
+      }
+      earlierLabelCounter = JoinCounter.CORRECTED_LABELS;
+    }
+    expiredEvents.forEach(entries::removeEntry);
+    entries.replaceEntry(label.withKind(Kind.SETTLED_LABEL));
+    for (JoinEntry earlier : labels.subList(0, labels.size() - 1)) {
+      removeRepeat(earlier, label, earlierLabelCounter);
+    }
   }
 
-  private int findCoveredIndex(JoinEntry covering, Kind kind) {
-    return findIndex(entry -> entry.kind() == kind && covering.coversStream(entry));
-  }
-
-  /** Returns the index of the oldest entry that meets {@code condition}, or -1. */
-  private int findIndex(Predicate<JoinEntry> condition) {
-    for (int index = 0; index < entries.size(); index++) {
-      if (condition.test(entries.get(index))) {
-        return index;
+  private void writeEvent(JoinEntry event, JoinEntry label) {
+    byte[] json = state.readJson(event);
+    entries.removeEntry(event);
+    // After it missed tombstones, release 0.3.0 could log an entry whose event it had removed.
+    if (json != null) {
+      output.writeEvent(Objects.requireNonNull(event.stream()), json, label.value(), event.value());
+      state.incrementCounter(JoinCounter.LABELLED_EVENTS);
+      if (Double.isNaN(event.value())) {
+        state.incrementCounter(JoinCounter.AMBIGUOUS_PREDICTIONS);
       }
     }
-    return -1;
+  }
+
+  private void removeRepeat(JoinEntry repeat, JoinEntry settled, JoinCounter differenceCounter) {
+    entries.removeEntry(repeat);
+    state.incrementCounter(
+        repeat.value() == settled.value() ? JoinCounter.DUPLICATE_LABELS : differenceCounter);
+  }
+
+  private boolean precedesBarrier(JoinEntry entry) {
+    return entry.arrivalNanos() <= barrierNanos;
   }
 }

@@ -1,11 +1,13 @@
 package io.ecstream.kafka.join;
 
+import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.LossReporter;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -15,16 +17,18 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
- * The main consumer of Kafka Streams. It reports deleted, compacted and truncated records, which
- * Kafka Streams would skip silently. That needs a reset policy in the topology, with which Kafka
- * Streams sets {@code auto.offset.reset=none}.
+ * The main consumer of Kafka Streams. It reports deleted, compacted and truncated records, and a
+ * topic that was created again, which Kafka Streams would pass silently. That needs a reset policy
+ * in the topology, with which Kafka Streams sets {@code auto.offset.reset=none}.
  */
 final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
   private static final long UNKNOWN_OFFSET = -1;
 
+  private final GroupInputs inputs;
   private final Function<String, LossReporter> lossesByTopic;
   private final Map<String, GroupLossDetector> detectorsByTopic;
 
@@ -33,9 +37,11 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
 
   InputConsumer(
       Map<String, Object> settings,
+      GroupInputs inputs,
       Function<String, LossReporter> lossesByTopic,
       Map<String, GroupLossDetector> detectorsByTopic) {
     super(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    this.inputs = inputs;
     this.lossesByTopic = lossesByTopic;
     this.detectorsByTopic = detectorsByTopic;
   }
@@ -43,10 +49,33 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
   @Override
   public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
     try {
+      return pollAndCheck(timeout);
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+
+  /** Kafka Streams calls this for partitions without a committed offset. */
+  @Override
+  public void seekToBeginning(Collection<TopicPartition> partitions) {
+    for (TopicPartition partition : partitions) {
+      if (inputs.containsTopic(partition.topic())) {
+        seek(partition, inputs.getStartOffset(partition));
+      } else {
+        super.seekToBeginning(List.of(partition));
+      }
+    }
+  }
+
+  private ConsumerRecords<byte[], byte[]> pollAndCheck(Duration timeout)
+      throws InterruptedException {
+    try {
       ConsumerRecords<byte[], byte[]> records = super.poll(timeout);
+      checkTopicIds(records.nextOffsets().keySet());
       checkGaps(records);
       return records;
     } catch (OffsetOutOfRangeException e) {
+      checkTopicIds(e.partitions());
       for (TopicPartition partition : e.partitions()) {
         OffsetAndMetadata next =
             lossesByTopic.apply(partition.topic()).reportMissingOffset(this, partition, e);
@@ -54,8 +83,24 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
         nextOffsets.put(partition, next.offset());
       }
       return ConsumerRecords.empty();
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
+    }
+  }
+
+  /** The consumer would continue in a new topic at the offsets of the former one. */
+  private void checkTopicIds(Set<TopicPartition> partitions) throws InterruptedException {
+    List<String> topics =
+        partitions.stream()
+            .map(TopicPartition::topic)
+            .distinct()
+            .filter(inputs::containsTopic)
+            .toList();
+    while (!topics.isEmpty()) {
+      try {
+        inputs.describeSameTopics(topics);
+        return;
+      } catch (RetriableException _) {
+        // The request timed out. The join waits for the brokers, as Kafka Streams does.
+      }
     }
   }
 
@@ -88,8 +133,6 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
   /** Returns the offset at which the group resumes {@code partition}. */
   private long fetchStartOffset(TopicPartition partition) {
     OffsetAndMetadata committed = committed(Set.of(partition)).get(partition);
-    return committed != null
-        ? committed.offset()
-        : Objects.requireNonNull(beginningOffsets(Set.of(partition)).get(partition));
+    return committed != null ? committed.offset() : inputs.getStartOffset(partition);
   }
 }

@@ -1,9 +1,9 @@
 package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.format.InvalidRecord;
+import io.ecstream.kafka.join.JoinEntry.Origin;
 import io.ecstream.protocol.InvalidEventException;
 import java.util.function.Consumer;
-import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.processor.api.RecordMetadata;
@@ -13,6 +13,7 @@ final class InputProcessor extends ContextualProcessor<byte[], byte[], String, b
   private final InputDecoder decoder;
   private final boolean skipsInvalidRecords;
   private final Consumer<String> onSkip;
+  private boolean hasReportedTombstone;
 
   InputProcessor(InputDecoder decoder, boolean skipsInvalidRecords, Consumer<String> onSkip) {
     this.decoder = decoder;
@@ -23,14 +24,24 @@ final class InputProcessor extends ContextualProcessor<byte[], byte[], String, b
   @Override
   public void process(Record<byte[], byte[]> record) {
     RecordMetadata source = context().recordMetadata().orElseThrow();
-    try {
-      KeyValue<String, JoinInput> input =
-          decoder.decodeRecord(source.topic(), record.key(), record.value());
-      if (input != null) {
-        context()
-            .forward(
-                new Record<>(input.key, input.value.toBytes(), context().currentSystemTimeMs()));
+    if (record.value() == null) {
+      if (!hasReportedTombstone) {
+        hasReportedTombstone = true;
+        onSkip.accept(
+            "topic '%s', partition %d, offset %d, and any further tombstone"
+                .formatted(source.topic(), source.partition(), source.offset()));
       }
+      return;
+    }
+    Origin origin = new Origin(record.timestamp(), source.partition());
+    String id = null;
+    JoinInput input;
+    try {
+      id = decoder.decodeId(source.topic(), record.value());
+      input =
+          id == null
+              ? null
+              : decoder.decodeInput(source.topic(), record.key(), record.value(), origin);
     } catch (InvalidEventException e) {
       InvalidRecord invalid =
           new InvalidRecord(source.topic(), source.partition(), source.offset(), record.value(), e);
@@ -38,6 +49,10 @@ final class InputProcessor extends ContextualProcessor<byte[], byte[], String, b
         throw invalid.createException();
       }
       onSkip.accept(invalid.describeProblem());
+      input = decoder.createPlaceholder(source.topic(), origin);
+    }
+    if (id != null && input != null) {
+      context().forward(new Record<>(id, input.toBytes(), context().currentSystemTimeMs()));
     }
   }
 }

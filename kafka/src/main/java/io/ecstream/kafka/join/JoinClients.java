@@ -1,5 +1,6 @@
 package io.ecstream.kafka.join;
 
+import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.LossReporter;
 import java.util.Map;
@@ -15,7 +16,9 @@ import org.apache.kafka.streams.KafkaClientSupplier;
 
 /** The clients of Kafka Streams. */
 record JoinClients(
-    Function<String, LossReporter> lossesByTopic, Map<String, GroupLossDetector> detectorsByTopic)
+    GroupInputs inputs,
+    Function<String, LossReporter> lossesByTopic,
+    Map<String, GroupLossDetector> detectorsByTopic)
     implements KafkaClientSupplier {
   @Override
   public Admin getAdmin(Map<String, Object> settings) {
@@ -29,7 +32,7 @@ record JoinClients(
 
   @Override
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> settings) {
-    return new InputConsumer(settings, lossesByTopic, detectorsByTopic);
+    return new InputConsumer(settings, inputs, lossesByTopic, detectorsByTopic);
   }
 
   @Override

@@ -10,12 +10,18 @@ public enum JoinCounter {
   UNSCORED_EVENTS,
   /** Labels that arrived within one window after their event had expired. */
   EXPIRED_LABELS,
-  /** Other labels whose window ended without a scored event. */
+  /** Other labels without a scored event. */
   UNMATCHED_LABELS,
   /** Labels that repeated an earlier one. */
   DUPLICATE_LABELS,
-  /** Labels that differed from an earlier one. */
+  /** Labels that differed from a settled one. */
   CONFLICTING_LABELS,
   /** Entries that were removed early, because their id had too many. */
-  EVICTED_RECORDS
+  EVICTED_RECORDS,
+  /** Labels that a different one replaced before their event was written. */
+  CORRECTED_LABELS,
+  /** Events that were dropped, because their label may have been that of another event. */
+  AMBIGUOUS_EVENTS,
+  /** Labelled events without a served prediction, because it may have been that of another. */
+  AMBIGUOUS_PREDICTIONS
 }

@@ -2,6 +2,7 @@ package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.format.EventFormat;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
  * @param window the least time for which an event waits for its label, and a label for its event
  * @param keptShare the share of ids to keep, above 0 and at most 1
  * @param partitionCount of the join's state; fixed for the lifetime of the application id
+ * @param idsSpanStreams a label without a stream field applies to every stream, whatever its key
  * @param skipsInvalidRecords report an invalid record and continue, instead of failing
  * @param skipsDeletedRecords likewise for records that Kafka deleted before they were read
  */
@@ -19,6 +21,7 @@ public record JoinOptions(
     double keptShare,
     int partitionCount,
     EventFormat format,
+    boolean idsSpanStreams,
     boolean skipsInvalidRecords,
     boolean skipsDeletedRecords) {
   /** The names of the three inputs and of the output. */
@@ -28,6 +31,10 @@ public record JoinOptions(
         throw new IllegalArgumentException(
             "--events-topic, --results-topic, --labels-topic and --topic must be four different topics");
       }
+    }
+
+    List<String> listInputs() {
+      return List.of(events, results, labels);
     }
   }
 

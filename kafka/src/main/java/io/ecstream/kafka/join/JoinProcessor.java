@@ -4,23 +4,38 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ecstream.kafka.format.JoinJson;
 import java.time.Duration;
-import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.streams.processor.PunctuationType;
-import org.apache.kafka.streams.processor.TaskId;
 import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
+import org.jspecify.annotations.Nullable;
 
-/** Runs the {@link IdJoin} on one partition of ids, and expires its entries. */
+/**
+ * Runs the {@link IdJoin} on one partition of ids. Each tick applies the labels, and then expires
+ * the entries, for which the last barrier has passed.
+ */
 final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
   /** A longer time between two ticks is a pause of the process or an outage of Kafka. */
   private static final long MAX_TICK_MILLIS = 5_000;
 
+  /**
+   * Bounds one tick of all partitions together. One thread can own them all, and it commits only
+   * between ticks, while Kafka aborts a transaction after 10 s.
+   */
+  private static final Duration MAX_TOTAL_WORK_TIME = Duration.ofSeconds(1);
+
+  /** Leaves a part of each tick interval to the inputs. */
+  private static final Duration MAX_WORK_TIME = Duration.ofMillis(200);
+
   private final JoinJson json;
-  private final Duration window;
-  private final Map<TaskId, Map<JoinCounter, Long>> publishedCounters;
+  private final JoinOptions options;
+  private final JoinServices services;
+  private final long workNanos;
 
   @SuppressWarnings("NullAway.Init") // Kafka Streams calls init first.
   private ProcessorContext<byte[], byte[]> context;
@@ -29,12 +44,18 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   private JoinState state;
 
   private long lastTickMillis;
+  private @Nullable InputBarrier awaitedBarrier;
+  private long awaitedBarrierNanos;
 
-  JoinProcessor(
-      JoinJson json, Duration window, Map<TaskId, Map<JoinCounter, Long>> publishedCounters) {
+  /** Every record that was in an input topic at this time of the state's clock has arrived. */
+  private long barrierNanos;
+
+  JoinProcessor(JoinJson json, JoinOptions options, JoinServices services) {
     this.json = json;
-    this.window = window;
-    this.publishedCounters = publishedCounters;
+    this.options = options;
+    this.services = services;
+    this.workNanos =
+        Math.min(MAX_WORK_TIME.toNanos(), MAX_TOTAL_WORK_TIME.toNanos() / options.partitionCount());
   }
 
   @Override
@@ -42,22 +63,71 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
     this.context = context;
     this.state = new JoinState(context);
     this.lastTickMillis = Long.MAX_VALUE;
+    this.awaitedBarrier = null;
+    this.barrierNanos = -1;
     context.schedule(TICK_INTERVAL, PunctuationType.WALL_CLOCK_TIME, _ -> handleTick());
   }
 
   @Override
   public void process(Record<String, byte[]> record) {
     advanceClock();
-    new IdJoin(state, record.key())
-        .addInput(JoinInput.parseBytes(record.value()), this::writeEvent);
+    if (record.key() != null) {
+      openJoin(record.key()).addInput(JoinInput.parseBytes(record.value()));
+    } else if (InputBarrier.parseBytes(context.taskId().partition(), record.value())
+        .equals(awaitedBarrier)) {
+      barrierNanos = awaitedBarrierNanos;
+      requestBarrier();
+    }
   }
 
   @Override
   public void close() {
     // Kafka Streams also closes a processor whose state it was still restoring.
     if (context != null) {
-      publishedCounters.remove(context.taskId());
+      services.counters().removeCounts(context.taskId());
     }
+  }
+
+  private void handleTick() {
+    advanceClock();
+    if (awaitedBarrier == null) {
+      requestBarrier();
+    }
+    // Kafka fences a former owner of the partition only if it commits the offset of a record.
+    if (barrierNanos >= 0) {
+      state.replaceSentinel();
+      handleDueArrivals();
+    }
+    services.counters().publishCounts(context.taskId(), state.readCounters());
+  }
+
+  private void handleDueArrivals() {
+    long endNanos = services.nanoTime().getAsLong() + workNanos;
+    BooleanSupplier isOverdue = () -> services.nanoTime().getAsLong() - endNanos >= 0;
+    if (state.getPendingArrivals().drainArrivals(barrierNanos, this::applyLabels, isOverdue)) {
+      state
+          .getArrivals()
+          .drainArrivals(
+              barrierNanos - TimeUnit.NANOSECONDS.convert(options.window()),
+              arrival -> openJoin(arrival.id()).expireEntry(arrival.nanos()),
+              isOverdue);
+    }
+  }
+
+  private void applyLabels(ArrivalQueue.Arrival arrival) {
+    openJoin(arrival.id()).applyLabels();
+    state.getPendingArrivals().deleteArrival(arrival.nanos());
+  }
+
+  private void requestBarrier() {
+    awaitedBarrier =
+        new InputBarrier(context.taskId().partition(), ThreadLocalRandom.current().nextLong());
+    awaitedBarrierNanos = state.getClockNanos();
+    services.requestBarrier().accept(awaitedBarrier);
+  }
+
+  private IdJoin openJoin(String id) {
+    return new IdJoin(state, id, barrierNanos, options.idsSpanStreams(), this::writeEvent);
   }
 
   private void writeEvent(String stream, byte[] event, double label, double servedPrediction) {
@@ -73,13 +143,5 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
     long nowMillis = context.currentSystemTimeMs();
     state.advanceClock(Math.clamp(nowMillis - lastTickMillis, 0, MAX_TICK_MILLIS));
     lastTickMillis = nowMillis;
-  }
-
-  private void handleTick() {
-    advanceClock();
-    for (JoinState.Arrival arrival : state.takeExpiredArrivals(window)) {
-      new IdJoin(state, arrival.id()).expireEntry(arrival.nanos());
-    }
-    publishedCounters.put(context.taskId(), state.readCounters());
   }
 }

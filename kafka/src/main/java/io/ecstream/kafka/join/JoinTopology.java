@@ -2,10 +2,7 @@ package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.format.JoinJson;
 import io.ecstream.protocol.v1.JobDescription;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.AutoOffsetReset;
 import org.apache.kafka.streams.StreamsBuilder;
@@ -13,7 +10,6 @@ import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Consumed;
 import org.apache.kafka.streams.kstream.Produced;
 import org.apache.kafka.streams.kstream.Repartitioned;
-import org.apache.kafka.streams.processor.TaskId;
 import org.apache.kafka.streams.state.StoreBuilder;
 
 /**
@@ -21,34 +17,35 @@ import org.apache.kafka.streams.state.StoreBuilder;
  * internal topics.
  */
 final class JoinTopology {
-  static final String REPARTITION_NAME = "by-id";
+  private static final String REPARTITION_NAME = "by-id";
 
   private JoinTopology() {}
 
-  static Topology createTopology(
-      JobDescription job,
-      JoinOptions options,
-      Consumer<String> onSkip,
-      Map<TaskId, Map<JoinCounter, Long>> publishedCounters) {
+  static String getRepartitionTopic(String applicationId) {
+    return "%s-%s-repartition".formatted(applicationId, REPARTITION_NAME);
+  }
+
+  static Topology createTopology(JobDescription job, JoinOptions options, JoinServices services) {
     JoinJson json = new JoinJson(job, options.format());
-    InputDecoder decoder = new InputDecoder(options, json);
+    InputDecoder decoder = new InputDecoder(options, json, services.maxRecordBytes());
     JoinOptions.Topics topics = options.topics();
     StreamsBuilder builder = new StreamsBuilder();
     Set<StoreBuilder<?>> stores = JoinState.defineStores();
     stores.forEach(builder::addStateStore);
     // One source for all inputs makes a task read their backlogs in the order of the timestamps.
     builder.stream(
-            List.of(topics.events(), topics.results(), topics.labels()),
+            topics.listInputs(),
             Consumed.with(Serdes.ByteArray(), Serdes.ByteArray())
                 .withOffsetResetPolicy(AutoOffsetReset.earliest()) // InputConsumer needs this.
                 .withTimestampExtractor((record, _) -> Math.max(0, record.timestamp())))
-        .process(() -> new InputProcessor(decoder, options.skipsInvalidRecords(), onSkip))
+        .process(
+            () -> new InputProcessor(decoder, options.skipsInvalidRecords(), services.onSkip()))
         .repartition(
             Repartitioned.with(Serdes.String(), Serdes.ByteArray())
                 .withName(REPARTITION_NAME)
                 .withNumberOfPartitions(options.partitionCount()))
         .process(
-            () -> new JoinProcessor(json, options.window(), publishedCounters),
+            () -> new JoinProcessor(json, options, services),
             stores.stream().map(StoreBuilder::name).toArray(String[]::new))
         .to(topics.output(), Produced.with(Serdes.ByteArray(), Serdes.ByteArray()));
     return builder.build();

@@ -12,14 +12,17 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Detects the situations that Kafka Streams reports obscurely or not at all. */
 record StartCheck(Admin admin, String applicationId, JoinOptions options) {
-  void checkTopics() throws InterruptedException {
+  /** Returns whether the application has neither offsets nor state. */
+  boolean checkTopics() throws InterruptedException {
     Map<TopicPartition, OffsetAndMetadata> nextOffsets =
         KafkaClients.awaitResult(
             admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata());
-    String topic = "%s-%s-repartition".formatted(applicationId, JoinTopology.REPARTITION_NAME);
+    String topic = JoinTopology.getRepartitionTopic(applicationId);
     if (KafkaClients.awaitResult(admin.listTopics().names()).contains(topic)) {
       checkRepartitionTopic(topic, !nextOffsets.isEmpty());
+      return false;
     }
+    return nextOffsets.isEmpty();
   }
 
   private void checkRepartitionTopic(String topic, boolean hasGroupOffsets)

@@ -12,45 +12,15 @@ import static io.ecstream.kafka.join.JoinCounter.UNSCORED_EVENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ecstream.config.fields.FieldNames;
-import io.ecstream.kafka.format.EventFormat;
-import io.ecstream.protocol.v1.JobDescription;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.streams.StreamsConfig;
-import org.apache.kafka.streams.TopologyTestDriver;
-import org.apache.kafka.streams.processor.TaskId;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** The rules of the join, on real stores with a simulated clock. */
-@SuppressWarnings("NullAway.Init") // Each test calls startJoin.
-class JoinTopologyTest {
-  private static final int WINDOW_SECONDS = 10;
-  private static final JobDescription JOB =
-      JobDescription.newBuilder()
-          .addFeatures(JobDescription.Feature.newBuilder().setName("x").setScale(1))
-          .build();
-
-  private final Map<TaskId, Map<JoinCounter, Long>> counters = new HashMap<>();
-  private final List<String> skippedRecords = new ArrayList<>();
-  @TempDir private Path directory;
-  private TopologyTestDriver driver;
-
-  @AfterEach
-  void closeDriver() {
-    driver.close();
-  }
-
+/** What the join writes, expires and refuses. */
+class JoinTopologyTest extends TopologyFixture {
   @Test
   void labelsAnEventInEveryOrderOfArrival() {
     startJoin(1, false);
@@ -100,9 +70,9 @@ class JoinTopologyTest {
     assertThat(readOutput()).containsExactly(formatOutput("b", "p", 2, 0, 0.2));
     sendLabel("p", 1);
     sendLabel("p", 1);
-    sendLabel("p", 0);
     assertThat(readOutput())
         .containsExactly(formatOutput("a", "p", 1, 1, 0.1), formatOutput("a", "p", 3, 1, 0.3));
+    sendLabel("p", 0);
     assertThat(readNonzeroCounters())
         .isEqualTo(
             Map.of(
@@ -183,12 +153,14 @@ class JoinTopologyTest {
   @Test
   void evictsTheOldestEntryOfAFullId() {
     startJoin(1, false);
-    for (int index = 0; index <= IdJoin.MAX_ENTRY_COUNT; index++) {
+    for (int index = 0; index <= IdEntries.MAX_ENTRY_COUNT; index++) {
       sendEvent("a", "p", index);
     }
-    advanceClock(WINDOW_SECONDS + 1);
+    advanceClock(2 * WINDOW_SECONDS + 2);
 
-    assertThat(readNonzeroCounters()).containsEntry(EVICTED_RECORDS, 1L);
+    assertThat(readNonzeroCounters())
+        .containsEntry(EVICTED_RECORDS, 2L)
+        .containsEntry(UNSCORED_EVENTS, IdEntries.MAX_ENTRY_COUNT - 1L);
     assertStoresAreEmpty();
   }
 
@@ -203,6 +175,18 @@ class JoinTopologyTest {
   }
 
   @Test
+  void skipsTombstonesAsTheImportDoes() {
+    startJoin(1, false);
+    for (String topic : List.of("events", "labels")) {
+      driver
+          .createInputTopic(topic, new StringSerializer(), new StringSerializer())
+          .pipeInput("a", null, 0);
+    }
+
+    assertThat(skippedRecords).singleElement().asString().contains("tombstone");
+  }
+
+  @Test
   void skipsInvalidRecordsOnRequest() {
     startJoin(1, true);
     sendRecord("labels", null, "{'parcel':'p'}");
@@ -214,90 +198,69 @@ class JoinTopologyTest {
             problem -> assertThat(problem).contains("field 'late' is absent"),
             problem -> assertThat(problem).contains("expected a result"),
             problem -> assertThat(problem).contains("field 'x'"));
+    advanceClock(WINDOW_SECONDS + 1);
     assertStoresAreEmpty();
   }
 
-  private void startJoin(double keptShare, boolean skipsInvalidRecords) {
-    JoinOptions options =
-        new JoinOptions(
-            new JoinOptions.Topics("events", "results", "labels", "output"),
-            Duration.ofSeconds(WINDOW_SECONDS),
-            keptShare,
-            1,
-            new EventFormat(
-                new FieldNames(
-                    List.of(
-                        JOB.toBuilder()
-                            .setStreamColumn("depot")
-                            .setIdColumn("parcel")
-                            .setLabelColumn("late")
-                            .build())),
-                false,
-                false),
-            skipsInvalidRecords,
-            false);
-    Properties settings = new Properties();
-    settings.setProperty(StreamsConfig.STATE_DIR_CONFIG, directory.toString());
-    driver =
-        new TopologyTestDriver(
-            JoinTopology.createTopology(JOB, options, skippedRecords::add, counters), settings);
-  }
-
-  private void sendEvent(String stream, String id, int x) {
-    sendRecord("events", stream, "{'parcel':'%s','x':%d}".formatted(id, x));
-  }
-
-  private void sendResult(String stream, String id, double prediction) {
+  @Test
+  void skipsAnEventThatExceedsTheRecordSizeBeforeOrAfterItsLabel() {
+    startJoin(1, true);
+    String event = "{'parcel':'%s','x':1,'note':'%s'}";
+    sendRecord("events", "a", event.formatted("long", "a".repeat(MAX_RECORD_BYTES)));
     sendRecord(
-        "results",
-        stream,
-        "{'stream':'%s','event_id':'%s','label':null,'probability':%s}"
-            .formatted(stream, id, prediction));
+        "events",
+        "a",
+        event.formatted("escaped", Character.toString(0x1f69a).repeat(MAX_RECORD_BYTES / 10)));
+    sendRecord("events", "a", event.formatted("valid", "a".repeat(MAX_RECORD_BYTES * 9 / 10)));
+
+    assertThat(skippedRecords).hasSize(2).allMatch(problem -> problem.contains("max.request.size"));
+    assertThat(readNonzeroCounters()).isEqualTo(Map.of(KEPT_EVENTS, 1L));
   }
 
-  private void sendLabel(String id, int label) {
-    sendRecord("labels", null, "{'parcel':'%s','late':%d}".formatted(id, label));
+  /** Kafka Streams commits between two ticks. */
+  @Test
+  void spreadsTheExpiryOfManyEventsOverTicks() {
+    startJoin(1, false);
+    for (int index = 0; index < 2_500; index++) {
+      sendEvent("a", "p" + index, 1);
+    }
+    stepNanos = Duration.ofMillis(1).toNanos();
+    for (int count = 0; count < 3; count++) {
+      driver.advanceWallClockTime(Duration.ofSeconds(WINDOW_SECONDS / 2));
+    }
+
+    assertThat(readNonzeroCounters()).containsEntry(UNSCORED_EVENTS, 200L);
+    stepNanos = 1;
+    assertThat(readNonzeroCounters()).containsEntry(UNSCORED_EVENTS, 2_500L);
   }
 
-  private void sendRecord(String topic, @Nullable String key, String value) {
-    driver
-        .createInputTopic(topic, new StringSerializer(), new StringSerializer())
-        .pipeInput(key, value.replace('\'', '"'));
-  }
-
-  private static String formatOutput(
-      String stream, String id, int x, int label, double prediction) {
-    return "%s {'parcel':'%s','x':%d,'late':%d,'served_prediction':%s}"
-        .formatted(stream, id, x, label, prediction);
-  }
-
-  private List<String> readOutput() {
-    return driver
-        .createOutputTopic("output", new StringDeserializer(), new StringDeserializer())
-        .readKeyValuesToList()
-        .stream()
-        .map(record -> record.key + " " + record.value.replace('"', '\''))
-        .toList();
-  }
-
-  private void advanceClock(int seconds) {
-    for (int second = 0; second < seconds; second++) {
+  @Test
+  void expiresNothingBeforeTheBacklogIsRead() {
+    startJoin(1, false);
+    sendScoredEvent("a", "p", 1);
+    for (int second = 0; second < 2 * WINDOW_SECONDS; second++) {
       driver.advanceWallClockTime(Duration.ofSeconds(1));
     }
+    sendLabel("p", 1);
+
+    assertThat(readOutput()).containsExactly(formatOutput("a", "p", 1, 1, 0.1));
   }
 
-  private Map<JoinCounter, Long> readNonzeroCounters() {
-    advanceClock(1);
-    Map<JoinCounter, Long> values = new HashMap<>(counters.values().iterator().next());
-    values.values().removeIf(count -> count == 0);
-    return values;
-  }
-
-  private void assertStoresAreEmpty() {
-    for (String name : List.of("entries", "arrivals")) {
-      try (var records = driver.getKeyValueStore(name).all()) {
-        assertThat(records.hasNext()).as(name).isFalse();
-      }
+  @Test
+  void readsRepartitionedRecordsOfFormat1() {
+    startJoin(1, false);
+    // An unscored event of the stream "a" with the JSON {}, its result 0.5, and the label 1.
+    for (String record :
+        List.of(
+            "0100 0000000000000000 7ff8000000000000 00000001 61 7b7d",
+            "0101 0000000000000000 3fe0000000000000 00000001 61",
+            "0104 0000000000000000 3ff0000000000000 ffffffff")) {
+      sendToRepartitionTopic("p", HexFormat.of().parseHex(record.replace(" ", "")));
     }
+
+    assertThat(readOutput()).containsExactly("a {'late':1,'served_prediction':0.5}");
+    assertThatThrownBy(() -> sendToRepartitionTopic("p", new byte[] {3}))
+        .rootCause()
+        .hasMessageContaining("has format 3");
   }
 }

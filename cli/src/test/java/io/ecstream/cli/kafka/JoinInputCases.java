@@ -1,0 +1,138 @@
+package io.ecstream.cli.kafka;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ecstream.cli.JavaProcess;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** Joins of inputs that are unordered, incomplete or oversized. */
+abstract class JoinInputCases extends JoinFixture {
+  /** The tasks read the backlog of each partition at unrelated speeds. */
+  @Test
+  void attachesNothingOfAnotherEventInABacklog() throws Exception {
+    List<String> expected = new ArrayList<>();
+    for (int id = 0; id < 90; id += 3) {
+      sendScoredEvent(2, "kiel", id, 0.1);
+      sendLabel(1, "kiel", id, 0);
+      sendScoredEvent(2, "kiel", id, 0.2);
+      sendLabel(0, Integer.toString(id), id, 1);
+      expected.addAll(List.of(id + " 0.1 0 0.1", id + " 0.2 1 0.2"));
+
+      sendScoredEvent(0, "kiel", id + 1, 0.3);
+      sendScoredEvent(1, "ulm", id + 1, 0.4);
+      sendLabel(0, "kiel", id + 1, 0);
+      sendLabel(1, "ulm", id + 1, 0);
+      sendLabel(2, "ulm", id + 1, 1);
+      expected.addAll(List.of((id + 1) + " 0.3 0 0.3", (id + 1) + " 0.4 1 0.4"));
+
+      sendScoredEvent(2, "kiel", id + 2, 0.5);
+      sendScoredEvent(0, "kiel", id + 2, 0.6);
+      sendLabel(0, null, id + 2, 1);
+      expected.addAll(List.of((id + 2) + " 0.5 1 none", (id + 2) + " 0.6 1 none"));
+    }
+    // No offset is ever committed for a partition that has only aborted records.
+    try (var transactional = createTransactionalProducer()) {
+      transactional.beginTransaction();
+      transactional.send(new ProducerRecord<>(outputTopic, 1, null, "aborted")).get();
+      transactional.abortTransaction();
+    }
+
+    try (var _ = startJoin()) {
+      assertThat(waitForOutput(expected.size())).containsExactlyInAnyOrderElementsOf(expected);
+      waitForCounter("ambiguous_predictions", 60);
+      waitForCounter("corrected_labels", 30);
+    }
+  }
+
+  /** Under group.protocol=streams, Kafka Streams would not use the join's consumer. */
+  @Test
+  void startsAtTheEarliestRecordsButReportsLaterDeletions() throws Exception {
+    Files.writeString(propertiesFile, "group.protocol=streams\n", APPEND);
+    sendLabel(0, null, 0, 1);
+    deleteRecords(labelsTopic, 0, 1);
+    joinEvent(1, 1);
+    admin.createPartitions(Map.of(labelsTopic, NewPartitions.increaseTo(4))).all().get();
+    sendLabel(3, null, 2, 1);
+    deleteRecords(labelsTopic, 3, 1);
+
+    assertJoinFails("partition 3: Kafka deleted offsets 0 to 0", "--skip-deleted");
+
+    // This partition existed at the first start, but the join has read nothing from it.
+    sendLabel(2, null, 3, 1);
+    deleteRecords(labelsTopic, 2, 1);
+    joinEvent(4, 2, "--skip-deleted");
+    assertThat(logFile).content().contains("partition 2: Kafka deleted offsets 0 to 0");
+  }
+
+  @Test
+  void reportsATopicThatWasCreatedAgain() throws Exception {
+    sendScoredEvent(0, "kiel", 1, 0.5);
+    sendScoredEvent(0, "kiel", 2, 0.5);
+    sendScoredEvent(0, "kiel", 3, 0.5);
+    sendLabel(0, null, 1, 1);
+    try (var join = startJoin();
+        var newProducer = createProducer(Map.of("bootstrap.servers", broker.address()))) {
+      waitForOutput(1);
+      sendSignal(join, "STOP");
+      admin.deleteTopics(List.of(labelsTopic)).all().get();
+      createTopic(labelsTopic);
+      for (int id = 2; id <= 3; id++) {
+        String label = "{\"event_id\":%d,\"label\":1}".formatted(id);
+        newProducer.send(new ProducerRecord<>(labelsTopic, 0, null, label)).get();
+      }
+      sendSignal(join, "CONT");
+      assertFailure(join, "deleted and created again");
+    }
+    assertJoinFails("deleted and created again", "--skip-deleted");
+
+    try (var _ = startJoin("--skip-deleted")) {
+      assertThat(waitForOutput(3))
+          .containsExactlyInAnyOrder("1 0.5 1 0.5", "2 0.5 1 0.5", "3 0.5 1 0.5");
+    }
+  }
+
+  @Test
+  void treatsAnOversizedEventAsInvalid() throws Exception {
+    setTopicConfig(inputTopic, Map.of("max.message.bytes", "4000000"));
+    try (var largeProducer =
+        createProducer(
+            Map.of("bootstrap.servers", broker.address(), "max.request.size", 4 << 20))) {
+      String event =
+          "{\"event_id\":0,\"x\":0,\"y\":0,\"photo\":\"%s\"}".formatted("a".repeat(1 << 20));
+      largeProducer.send(new ProducerRecord<>(inputTopic, 0, "kiel", event)).get();
+    }
+
+    assertJoinFails("partition 0, offset 0", "max.request.size", "--skip-invalid");
+    joinEvent(1, 1, "--skip-invalid");
+  }
+
+  /** Runs the join until it has written {@code outputCount} events in total. */
+  private void joinEvent(int id, int outputCount, String... options) throws Exception {
+    sendScoredEvent(0, "kiel", id, 0.5);
+    sendLabel(0, null, id, 1);
+    try (var join = startJoin(options)) {
+      assertThat(waitForOutput(outputCount)).hasSize(outputCount).contains(id + " 0.5 1 0.5");
+      stopJoin(join);
+    }
+  }
+
+  private void assertJoinFails(String... expectedTexts) throws Exception {
+    try (var join = startJoin()) {
+      assertFailure(join, expectedTexts);
+    }
+  }
+
+  private void assertFailure(JavaProcess join, String... expectedTexts) {
+    await().atMost(TIMEOUT).until(() -> !join.process().isAlive());
+    assertThat(logFile).content().contains(expectedTexts);
+    assertThat(join.process().exitValue()).isOne();
+  }
+}

@@ -1,0 +1,113 @@
+package io.ecstream.cli.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+
+/** Joins that start with the state of an earlier run. */
+abstract class JoinStateCases extends JoinFixture {
+  private static final Map<String, String> PROMPT_COMPACTION =
+      Map.of("segment.ms", "100", "delete.retention.ms", "0", "min.cleanable.dirty.ratio", "0.0");
+
+  @Test
+  void discardsAStateDirectoryThatMissedTombstones() throws Exception {
+    sendScoredEvent(0, "kiel", 1, 0.5);
+    try (var join = startJoinWithState("stale", "1h")) {
+      waitForCounter("kept_events", 1);
+      stopJoin(join);
+    }
+    setTopicConfig(applicationId + "-entries-changelog", PROMPT_COMPACTION);
+    AtomicInteger nextId = new AtomicInteger(100);
+    try (var join = startJoinWithState("current", "1s")) {
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                // Kafka compacts a segment only after a later record has started the next one.
+                sendResult("kiel", nextId.incrementAndGet(), 0.5);
+                return !hasChangelogRecord("1");
+              });
+      stopJoin(join);
+    }
+    sendLabel(0, null, 1, 1);
+    sendScoredEvent(0, "kiel", 2, 0.5);
+    sendLabel(0, null, 2, 1);
+
+    try (var _ = startJoinWithState("stale", "1h")) {
+      assertThat(waitForOutput(1)).containsExactly("2 0.5 1 0.5");
+    }
+  }
+
+  /**
+   * The resource has the changelogs that release 0.3.0 wrote for the stream kiel. Id 1 is a scored
+   * event, 2 an unscored event, 3 a result, 4 a label, 5 an unscored event with its label, and 6
+   * the label of a written event.
+   */
+  @Test
+  void continuesWithTheStateOfRelease030() throws Exception {
+    try (InputStream resource = JoinStateCases.class.getResourceAsStream("join-state-0.3.0.json");
+        var byteProducer =
+            new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", broker.address()),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
+      for (Map.Entry<String, JsonNode> store : new ObjectMapper().readTree(resource).properties()) {
+        String topic = "%s-%s-changelog".formatted(applicationId, store.getKey());
+        NewTopic definition =
+            new NewTopic(topic, 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
+        admin.createTopics(List.of(definition)).all().get();
+        for (Map.Entry<String, JsonNode> pair : store.getValue().properties()) {
+          byte[] key = HexFormat.of().parseHex(pair.getKey());
+          byte[] value = HexFormat.of().parseHex(pair.getValue().asText());
+          byteProducer.send(new ProducerRecord<>(topic, key, value)).get();
+        }
+      }
+    }
+    sendLabel(0, null, 1, 1);
+    sendResult("kiel", 2, 0.2);
+    sendLabel(0, null, 2, 0);
+    sendRecord(inputTopic, 0, "kiel", "{'event_id':3,'x':0.3,'y':0}");
+    sendLabel(0, null, 3, 1);
+    sendScoredEvent(0, "kiel", 4, 0.4);
+    sendResult("kiel", 5, 0.5);
+    sendLabel(0, null, 6, 1);
+
+    try (var _ = startJoin()) {
+      assertThat(waitForOutput(5))
+          .containsExactlyInAnyOrder(
+              "1 0.1 1 0.1", "2 0.2 0 0.2", "3 0.3 1 0.3", "4 0.4 0 0.4", "5 0.5 1 0.5");
+      waitForCounter("labelled_events", 6);
+      waitForCounter("duplicate_labels", 1);
+    }
+  }
+
+  private boolean hasChangelogRecord(String id) {
+    TopicPartition partition = new TopicPartition(applicationId + "-entries-changelog", 0);
+    try (var consumer = createConsumer("read_uncommitted")) {
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      long endOffset = consumer.endOffsets(List.of(partition)).values().iterator().next();
+      while (consumer.position(partition) < endOffset) {
+        if (consumer.poll(Duration.ofMillis(100)).records(partition).stream()
+            .anyMatch(record -> id.equals(record.key()))) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.ecstream.kafka.join;
+
+import io.ecstream.kafka.GroupInputs;
+import io.ecstream.kafka.GroupProgress;
+import io.ecstream.kafka.KafkaClients;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * Writes the barriers that the processors of this process request. The join commits an input's
+ * offsets with the records that it forwards, so these are in the repartition topic once the
+ * committed offsets have reached the end offsets.
+ */
+final class BarrierSender implements AutoCloseable {
+  /** Lets the requests of all partitions share one wait, and bounds an idle join's traffic. */
+  private static final Duration COLLECTION_TIME = Duration.ofMillis(250);
+
+  private final GroupProgress progress;
+  private final String repartitionTopic;
+  private final Producer<byte[], byte[]> producer;
+  private final BlockingQueue<InputBarrier> requests = new LinkedBlockingQueue<>();
+  private final List<InputBarrier> unsentBarriers = new ArrayList<>();
+
+  BarrierSender(KafkaClients kafka, Admin admin, String applicationId, GroupInputs inputs) {
+    this.progress = new GroupProgress(kafka, admin, applicationId, inputs);
+    this.repartitionTopic = JoinTopology.getRepartitionTopic(applicationId);
+    this.producer =
+        new KafkaProducer<>(
+            kafka.copyProperties(), new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  /** Thread-safe. */
+  void requestBarrier(InputBarrier barrier) {
+    requests.add(barrier);
+  }
+
+  /** Serves the current requests. After an exception, the next call serves them again. */
+  void sendBarriers() throws InterruptedException {
+    Thread.sleep(COLLECTION_TIME);
+    requests.drainTo(unsentBarriers);
+    if (unsentBarriers.isEmpty()) {
+      return;
+    }
+    progress.waitUntilConsumed();
+    List<Future<?>> results = new ArrayList<>();
+    for (InputBarrier barrier : unsentBarriers) {
+      results.add(
+          producer.send(
+              new ProducerRecord<>(
+                  repartitionTopic, barrier.partition(), null, barrier.toBytes())));
+    }
+    for (Future<?> result : results) {
+      KafkaClients.awaitResult(result);
+    }
+    unsentBarriers.clear();
+  }
+
+  @Override
+  public void close() {
+    Thread.interrupted(); // Kafka's clients fail to close in an interrupted thread.
+    producer.close(Duration.ZERO);
+    progress.close();
+  }
+}

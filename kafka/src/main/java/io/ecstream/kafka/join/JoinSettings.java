@@ -1,0 +1,61 @@
+package io.ecstream.kafka.join;
+
+import io.ecstream.kafka.KafkaClients;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.streams.StreamsConfig;
+
+/**
+ * The join's settings of Kafka Streams. Those that its guarantees depend on override the user's.
+ */
+final class JoinSettings {
+  private JoinSettings() {}
+
+  /** Under group.protocol=streams, Kafka Streams would not use the {@link InputConsumer}. */
+  static KafkaClients selectClassicProtocol(KafkaClients kafka) {
+    Map<String, Object> properties = kafka.copyProperties();
+    properties.put(StreamsConfig.GROUP_PROTOCOL_CONFIG, "classic");
+    return new KafkaClients(properties);
+  }
+
+  static StreamsConfig createConfig(
+      KafkaClients kafka,
+      String applicationId,
+      Path stateDirectory,
+      int threadCount,
+      int replicaCount) {
+    Map<String, Object> settings = kafka.copyProperties();
+    settings.putIfAbsent(StreamsConfig.REPLICATION_FACTOR_CONFIG, replicaCount);
+    // Otherwise every kill discards the local state, and the restart reads a whole window from
+    // Kafka.
+    settings.putIfAbsent(StreamsConfig.TRANSACTIONAL_STATE_STORES_CONFIG, true);
+    settings.putIfAbsent(StreamsConfig.ROCKSDB_CONFIG_SETTER_CLASS_CONFIG, StoreSettings.class);
+    settings.putIfAbsent(StreamsConfig.COMMIT_INTERVAL_MS_CONFIG, 500);
+    // The partitions of a killed process are idle for this long; Kafka's default is 45 s.
+    settings.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
+    // A barrier waits for an added partition, which the consumer finds after at most this time.
+    settings.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 5_000);
+    settings.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
+    settings.putIfAbsent(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
+    // The join has no global store, but Kafka Streams warns about the default.
+    settings.putIfAbsent("processing.exception.handler.global.enabled", true);
+    settings.put(StreamsConfig.APPLICATION_ID_CONFIG, applicationId);
+    settings.put(StreamsConfig.PROCESSING_GUARANTEE_CONFIG, StreamsConfig.EXACTLY_ONCE_V2);
+    settings.put(StreamsConfig.STATE_DIR_CONFIG, stateDirectory.toString());
+    settings.put(StreamsConfig.NUM_STREAM_THREADS_CONFIG, threadCount);
+    settings.put(ProducerConfig.ACKS_CONFIG, "all");
+    return new StreamsConfig(settings);
+  }
+
+  static int getMaxRecordBytes(StreamsConfig config) {
+    String name = ProducerConfig.MAX_REQUEST_SIZE_CONFIG;
+    Object value =
+        config
+            .getProducerConfigs("")
+            .getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name));
+    return (Integer) ConfigDef.parseType(name, value, ConfigDef.Type.INT);
+  }
+}

@@ -1,0 +1,179 @@
+package io.ecstream.kafka.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.config.fields.FieldNames;
+import io.ecstream.kafka.format.EventFormat;
+import io.ecstream.protocol.v1.JobDescription;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Queue;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.TopologyTestDriver;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A join on real stores with a simulated clock. */
+@SuppressWarnings("NullAway.Init") // Each test calls startJoin.
+abstract class TopologyFixture {
+  static final int WINDOW_SECONDS = 10;
+  static final int MAX_RECORD_BYTES = 100_000;
+  private static final JobDescription JOB =
+      JobDescription.newBuilder()
+          .addFeatures(JobDescription.Feature.newBuilder().setName("x").setScale(1))
+          .setStreamColumn("depot")
+          .setIdColumn("parcel")
+          .setLabelColumn("late")
+          .build();
+
+  private final JoinCounters counters = new JoinCounters();
+  private final Queue<InputBarrier> requestedBarriers = new ArrayDeque<>();
+  final List<String> skippedRecords = new ArrayList<>();
+  @TempDir private Path directory;
+  TopologyTestDriver driver;
+  boolean idsSpanStreams;
+
+  /** The simulated duration of each step of a tick. */
+  long stepNanos = 1;
+
+  private long nowNanos;
+  private long timestampMillis;
+
+  @AfterEach
+  void closeDriver() {
+    driver.close();
+  }
+
+  void startJoin(double keptShare, boolean skipsInvalidRecords) {
+    JoinOptions options =
+        new JoinOptions(
+            new JoinOptions.Topics("events", "results", "labels", "output"),
+            Duration.ofSeconds(WINDOW_SECONDS),
+            keptShare,
+            1,
+            new EventFormat(new FieldNames(List.of(JOB)), false, false),
+            idsSpanStreams,
+            skipsInvalidRecords,
+            false);
+    Properties settings = new Properties();
+    settings.setProperty(StreamsConfig.STATE_DIR_CONFIG, directory.toString());
+    settings.setProperty(StreamsConfig.APPLICATION_ID_CONFIG, "join");
+    JoinServices services =
+        new JoinServices(
+            MAX_RECORD_BYTES,
+            requestedBarriers::add,
+            counters,
+            skippedRecords::add,
+            () -> nowNanos += stepNanos);
+    driver = new TopologyTestDriver(JoinTopology.createTopology(JOB, options, services), settings);
+    advanceClock(1);
+  }
+
+  void sendEvent(String stream, String id, int x) {
+    sendRecord("events", stream, "{'parcel':'%s','x':%d}".formatted(id, x));
+  }
+
+  void sendResult(String stream, String id, double prediction) {
+    sendRecord(
+        "results",
+        stream,
+        "{'stream':'%s','event_id':'%s','label':null,'probability':%s}"
+            .formatted(stream, id, prediction));
+  }
+
+  void sendLabel(String id, int label) {
+    sendRecord("labels", null, "{'parcel':'%s','late':%d}".formatted(id, label));
+  }
+
+  void sendRecord(String topic, @Nullable String key, String value) {
+    sendRecord(topic, key, value, ++timestampMillis);
+  }
+
+  void sendRecord(String topic, @Nullable String key, String value, long timestamp) {
+    driver
+        .createInputTopic(topic, new StringSerializer(), new StringSerializer())
+        .pipeInput(key, value.replace('\'', '"'), timestamp);
+  }
+
+  static String formatOutput(String stream, String id, int x, int label, double prediction) {
+    return "%s {'parcel':'%s','x':%d,'late':%d,'served_prediction':%s}"
+        .formatted(stream, id, x, label, prediction);
+  }
+
+  void sendToRepartitionTopic(@Nullable String id, byte[] value) {
+    driver
+        .createInputTopic(
+            JoinTopology.getRepartitionTopic("join"),
+            new StringSerializer(),
+            new ByteArraySerializer())
+        .pipeInput(id, value);
+  }
+
+  /** Sends the event with {@code x}, and its result with the prediction {@code x / 10}. */
+  void sendScoredEvent(String stream, String id, int x) {
+    sendEvent(stream, id, x);
+    sendResult(stream, id, x / 10.0);
+  }
+
+  /** Delivers a barrier that follows all records so far, and runs a tick. */
+  void passBarrier() {
+    // The processor requested the first before these records.
+    for (int count = 0; count < 2; count++) {
+      sendToRepartitionTopic(null, requestedBarriers.remove().toBytes());
+    }
+    driver.advanceWallClockTime(Duration.ofMillis(250));
+  }
+
+  List<String> readOutput() {
+    passBarrier();
+    return readOutputWithoutBarrier();
+  }
+
+  List<String> readOutputWithoutBarrier() {
+    return driver
+        .createOutputTopic("output", new StringDeserializer(), new StringDeserializer())
+        .readKeyValuesToList()
+        .stream()
+        .map(record -> record.key + " " + record.value.replace('"', '\''))
+        .toList();
+  }
+
+  void advanceClock(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      driver.advanceWallClockTime(Duration.ofMillis(750));
+      passBarrier();
+    }
+  }
+
+  Map<JoinCounter, Long> readNonzeroCounters() {
+    passBarrier();
+    Map<JoinCounter, Long> values = new HashMap<>(counters.getTotals().counts());
+    values.values().removeIf(count -> count == 0);
+    return values;
+  }
+
+  void assertStoresAreEmpty() {
+    passBarrier();
+    assertThat(countKeys("entries")).as("the sentinel").isOne();
+    assertThat(countKeys("arrivals")).isZero();
+    assertThat(countKeys("pending")).isZero();
+  }
+
+  private int countKeys(String store) {
+    List<Object> keys = new ArrayList<>();
+    try (var records = driver.getKeyValueStore(store).all()) {
+      records.forEachRemaining(pair -> keys.add(pair.key));
+    }
+    return keys.size();
+  }
+}
