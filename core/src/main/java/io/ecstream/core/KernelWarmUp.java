@@ -1,7 +1,6 @@
 package io.ecstream.core;
 
 import io.ecstream.core.coding.ErasureCode;
-import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
@@ -10,96 +9,95 @@ import io.ecstream.core.numeric.VectorWarmUp;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.packing.FloatMatrixCodec;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Has the JIT compile a role's kernels before the node takes traffic. */
 public final class KernelWarmUp {
   private static final int ROUND_COUNT = 100;
 
+  /** The rare micro-batches run in one round of this many. */
+  private static final int RARE_ROUND_INTERVAL = 10;
+
   private KernelWarmUp() {}
 
   /** Warms up what a holder does with packed features: validating, splitting and encoding. */
   public static void warmUpEncoder(Job job, ErasureCode code) {
-    VectorWarmUp.awaitCompilation();
     Learner learner = new Learner(job);
-    List<Runnable> tasks = new ArrayList<>();
-    for (WarmUpBatch batch : WarmUpBatch.createBatches(job, code)) {
-      int[] firstRows = code.computeFirstRows(batch.rowCount);
-      tasks.add(
-          () -> {
-            FloatMatrix features = batch.viewRawFeatures();
-            features.exceedsMagnitude(Double.MAX_VALUE);
-            features.selectRows(new int[] {0});
-            features.splitRows(firstRows);
-            FloatMatrixCodec.collectRows(features.readColumns());
-            code.encodeParity(learner.standardizeColumns(features.readColumns()));
-          });
-    }
-    runTasks(tasks);
+    runTasks(
+        job,
+        code,
+        batch ->
+            () -> {
+              FloatMatrix features = batch.viewRawFeatures();
+              features.exceedsMagnitude(Double.MAX_VALUE);
+              features.selectRows(new int[] {0});
+              features.splitRows(code.computeFirstRows(batch.rowCount));
+              FloatMatrixCodec.collectRows(learner.standardizeColumns(features));
+              code.encodeParity(learner.standardizeColumns(features));
+            });
   }
 
-  /** Warms up the products of data and parity pieces, and partial gradients. */
+  /** Warms up the products of data and parity pieces. */
   public static void warmUpProcessor(Job job, ErasureCode code) {
-    VectorWarmUp.awaitCompilation();
     Learner learner = new Learner(job);
-    List<Runnable> tasks = new ArrayList<>();
-    for (WarmUpBatch batch : WarmUpBatch.createBatches(job, code)) {
-      List<ByteBuffer> pieces = batch.encodePieces(code);
-      int[] firstRows = code.computeFirstRows(batch.rowCount);
-      ByteBuffer lastPiece = batch.viewRawFeatures().splitRows(firstRows).getLast();
-      int lastRowCount = batch.rowCount - firstRows[code.getDataPieceCount() - 1];
-      tasks.add(
-          () -> {
-            PieceProducts.computeDataProducts(
-                learner.standardizeColumns(
-                    new FloatMatrix(lastPiece, lastRowCount, job.getFeatureCount()).readColumns()),
-                batch.coefficients);
-
-            batch.computeReply(code, pieces, code.getPieceCount() - 1);
-            computeGradient(learner, batch).toBytes();
-          });
-    }
-    runTasks(tasks);
+    runTasks(
+        job,
+        code,
+        batch -> {
+          List<Supplier<ByteBuffer>> pieceTasks = batch.createPieceTasks(learner, code);
+          return () -> computeReplies(pieceTasks);
+        });
   }
 
   /** Warms up decoding with 0 to r erasures, predictions, gradients and updates. */
   public static void warmUpDecoder(Job job, ErasureCode code) {
-    VectorWarmUp.awaitCompilation();
     Learner learner = new Learner(job);
     Model model = learner.createInitialModel();
-    List<Runnable> tasks = new ArrayList<>();
-    for (WarmUpBatch batch : WarmUpBatch.createBatches(job, code)) {
-      List<ByteBuffer> pieces = batch.encodePieces(code);
-      for (int lostCount = 0; lostCount <= code.getParityPieceCount(); lostCount++) {
-        @Nullable ByteBuffer[] replies = new ByteBuffer[code.getPieceCount()];
-        for (int piece = lostCount; piece < replies.length; piece++) {
-          replies[piece] = batch.computeReply(code, pieces, piece).asReadOnlyBuffer();
-        }
-        double intercept = batch.coefficients[job.getFeatureCount()];
-        tasks.add(
-            () ->
-                learner.computePredictions(code.decodeMargins(replies, batch.rowCount, intercept)));
-      }
-      tasks.add(
-          () -> {
-            Gradient gradient = computeGradient(learner, batch);
+    runTasks(
+        job,
+        code,
+        batch -> {
+          List<ByteBuffer> replies = computeReplies(batch.createPieceTasks(learner, code));
+          return () -> {
+            decodeReplies(learner, code, batch, replies);
+            Gradient gradient =
+                learner.computeGradient(
+                    batch.coefficients, batch.rows, batch.labels, batch.sampleWeights);
             Gradient received = Gradient.fromBytes(gradient.toBytes().asReadOnlyBuffer());
             learner.applyGradient(model, gradient.add(received));
-          });
+          };
+        });
+  }
+
+  private static List<ByteBuffer> computeReplies(List<Supplier<ByteBuffer>> pieceTasks) {
+    return pieceTasks.stream().map(Supplier::get).toList();
+  }
+
+  private static void decodeReplies(
+      Learner learner, ErasureCode code, WarmUpBatch batch, List<ByteBuffer> allReplies) {
+    @Nullable ByteBuffer[] replies = allReplies.toArray(new ByteBuffer[0]);
+    double intercept = batch.coefficients[learner.getFeatureCount()];
+    for (int lostCount = 0; lostCount <= code.getParityPieceCount(); lostCount++) {
+      learner.computePredictions(code.decodeMargins(replies, batch.rowCount, intercept));
+      replies[lostCount] = null;
     }
-    runTasks(tasks);
   }
 
-  private static Gradient computeGradient(Learner learner, WarmUpBatch batch) {
-    return learner.computeGradient(
-        batch.coefficients, batch.rows, batch.labels, batch.sampleWeights);
-  }
-
-  private static void runTasks(List<Runnable> tasks) {
+  private static void runTasks(
+      Job job, ErasureCode code, Function<WarmUpBatch, Runnable> taskFactory) {
+    VectorWarmUp.awaitCompilation();
+    List<Runnable> typicalTasks =
+        WarmUpBatch.createTypicalBatches(job).stream().map(taskFactory).toList();
+    List<Runnable> rareTasks =
+        WarmUpBatch.createRareBatches(job, code).stream().map(taskFactory).toList();
     for (int round = 0; round < ROUND_COUNT; round++) {
-      tasks.forEach(Runnable::run);
+      typicalTasks.forEach(Runnable::run);
+      if (round % RARE_ROUND_INTERVAL == 0) {
+        rareTasks.forEach(Runnable::run);
+      }
     }
   }
 }

@@ -8,7 +8,7 @@ import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
-import io.ecstream.packing.ColumnReader;
+import io.ecstream.core.numeric.StandardizedColumns;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.packing.FloatMatrixCodec;
 import java.nio.ByteBuffer;
@@ -142,9 +142,8 @@ public class KernelBenchmark {
     return updateModel(batch.rows, batch.sparseLabels);
   }
 
-  private ColumnReader readStandardizedColumns(ByteBuffer packedRows, int rowCount) {
-    return learner.standardizeColumns(
-        new FloatMatrix(packedRows, rowCount, featureCount).readColumns());
+  private StandardizedColumns readStandardizedColumns(ByteBuffer packedRows, int rowCount) {
+    return learner.standardizeColumns(new FloatMatrix(packedRows, rowCount, featureCount));
   }
 
   private Model updateModel(ByteBuffer rows, ByteBuffer labels) {

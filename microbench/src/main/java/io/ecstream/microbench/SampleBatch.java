@@ -5,6 +5,7 @@ import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.core.numeric.StandardizedColumns;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.packing.FloatMatrixCodec;
 import java.nio.ByteBuffer;
@@ -48,7 +49,8 @@ final class SampleBatch {
       pieces[piece] = dataPiece.asReadOnlyBuffer();
       FloatMatrix matrix =
           new FloatMatrix(dataPiece, firstRows[piece + 1] - firstRows[piece], featureCount);
-      replies[piece] = PieceProducts.computeDataProducts(matrix.readColumns(), coefficients);
+      replies[piece] =
+          PieceProducts.computeDataProducts(StandardizedColumns.viewMatrix(matrix), coefficients);
       piece++;
     }
     List<ByteBuffer> parityPieces = CODE.encodeParity(LittleEndian.readColumns(rows, featureCount));

@@ -3,7 +3,12 @@ package io.ecstream.packing;
 import static io.ecstream.packing.PackedWriter.GROUP_SIZE;
 import static io.ecstream.packing.PackedWriter.MAX_GROUPED_WIDTH;
 
-/** A view of an integer block (see {@link PackedWriter}), whose length has been checked. */
+/**
+ * A view of an integer block (see {@link PackedWriter}), whose length has been checked.
+ *
+ * <p>The loops take several codes from one load. Those that write float64 values have no tail: they
+ * overwrite up to {@link PackedWriter#GROUP_SIZE} - 1 elements after {@code count}.
+ */
 final class CodeBlock {
   final long base;
 
@@ -11,7 +16,7 @@ final class CodeBlock {
   final long codeMask;
 
   private final byte[] bytes;
-  private final long firstBitOffset;
+  private final int offset;
   private final int width;
 
   /** {@code bytes} has 8 more bytes after the codes, which start at {@code offset}. */
@@ -19,42 +24,85 @@ final class CodeBlock {
     this.base = base;
     this.width = width;
     this.bytes = bytes;
-    firstBitOffset = (long) offset * Byte.SIZE;
+    this.offset = offset;
     codeMask = width == Long.SIZE ? -1 : (1L << width) - 1;
   }
 
   long readCode(int index) {
-    return readBits(bytes, firstBitOffset + (long) index * width) & codeMask;
+    return readBits(bytes, getBitOffset(index)) & codeMask;
   }
 
-  /** Reads the first {@code count} codes. */
-  void readCodes(long[] codes, int count) {
-    byte[] bytes = this.bytes;
-    int width = this.width;
-    long mask = codeMask;
-    long bitOffset = firstBitOffset;
-    int groupedCount = width <= MAX_GROUPED_WIDTH ? count & -GROUP_SIZE : 0;
-    for (int index = 0; index < groupedCount; index += GROUP_SIZE) {
+  /** Sets the bits of each value to {@code bias + code}. */
+  void readCodes(double[] values, int count, long bias) {
+    if (width <= MAX_GROUPED_WIDTH) {
+      readGroups(values, count, bias);
+    } else if (width <= 2 * MAX_GROUPED_WIDTH) {
+      readPairs(values, count, bias);
+    } else {
+      readSingleCodes(values, count, bias);
+    }
+  }
+
+  /** Sets each value to {@code entries[code]}, for a width up to {@code MAX_GROUPED_WIDTH}. */
+  void lookUpCodes(double[] entries, double[] values, int count) {
+    int mask = (int) codeMask;
+    long bitOffset = getBitOffset(0);
+    for (int index = 0; index < count; index += GROUP_SIZE) {
       long bits = readBits(bytes, bitOffset);
-      codes[index] = bits & mask;
-      bits >>>= width;
-      codes[index + 1] = bits & mask;
-      bits >>>= width;
-      codes[index + 2] = bits & mask;
-      codes[index + 3] = (bits >>> width) & mask;
+      values[index] = entries[(int) bits & mask];
+      values[index + 1] = entries[(int) (bits >>>= width) & mask];
+      values[index + 2] = entries[(int) (bits >>>= width) & mask];
+      values[index + 3] = entries[(int) (bits >>> width) & mask];
       bitOffset += (long) GROUP_SIZE * width;
     }
-    for (int index = groupedCount; index < count; index++) {
-      codes[index] = readBits(bytes, bitOffset) & mask;
-      bitOffset += width;
+  }
+
+  /** Writes {@code count} codes from {@code firstIndex}, without decoding them. */
+  void copyCodes(int firstIndex, int count, PackedWriter writer) {
+    writer.copyBits(bytes, getBitOffset(firstIndex), (long) count * width);
+  }
+
+  int getWidth() {
+    return width;
+  }
+
+  /** Replaces each value with the integer that its bits are, times {@code unit}. */
+  static void convertIntegers(double[] values, int count, double unit) {
+    for (int index = 0; index < count; index++) {
+      values[index] = (double) Double.doubleToRawLongBits(values[index]) * unit;
     }
   }
 
-  /** Writes the block of {@code count} codes from {@code firstIndex}, without decoding them. */
-  void writeSlice(int firstIndex, int count, PackedWriter writer) {
-    writer.writeSignedVarint(base);
-    writer.writeByte(width);
-    writer.copyBits(bytes, firstBitOffset + (long) firstIndex * width, (long) count * width);
+  private void readGroups(double[] values, int count, long bias) {
+    long bitOffset = getBitOffset(0);
+    for (int index = 0; index < count; index += GROUP_SIZE) {
+      long bits = readBits(bytes, bitOffset);
+      values[index] = Double.longBitsToDouble(bias + (bits & codeMask));
+      values[index + 1] = Double.longBitsToDouble(bias + ((bits >>>= width) & codeMask));
+      values[index + 2] = Double.longBitsToDouble(bias + ((bits >>>= width) & codeMask));
+      values[index + 3] = Double.longBitsToDouble(bias + ((bits >>> width) & codeMask));
+      bitOffset += (long) GROUP_SIZE * width;
+    }
+  }
+
+  private void readPairs(double[] values, int count, long bias) {
+    long bitOffset = getBitOffset(0);
+    for (int index = 0; index < count; index += 2, bitOffset += 2L * width) {
+      long bits = readBits(bytes, bitOffset);
+      values[index] = Double.longBitsToDouble(bias + (bits & codeMask));
+      values[index + 1] = Double.longBitsToDouble(bias + ((bits >>> width) & codeMask));
+    }
+  }
+
+  private void readSingleCodes(double[] values, int count, long bias) {
+    long bitOffset = getBitOffset(0);
+    for (int index = 0; index < count; index++, bitOffset += width) {
+      values[index] = Double.longBitsToDouble(bias + (readBits(bytes, bitOffset) & codeMask));
+    }
+  }
+
+  private long getBitOffset(int index) {
+    return (long) offset * Byte.SIZE + (long) index * width;
   }
 
   private static long readBits(byte[] bytes, long bitOffset) {

@@ -3,6 +3,8 @@ package io.ecstream.packing;
 import static io.ecstream.packing.FloatColumnFormat.BINARY_TRANSFORM;
 import static io.ecstream.packing.FloatColumnFormat.MAX_DIGITS;
 import static io.ecstream.packing.FloatColumnFormat.MAX_SHIFT;
+import static io.ecstream.packing.FloatColumnFormat.SHIFTER;
+import static io.ecstream.packing.FloatColumnFormat.SHIFTER_BITS;
 import static io.ecstream.packing.FloatColumnFormat.getPowerOfTen;
 
 import java.util.Arrays;
@@ -12,11 +14,6 @@ import java.util.Arrays;
  * otherwise in binary. The bytes depend only on the column. Not thread-safe.
  */
 final class FloatColumnEncoder {
-  /** Adding this rounds a value below 2^51 to an integer in the sum's low bits. */
-  private static final double SHIFTER = 0x1.8p52;
-
-  private static final long SHIFTER_BITS = Double.doubleToRawLongBits(SHIFTER);
-
   /** The product of this and an integer of 2^51 or more is infinite. */
   private static final double OVERFLOW_FACTOR = 0x1p973;
 
@@ -71,7 +68,9 @@ final class FloatColumnEncoder {
       if (column.table.length <= Math.min(rowCount, MAX_REPEATED_TABLE_SIZE)) {
         writers[part].writeByte(column.transform);
         ValueTable.writeEntries(column.table, column.table.length, writers[part]);
-        column.block.writeSlice(firstRows[part], rowCount, writers[part]);
+        writers[part].writeSignedVarint(column.block.base);
+        writers[part].writeByte(column.block.getWidth());
+        column.block.copyCodes(firstRows[part], rowCount, writers[part]);
       } else {
         recodeSlice(column, firstRows[part], rowCount, writers[part]);
       }

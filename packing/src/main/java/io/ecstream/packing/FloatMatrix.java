@@ -32,6 +32,7 @@ public final class FloatMatrix {
       return;
     }
     PackedReader reader = new PackedReader(bytes);
+    reader.prefetchBytes();
     columns = new PackedColumn[columnCount];
     for (int column = 0; column < columnCount; column++) {
       columns[column] = new PackedColumn(reader, rowCount);
@@ -52,19 +53,19 @@ public final class FloatMatrix {
     return bytes.slice();
   }
 
-  public ColumnReader readColumns() {
-    if (isPlain()) {
-      return new PlainColumnReader(bytes, rowCount, columnCount);
-    }
-    return new ColumnReader(rowCount, columnCount) {
-      private final long[] codes = new long[rowCount];
-      private int nextColumn;
+  public boolean isPlain() {
+    return columns.length == 0;
+  }
 
-      @Override
-      public void readColumn(double[] values) {
-        unpackColumn(columns[nextColumn++], codes, values);
-      }
-    };
+  /** Returns a column of a matrix that is not plain. */
+  public PackedColumn getPackedColumn(int index) {
+    return columns[index];
+  }
+
+  public ColumnReader readColumns() {
+    return isPlain()
+        ? new PlainColumnReader(bytes, rowCount, columnCount)
+        : new PackedColumnReader(rowCount, columns);
   }
 
   /**
@@ -96,16 +97,14 @@ public final class FloatMatrix {
     }
     return FloatMatrixCodec.collectRows(
         new ColumnReader(rows.length, columnCount) {
-          private final long[] codes = new long[rows.length];
           private int nextColumn;
 
           @Override
           public void readColumn(double[] values) {
             PackedColumn column = columns[nextColumn++];
             for (int index = 0; index < rows.length; index++) {
-              codes[index] = column.block.readCode(rows[index]);
+              values[index] = column.readValue(rows[index]);
             }
-            column.convertCodes(codes, rows.length, values);
           }
         });
   }
@@ -146,9 +145,9 @@ public final class FloatMatrix {
     }
     for (PackedColumn column : columns) {
       if (column.computeMagnitudeBound() > maxMagnitude) {
-        double[] values = new double[rowCount];
-        unpackColumn(column, new long[rowCount], values);
-        if (exceedsMagnitude(DoubleBuffer.wrap(values), maxMagnitude)) {
+        double[] values = new double[rowCount + ColumnReader.PADDING];
+        new PackedColumnReader(rowCount, column).readColumn(values);
+        if (exceedsMagnitude(DoubleBuffer.wrap(values, 0, rowCount), maxMagnitude)) {
           return true;
         }
       }
@@ -163,15 +162,6 @@ public final class FloatMatrix {
       }
     }
     return false;
-  }
-
-  private boolean isPlain() {
-    return columns.length == 0;
-  }
-
-  private void unpackColumn(PackedColumn column, long[] codes, double[] values) {
-    column.block.readCodes(codes, rowCount);
-    column.convertCodes(codes, rowCount, values);
   }
 
   private List<ByteBuffer> splitPlainRows(int[] firstRows) {

@@ -3,45 +3,126 @@ package io.ecstream.packing;
 import static io.ecstream.packing.FloatColumnFormat.BINARY_TRANSFORM;
 import static io.ecstream.packing.FloatColumnFormat.MAX_DIGITS;
 import static io.ecstream.packing.FloatColumnFormat.MAX_SHIFT;
+import static io.ecstream.packing.FloatColumnFormat.MAX_SHIFTED_MAGNITUDE;
+import static io.ecstream.packing.FloatColumnFormat.SHIFTER;
+import static io.ecstream.packing.FloatColumnFormat.SHIFTER_BITS;
 
-/** The header of a column in the {@link FloatColumnFormat}, and a view of its codes. */
-final class PackedColumn {
+/**
+ * The header of a column in the {@link FloatColumnFormat}, and a view of its codes. Immutable.
+ *
+ * <p>A column is decoded in steps, so that a caller can apply a function to the values once per
+ * entry, and in the same loop as the division: {@link #readEntries}; then, unless {@link
+ * #hasOnlyEntries}, {@link #readDividends}; then {@link #applyEntries}. Arrays of values have the
+ * row count plus {@link ColumnReader#PADDING} elements, and {@code entryRows} has a bit for each
+ * row.
+ */
+public final class PackedColumn {
   private static final double MAX_DECIMAL_MAGNITUDE = 0x1p63;
+  private static final long[] EMPTY_TABLE = {};
+
+  /** With this many rows for each possible code, converting every code first is faster. */
+  private static final int MIN_ROWS_PER_CODE = 7;
 
   final int transform;
   final long[] table;
   final CodeBlock block;
+  private final int rowCount;
 
   /** Reads the header and skips the codes. Any codes are valid, so nothing later can fail. */
   PackedColumn(PackedReader reader, int rowCount) {
+    this.rowCount = rowCount;
     transform = reader.readByte();
-    if (transform < BINARY_TRANSFORM) {
+    if (isDecimal()) {
       PackedReader.requireAtMost("a digit count", transform, MAX_DIGITS);
     } else {
       PackedReader.requireAtMost("a shift", transform - BINARY_TRANSFORM, MAX_SHIFT);
     }
-    table = new long[reader.readCount("a table size", rowCount)];
-    for (int index = 0; index < table.length; index++) {
+    int tableSize = reader.readCount("a table size", rowCount);
+    table = tableSize == 0 ? EMPTY_TABLE : new long[tableSize];
+    for (int index = 0; index < tableSize; index++) {
       table[index] = reader.readLong();
     }
     block = reader.viewBlock(rowCount);
   }
 
-  /** Converts the first {@code count} of {@code codes}, which are of this column, to values. */
-  void convertCodes(long[] codes, int count, double[] values) {
-    if (transform >= BINARY_TRANSFORM) {
-      convertBinaries(codes, count, block.base, transform - BINARY_TRANSFORM, values);
+  /** Returns whether each dividend is an integer. */
+  public boolean isDecimal() {
+    return transform < BINARY_TRANSFORM;
+  }
+
+  /** Returns whether every possible code, and not only each of the table, has an entry. */
+  public boolean hasOnlyEntries() {
+    return block.getWidth() <= PackedWriter.MAX_GROUPED_WIDTH
+        && (block.codeMask + 1) * MIN_ROWS_PER_CODE <= rowCount;
+  }
+
+  /** Returns the power of ten of a decimal column, and otherwise 1. */
+  public double getDivisor() {
+    return isDecimal() ? FloatColumnFormat.getPowerOfTen(transform) : 1;
+  }
+
+  /** Returns a lower bound of the dividends of a decimal column. */
+  public double getMinDividend() {
+    return canOverflow() ? -MAX_DECIMAL_MAGNITUDE : (double) block.base;
+  }
+
+  /** Returns an upper bound of the dividends of a decimal column. */
+  public double getMaxDividend() {
+    return canOverflow() ? MAX_DECIMAL_MAGNITUDE : (double) (block.base + block.codeMask);
+  }
+
+  /** Writes the value of each code that has an entry, and returns their number. */
+  public int readEntries(double[] entries) {
+    int count = hasOnlyEntries() ? (int) block.codeMask + 1 : table.length;
+    for (int code = 0; code < count; code++) {
+      entries[code] = convertCode(code);
+    }
+    return count;
+  }
+
+  /**
+   * Writes numbers such that the value of a row is {@code (number - shifter) / getDivisor()},
+   * unless it is marked in {@code entryRows}. Returns that shifter, which is 0 unless the column is
+   * decimal.
+   */
+  public double readDividends(double[] values, long[] entryRows) {
+    boolean isShifted =
+        isDecimal()
+            && getMinDividend() > -MAX_SHIFTED_MAGNITUDE
+            && getMaxDividend() < MAX_SHIFTED_MAGNITUDE;
+    long bias = isShifted ? SHIFTER_BITS + block.base : block.base;
+    block.readCodes(values, rowCount, bias);
+    for (int start = 0; table.length > 0 && start < rowCount; start += Long.SIZE) {
+      entryRows[start / Long.SIZE] =
+          markTableRows(values, start, Math.min(rowCount, start + Long.SIZE), bias);
+    }
+    if (isShifted) {
+      return SHIFTER;
+    }
+    if (isDecimal()) {
+      CodeBlock.convertIntegers(values, rowCount, 1);
     } else {
-      convertDecimals(codes, count, block.base, FloatColumnFormat.getPowerOfTen(transform), values);
+      convertBinaries(values, rowCount, transform - BINARY_TRANSFORM);
     }
-    if (table.length > 0) {
-      applyTable(codes, count, table, values);
+    return 0;
+  }
+
+  /** Sets the value of each row that has an entry. */
+  public void applyEntries(double[] entries, double[] values, long[] entryRows) {
+    if (hasOnlyEntries()) {
+      block.lookUpCodes(entries, values, rowCount);
+    } else if (table.length > 0) {
+      applyTable(entries, values, entryRows);
     }
+  }
+
+  double readValue(int row) {
+    return convertCode(block.readCode(row));
   }
 
   /** Returns an upper bound of the magnitudes of the values other than NaN, from the header. */
   double computeMagnitudeBound() {
-    double bound = transform < BINARY_TRANSFORM ? MAX_DECIMAL_MAGNITUDE : computeBinaryBound();
+    double bound = isDecimal() ? MAX_DECIMAL_MAGNITUDE : computeBinaryBound();
     for (long bits : table) {
       double magnitude = Math.abs(Double.longBitsToDouble(bits));
       if (magnitude > bound) {
@@ -61,33 +142,41 @@ final class PackedColumn {
     return isFinite ? Double.longBitsToDouble(maxInteger >>> 1 << shift) : Double.POSITIVE_INFINITY;
   }
 
-  private static void convertDecimals(
-      long[] codes, int count, long base, double power, double[] values) {
-    for (int row = 0; row < count; row++) {
-      values[row] = (double) (base + codes[row]);
+  private boolean canOverflow() {
+    return block.codeMask < 0 || block.base + block.codeMask < block.base;
+  }
+
+  private double convertCode(long code) {
+    if (code < table.length && code >= 0) {
+      return Double.longBitsToDouble(table[(int) code]);
     }
-    // A separate loop, because only AVX-512 can vectorize the conversion.
-    if (power != 1) {
-      for (int row = 0; row < count; row++) {
-        values[row] /= power;
+    return isDecimal()
+        ? (double) (block.base + code) / getDivisor()
+        : FloatColumnFormat.convertBinary(block.base + code, transform - BINARY_TRANSFORM);
+  }
+
+  /** Has no branch, because the rows with missing values are unpredictable. */
+  private long markTableRows(double[] biasedCodes, int start, int end, long bias) {
+    long mask = 0;
+    for (int row = end - 1; row >= start; row--) {
+      long code = Double.doubleToRawLongBits(biasedCodes[row]) - bias;
+      mask = 2 * mask + (((code - table.length) & ~code) >>> 63);
+    }
+    return mask;
+  }
+
+  private void applyTable(double[] entries, double[] values, long[] entryRows) {
+    for (int start = 0; start < rowCount; start += Long.SIZE) {
+      for (long mask = entryRows[start / Long.SIZE]; mask != 0; mask &= mask - 1) {
+        int row = start + Long.numberOfTrailingZeros(mask);
+        values[row] = entries[(int) block.readCode(row)];
       }
     }
   }
 
-  private static void convertBinaries(
-      long[] codes, int count, long base, int shift, double[] values) {
+  private static void convertBinaries(double[] values, int count, int shift) {
     for (int row = 0; row < count; row++) {
-      long integer = base + codes[row];
-      values[row] = Double.longBitsToDouble((integer << 63) | (integer >>> 1 << shift));
-    }
-  }
-
-  private static void applyTable(long[] codes, int count, long[] table, double[] values) {
-    for (int row = 0; row < count; row++) {
-      long code = codes[row];
-      if (code < table.length && code >= 0) {
-        values[row] = Double.longBitsToDouble(table[(int) code]);
-      }
+      values[row] = FloatColumnFormat.convertBinary(Double.doubleToRawLongBits(values[row]), shift);
     }
   }
 }

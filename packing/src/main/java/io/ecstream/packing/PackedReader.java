@@ -5,6 +5,12 @@ import java.util.Arrays;
 
 /** Reads what {@link PackedWriter} wrote, and checks every length against the input. */
 public final class PackedReader {
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** Keeps the JIT from removing the reads of {@link #prefetchBytes}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
+
   private final byte[] bytes;
   private final int startOffset;
   private final int endOffset;
@@ -43,11 +49,26 @@ public final class PackedReader {
     return (value >>> 1) ^ -(value & 1);
   }
 
-  /** Reads the {@code count} codes of an integer block into {@code codes}, and returns its base. */
-  public long readCodes(long[] codes, int count) {
-    CodeBlock block = viewBlock(count);
-    block.readCodes(codes, count);
-    return block.base;
+  /**
+   * Sets {@code values}, which has {@link ColumnReader#PADDING}, to the {@code count} integers of a
+   * signed block times the power of two {@code unit}. Returns an upper bound of the magnitudes of
+   * the integers.
+   */
+  public long readSignedBlock(double[] values, int count, double unit) {
+    int width = requireAtMost("a bit width", readByte(), PackedWriter.MAX_UNALIGNED_WIDTH);
+    long bias = 1L << width >> 1;
+    if (width == 0) {
+      Arrays.fill(values, 0, count, 0);
+    } else if (bias < FloatColumnFormat.MAX_SHIFTED_MAGNITUDE) {
+      double shifter = FloatColumnFormat.SHIFTER * unit;
+      viewCodes(-bias, width, count)
+          .readCodes(values, count, Double.doubleToRawLongBits(shifter) - bias);
+      subtractShifter(values, count, shifter);
+    } else {
+      viewCodes(-bias, width, count).readCodes(values, count, -bias);
+      CodeBlock.convertIntegers(values, count, unit);
+    }
+    return bias;
   }
 
   /** Advances past an integer block of {@code count} codes. */
@@ -57,6 +78,28 @@ public final class PackedReader {
     if (width != Long.SIZE) {
       requireAtMost("a bit width other than 64", width, PackedWriter.MAX_UNALIGNED_WIDTH);
     }
+    return viewCodes(base, width, count);
+  }
+
+  private static void subtractShifter(double[] values, int count, double shifter) {
+    for (int index = 0; index < count; index++) {
+      values[index] -= shifter;
+    }
+  }
+
+  /**
+   * Loads the input into the cache with independent reads. A reader that skips from header to
+   * header would otherwise wait for each cache miss in turn (journal/unpacking.md).
+   */
+  void prefetchBytes() {
+    int sum = 0;
+    for (int index = offset; index < endOffset; index += CACHE_LINE_BYTES) {
+      sum += bytes[index];
+    }
+    prefetchedSum = sum;
+  }
+
+  private CodeBlock viewCodes(long base, int width, int count) {
     int codeOffset = skipBytes(PackedWriter.countCodeBytes(count, width));
     return bytes.length - offset >= Long.BYTES
         ? new CodeBlock(base, width, bytes, codeOffset)
@@ -65,10 +108,10 @@ public final class PackedReader {
 
   /** Returns the {@code count} values of an integer block. */
   public long[] readBlock(int count) {
+    CodeBlock block = viewBlock(count);
     long[] values = new long[count];
-    long base = readCodes(values, count);
     for (int index = 0; index < count; index++) {
-      values[index] += base;
+      values[index] = block.base + block.readCode(index);
     }
     return values;
   }

@@ -14,6 +14,8 @@ import java.util.Arrays;
  * uint8   width: 0 to 57, or 64
  * bits    n codes (value - base) of width bits, least significant first, padded to a whole byte
  * </pre>
+ *
+ * A signed block omits the base, which is -2^(width - 1), or 0 for the width 0.
  */
 public final class PackedWriter {
   /** A code of up to this many bits lies within the 8 bytes that start at its first bit. */
@@ -92,15 +94,11 @@ public final class PackedWriter {
   }
 
   /**
-   * Writes as one byte the number of trailing zero bits that the first {@code count} of {@code
-   * values} share, and then an integer block of the values without those bits.
+   * Writes the first {@code count} of {@code values} as a signed block. Without its lowest {@code
+   * shift} bits, which are zero, each is a signed integer of {@code width} bits, at most 57.
    */
-  public void writeShiftedBlock(long[] values, int count) {
-    IntegerRange range = IntegerRange.measureValues(values, count, -1);
-    int shift = Long.numberOfTrailingZeros(range.usedBits() | Long.MIN_VALUE);
-    writeByte(shift);
-    writeSignedVarint(range.min() >> shift);
-    writeCodes(values, count, range.min(), shift, (range.max() - range.min()) >>> shift);
+  public void writeSignedBlock(long[] values, int count, int shift, int width) {
+    writeCodes(values, count, -(1L << width >> 1) << shift, shift, (1L << width) - 1);
   }
 
   /**

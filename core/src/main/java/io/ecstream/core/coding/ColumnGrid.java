@@ -21,8 +21,6 @@ record ColumnGrid(int topExponent) {
   private static final int MAX_TOP_EXPONENT = 900;
 
   private static final int EXPONENT_BIAS = Double.MAX_EXPONENT;
-  private static final int[] ZERO_OFFSET = {0};
-  private static final double[] UNIT_FACTOR = {1};
 
   /** Returns the grid that holds the most of the finite {@code values}. */
   static ColumnGrid selectGrid(double[] values, int count) {
@@ -69,9 +67,10 @@ record ColumnGrid(int topExponent) {
     return topExponent - 2 * LIMB_BITS;
   }
 
-  /** Splits the first {@code count} of {@code values}, all of which are on this grid. */
-  void splitValues(double[] values, int count, long[] highs, long[] lows) {
-    combineLimbs(values, ZERO_OFFSET, UNIT_FACTOR, count, highs, lows);
+  /** Returns the part of a {@code value} on this grid that its high limb holds. */
+  double roundToHighLimb(double value) {
+    double shifter = computeShifter(getHighExponent());
+    return (value + shifter) - shifter;
   }
 
   /** Computes the limbs of {@code count} sums i of {@code factors[j] * values[offsets[j] + i]}. */
@@ -82,17 +81,19 @@ record ColumnGrid(int topExponent) {
       int count,
       long[] highSums,
       long[] lowSums) {
-    double highShifter = Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(getHighExponent());
-    double lowShifter = Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(getLowExponent());
     Kernels.getPreferred()
         .combineLimbs(
             values,
             offsets,
             factors,
-            highShifter,
-            lowShifter,
+            computeShifter(getHighExponent()),
+            computeShifter(getLowExponent()),
             highSums,
             lowSums,
             Kernels.alignLength(count));
+  }
+
+  private static double computeShifter(int unitExponent) {
+    return Float64.INTEGER_SHIFTER * Float64.computePowerOfTwo(unitExponent);
   }
 }

@@ -1,35 +1,43 @@
 package io.ecstream.core.coding;
 
+import io.ecstream.core.numeric.Float64;
+import io.ecstream.core.numeric.ValueRange;
 import io.ecstream.packing.PackedReader;
 import io.ecstream.packing.PackedWriter;
 
 /**
- * One digit of each of several fixed-point integers. It is stored as a uint8 shift, the number of
- * trailing zero bits that all share, and an integer block of the shifted digits.
+ * One digit of each of several fixed-point integers, below 2^53 in magnitude:
+ *
+ * <pre>
+ * uint8   shift, the number of trailing zero bits that all digits share
+ * codes   a signed block of the digits without those bits: see {@link PackedWriter}
+ * </pre>
  */
 final class DigitPlanes {
   private DigitPlanes() {}
 
   /** Writes the first {@code count} of {@code digits}. */
   static void writePlane(long[] digits, int count, PackedWriter writer) {
-    writer.writeShiftedBlock(digits, count);
+    long usedBits = 0;
+    long magnitudeBits = 0;
+    for (int index = 0; index < count; index++) {
+      long digit = digits[index];
+      usedBits |= digit;
+      magnitudeBits |= digit ^ (digit << 1);
+    }
+    int shift = usedBits == 0 ? 0 : Long.numberOfTrailingZeros(usedBits);
+    writer.writeByte(shift);
+    writer.writeSignedBlock(
+        digits, count, shift, Long.SIZE - Long.numberOfLeadingZeros(magnitudeBits) - shift);
   }
 
-  static void readPlane(PackedReader reader, long[] digits, int count) {
-    int shift = reader.readByte();
-
-    long base = reader.readCodes(digits, count);
-    for (int index = 0; index < count; index++) {
-      digits[index] = (base + digits[index]) << shift;
-    }
-  }
-
-  /** Reduces each low digit to {@code lowBitCount} signed bits, without changing the integer. */
-  static void propagateCarries(long[] highs, long[] lows, int count, int lowBitCount) {
-    for (int index = 0; index < count; index++) {
-      long carry = (lows[index] + (1L << (lowBitCount - 1))) >> lowBitCount;
-      lows[index] -= carry << lowBitCount;
-      highs[index] += carry;
-    }
+  /**
+   * Sets {@code values}, which has padding, to the digits times 2^{@code unitExponent}, and returns
+   * their bounds.
+   */
+  static ValueRange readPlane(PackedReader reader, int unitExponent, double[] values, int count) {
+    int exponent = unitExponent + reader.readCount("a shift", Double.PRECISION);
+    double unit = Float64.computePowerOfTwo(exponent);
+    return new ValueRange((double) reader.readSignedBlock(values, count, unit) * unit, exponent);
   }
 }

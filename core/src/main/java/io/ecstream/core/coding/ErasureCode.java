@@ -1,6 +1,6 @@
 package io.ecstream.core.coding;
 
-import io.ecstream.packing.ColumnReader;
+import io.ecstream.core.numeric.StandardizedColumns;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +27,8 @@ public final class ErasureCode {
   private final int parityPieceCount;
   private final ThreadLocal<ParityEncoder> encoders =
       ThreadLocal.withInitial(() -> new ParityEncoder(this));
+  private final ThreadLocal<MarginDecoder> decoders =
+      ThreadLocal.withInitial(() -> new MarginDecoder(this));
   private final Map<Integer, DecodingMatrix> matricesByPieceMask = new ConcurrentHashMap<>();
 
   private ErasureCode(int dataPieceCount, int parityPieceCount) {
@@ -63,10 +65,11 @@ public final class ErasureCode {
 
   /**
    * Returns the first row of a data piece, for {@code pieceIndex} from 0 to k. Piece i holds the
-   * rows from {@code getFirstRow(i)} up to {@code getFirstRow(i + 1)}, possibly none.
+   * rows from {@code getFirstRow(i)} up to {@code getFirstRow(i + 1)}, one for each stripe while
+   * there are rows left.
    */
   public int getFirstRow(int pieceIndex, int rowCount) {
-    return pieceIndex * rowCount / dataPieceCount;
+    return Math.min(pieceIndex * countStripes(rowCount), rowCount);
   }
 
   /** Returns {@link #getFirstRow} for each {@code pieceIndex} from 0 to k. */
@@ -77,7 +80,7 @@ public final class ErasureCode {
   }
 
   /** Returns the r parity pieces of a micro-batch of finite values. */
-  public List<ByteBuffer> encodeParity(ColumnReader columns) {
+  public List<ByteBuffer> encodeParity(StandardizedColumns columns) {
     return parityPieceCount == 0 ? List.of() : encoders.get().encodePieces(columns);
   }
 
@@ -106,14 +109,18 @@ public final class ErasureCode {
     DecodingMatrix matrix =
         matricesByPieceMask.computeIfAbsent(
             pieceMask, mask -> new DecodingMatrix(dataPieceCount, mask));
-    return new MarginDecoder(this, matrix, usedReplies, rowCount, intercept).decodeMargins();
+    return decoders.get().decodeMargins(matrix, usedReplies, rowCount, intercept);
   }
 
   /** Returns the number of rows of a data piece, or the number of stripes for a parity piece. */
   int countPieceRows(int pieceIndex, int rowCount) {
     return pieceIndex < dataPieceCount
         ? getFirstRow(pieceIndex + 1, rowCount) - getFirstRow(pieceIndex, rowCount)
-        : Math.ceilDiv(rowCount, dataPieceCount);
+        : countStripes(rowCount);
+  }
+
+  int countStripes(int rowCount) {
+    return Math.ceilDiv(rowCount, dataPieceCount);
   }
 
   @Override

@@ -8,6 +8,9 @@ import java.util.Arrays;
  * terms. Every value of a micro-batch can be one, so they are linked by stripe in primitive arrays.
  */
 final class OffGridValues {
+  /** Those of a data piece. */
+  static final OffGridValues NONE = new OffGridValues(0);
+
   private static final int INITIAL_CAPACITY = 16;
   private static final int NO_INDEX = -1;
 
@@ -44,7 +47,7 @@ final class OffGridValues {
 
   /** Adds the products of the values of {@code stripe} to the open sum of {@code product}. */
   void addProducts(int stripe, ExactDotProduct product) {
-    for (int index = lastIndexesByStripe[stripe];
+    for (int index = isEmpty() ? NO_INDEX : lastIndexesByStripe[stripe];
         index != NO_INDEX;
         index = previousIndexes[index]) {
       product.addMultiple(

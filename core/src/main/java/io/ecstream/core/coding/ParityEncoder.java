@@ -1,6 +1,7 @@
 package io.ecstream.core.coding;
 
 import io.ecstream.core.numeric.Kernels;
+import io.ecstream.core.numeric.StandardizedColumns;
 import io.ecstream.core.numeric.ValueRange;
 import io.ecstream.packing.ColumnReader;
 import io.ecstream.packing.PackedWriter;
@@ -16,46 +17,41 @@ final class ParityEncoder {
   private final ErasureCode code;
   private final PackedWriter[] writers;
   private final double[][] coefficients;
-
-  /** Like {@link #coefficients}, but 0 for a data piece without a row in the last stripe. */
-  private final double[][] lastStripeCoefficients;
-
-  private final int[] lastStripeRows;
+  private final int[] firstRows;
   private final ColumnDictionary dictionary = new ColumnDictionary();
-  private int[] firstRows = {};
   private int rowCount;
   private int stripeCount;
-  private int lastStripe;
+
+  /** A column, with room for a row of each data piece in each stripe. */
   private double[] values = {};
+
   private long[] highSums = {};
   private long[] lowSums = {};
 
   ParityEncoder(ErasureCode code) {
     this.code = code;
-
+    firstRows = new int[code.getDataPieceCount()];
     writers = new PackedWriter[code.getParityPieceCount()];
     Arrays.setAll(writers, _ -> new PackedWriter(0));
     coefficients = new double[writers.length][];
     Arrays.setAll(coefficients, parity -> ParityMatrix.copyRow(parity, code.getDataPieceCount()));
-    lastStripeCoefficients = new double[writers.length][code.getDataPieceCount()];
-    lastStripeRows = new int[code.getDataPieceCount()];
   }
 
-  List<ByteBuffer> encodePieces(ColumnReader columns) {
+  List<ByteBuffer> encodePieces(StandardizedColumns columns) {
     resetScratch(columns.getRowCount());
-    // Also clears the padding, which the last stripe multiplies by 0.
-    Arrays.fill(values, 0);
+    Arrays.fill(values, 0, rowCount, 0);
+    fillMissingRows(Double.NaN);
     for (int parity = 0; parity < writers.length; parity++) {
       writers[parity].clearBytes();
       writers[parity].writeVarint(stripeCount);
       writeCoefficientSums(parity, 0);
     }
     for (int column = 0; column < columns.getColumnCount(); column++) {
-      columns.readColumn(values);
-      ColumnGrid grid = writeGrid(column);
+      ColumnGrid grid = writeGrid(column, columns.readBoundedColumn(values));
+      fillMissingRows(0);
       int entryCount = dictionary.findEntries(values, rowCount);
       if (entryCount > 0 && entryCount < stripeCount) {
-        writeDictionaryColumn(grid, entryCount);
+        writeDictionaryColumn(entryCount);
       } else {
         writeGridColumn(grid);
       }
@@ -65,25 +61,35 @@ final class ParityEncoder {
 
   private void resetScratch(int rowCount) {
     this.rowCount = rowCount;
-    stripeCount = code.countPieceRows(code.getDataPieceCount(), rowCount);
-    lastStripe = Math.max(0, stripeCount - 1);
-    firstRows = code.computeFirstRows(rowCount);
-    for (int piece = 0; piece < lastStripeRows.length; piece++) {
-      lastStripeRows[piece] = firstRows[piece] + lastStripe;
-      for (int parity = 0; parity < writers.length; parity++) {
-        lastStripeCoefficients[parity][piece] =
-            lastStripeRows[piece] < firstRows[piece + 1] ? coefficients[parity][piece] : 0;
-      }
-    }
-    if (values.length < rowCount + ColumnReader.PADDING) {
-      values = new double[rowCount + ColumnReader.PADDING];
+    stripeCount = code.countStripes(rowCount);
+    Arrays.setAll(firstRows, piece -> piece * stripeCount);
+    if (highSums.length < stripeCount + ColumnReader.PADDING) {
+      values = new double[firstRows.length * stripeCount + ColumnReader.PADDING];
       highSums = new long[stripeCount + ColumnReader.PADDING];
       lowSums = new long[stripeCount + ColumnReader.PADDING];
     }
   }
 
+  /** Sets the rows that the last data pieces lack. */
+  private void fillMissingRows(double value) {
+    Arrays.fill(values, rowCount, firstRows.length * stripeCount, value);
+  }
+
   /** Writes the column's exceptions, which become zeros in {@link #values}, and its grid. */
-  private ColumnGrid writeGrid(int column) {
+  private ColumnGrid writeGrid(int column, ValueRange bounds) {
+    ColumnGrid grid = ColumnGrid.createGrid(bounds.maxMagnitude());
+    if (!grid.containsRange(bounds)) {
+      grid = measureGrid(column);
+    }
+    for (PackedWriter writer : writers) {
+      writer.writeByte(ParityPiece.END_OF_EXCEPTIONS);
+      writer.writeSignedVarint(grid.topExponent());
+    }
+    return grid;
+  }
+
+  /** Returns the grid that fits the values best, and writes its exceptions. */
+  private ColumnGrid measureGrid(int column) {
     ValueRange range = ValueRange.measureValues(values, rowCount);
     double maxMagnitude = range.maxMagnitude();
     if (!Double.isFinite(maxMagnitude)) {
@@ -96,66 +102,49 @@ final class ParityEncoder {
       grid = ColumnGrid.selectGrid(values, rowCount);
       writeExceptions(grid);
     }
-    for (PackedWriter writer : writers) {
-      writer.writeByte(ParityPiece.END_OF_EXCEPTIONS);
-      writer.writeSignedVarint(grid.topExponent());
-    }
     return grid;
   }
 
   private void writeExceptions(ColumnGrid grid) {
-    for (int piece = 0; piece < code.getDataPieceCount(); piece++) {
-      for (int row = firstRows[piece]; row < firstRows[piece + 1]; row++) {
-        if (!grid.containsValue(values[row])) {
-          for (int parity = 0; parity < writers.length; parity++) {
-            writers[parity].writeByte(ParityMatrix.getCoefficient(parity, piece));
-            writers[parity].writeVarint(row - firstRows[piece]);
-            writers[parity].writeLong(Double.doubleToRawLongBits(values[row]));
-          }
-          values[row] = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (!grid.containsValue(values[row])) {
+        for (int parity = 0; parity < writers.length; parity++) {
+          writers[parity].writeByte(ParityMatrix.getCoefficient(parity, row / stripeCount));
+          writers[parity].writeVarint(row % stripeCount);
+          writers[parity].writeLong(Double.doubleToRawLongBits(values[row]));
         }
+        values[row] = 0;
       }
     }
   }
 
   private void writeGridColumn(ColumnGrid grid) {
     for (int parity = 0; parity < writers.length; parity++) {
-      grid.combineLimbs(
-          values, lastStripeRows, lastStripeCoefficients[parity], 1, highSums, lowSums);
-      long lastHighSum = highSums[0];
-      long lastLowSum = lowSums[0];
-      grid.combineLimbs(values, firstRows, coefficients[parity], lastStripe, highSums, lowSums);
-      highSums[lastStripe] = lastHighSum;
-      lowSums[lastStripe] = lastLowSum;
-
+      grid.combineLimbs(values, firstRows, coefficients[parity], stripeCount, highSums, lowSums);
       writers[parity].writeByte(0);
       DigitPlanes.writePlane(highSums, stripeCount, writers[parity]);
       DigitPlanes.writePlane(lowSums, stripeCount, writers[parity]);
     }
   }
 
-  private void writeDictionaryColumn(ColumnGrid grid, int entryCount) {
+  private void writeDictionaryColumn(int entryCount) {
+    fillMissingRows(Double.NaN);
     for (int parity = 0; parity < writers.length; parity++) {
-      PackedWriter writer = writers[parity];
-      writer.writeByte(entryCount);
-      grid.splitValues(dictionary.entries, entryCount, highSums, lowSums);
-      DigitPlanes.writePlane(highSums, entryCount, writer);
-      DigitPlanes.writePlane(lowSums, entryCount, writer);
-      for (int entry = 0; entry < entryCount - 1; entry++) {
-        writeCoefficientSums(parity, dictionary.entries[entry]);
+      writers[parity].writeByte(entryCount);
+      for (int entry = 0; entry < entryCount; entry++) {
+        writers[parity].writeLong(Double.doubleToRawLongBits(dictionary.entries[entry]));
+        if (entry > 0) {
+          writeCoefficientSums(parity, dictionary.entries[entry]);
+        }
       }
     }
   }
 
   /** Writes each stripe's sum of the coefficients of its rows that have {@code value}. */
   private void writeCoefficientSums(int parity, double value) {
-    Kernels kernels = Kernels.getPreferred();
-    kernels.sumMatchingFactors(
-        values, value, lastStripeRows, lastStripeCoefficients[parity], lowSums, Kernels.ALIGNMENT);
-    long lastSum = lowSums[0];
-    kernels.sumMatchingFactors(
-        values, value, firstRows, coefficients[parity], lowSums, Kernels.alignLength(lastStripe));
-    lowSums[lastStripe] = lastSum;
-    writers[parity].writeBlock(lowSums, stripeCount);
+    int length = Kernels.alignLength(stripeCount);
+    Kernels.getPreferred()
+        .sumMatchingFactors(values, value, firstRows, coefficients[parity], lowSums, length);
+    DigitPlanes.writePlane(lowSums, stripeCount, writers[parity]);
   }
 }

@@ -2,53 +2,70 @@ package io.ecstream.core.coding;
 
 import io.ecstream.core.numeric.ExactDotProduct;
 import io.ecstream.core.numeric.FixedPointProducts;
+import io.ecstream.core.numeric.StandardizedColumns;
 import io.ecstream.core.numeric.TermList;
 import io.ecstream.core.numeric.TermMatrix;
-import io.ecstream.packing.ColumnReader;
+import io.ecstream.packing.PackedWriter;
 import java.nio.ByteBuffer;
-import java.util.Optional;
 
 /**
  * A processor's work: the exact dot product of each row of a piece with the weights, as a reply for
- * {@link ErasureCode#decodeMargins}. Scalar and thread-safe.
+ * {@link ErasureCode#decodeMargins}. The methods are thread-safe.
  *
  * <p>{@code coefficients} holds the weights and then the intercept, which the decoder adds.
  */
 public final class PieceProducts {
-  private static final ThreadLocal<TermMatrix> MATRICES = ThreadLocal.withInitial(TermMatrix::new);
+  private static final ThreadLocal<PieceProducts> INSTANCES =
+      ThreadLocal.withInitial(PieceProducts::new);
+
+  private final TermMatrix matrix = new TermMatrix();
+  private final FixedPointProducts products = new FixedPointProducts();
+  private final PackedWriter writer = new PackedWriter(0);
 
   private PieceProducts() {}
 
   /** Returns the reply for a data piece of finite values. */
-  public static ByteBuffer computeDataProducts(ColumnReader columns, double[] coefficients) {
+  public static ByteBuffer computeDataProducts(StandardizedColumns columns, double[] coefficients) {
     if (columns.getColumnCount() != coefficients.length - 1) {
       throw new IllegalArgumentException(
           "the piece has %d columns, but the model has %d weights"
               .formatted(columns.getColumnCount(), coefficients.length - 1));
     }
-    TermMatrix matrix = MATRICES.get();
-    matrix.resetColumns(columns.getRowCount(), columns.getColumnCount());
-    for (int column = 0; column < columns.getColumnCount(); column++) {
-      matrix.addColumn(columns, coefficients[column]);
-    }
-    return computeProducts(matrix, new OffGridValues(columns.getRowCount()));
+    PieceProducts instance = INSTANCES.get();
+    instance.readColumns(columns, coefficients);
+    return instance.computeReply(OffGridValues.NONE);
   }
 
   /** Returns the reply for a piece of {@link ErasureCode#encodeParity}. */
   public static ByteBuffer computeParityProducts(ByteBuffer parityPiece, double[] coefficients) {
-    TermMatrix matrix = MATRICES.get();
-    return computeProducts(matrix, new ParityPiece(parityPiece).readTerms(coefficients, matrix));
+    PieceProducts instance = INSTANCES.get();
+    return instance.computeReply(
+        new ParityPiece(parityPiece, instance.matrix).readTerms(coefficients));
   }
 
-  private static ByteBuffer computeProducts(TermMatrix matrix, OffGridValues offGridValues) {
-    Optional<FixedPointProducts> products =
-        offGridValues.isEmpty() ? FixedPointProducts.tryCompute(matrix) : Optional.empty();
-    return products
-        .map(Reply::writeFixedPointReply)
-        .orElseGet(() -> computeTermLists(matrix, offGridValues));
+  private void readColumns(StandardizedColumns columns, double[] coefficients) {
+    matrix.resizeMatrix(columns.getRowCount(), columns.getColumnCount());
+    for (int column = 0; column < columns.getColumnCount(); column++) {
+      matrix.describeColumn(
+          column, columns.readBoundedColumn(matrix.getColumn(column)), coefficients[column]);
+    }
   }
 
-  private static ByteBuffer computeTermLists(TermMatrix matrix, OffGridValues offGridValues) {
+  private ByteBuffer computeReply(OffGridValues offGridValues) {
+    return offGridValues.isEmpty() && tryComputeFixedPoint()
+        ? Reply.writeFixedPointReply(products, writer)
+        : computeTermLists(offGridValues);
+  }
+
+  private boolean tryComputeFixedPoint() {
+    if (products.tryCompute(matrix)) {
+      return true;
+    }
+    matrix.measureColumns();
+    return products.tryCompute(matrix);
+  }
+
+  private ByteBuffer computeTermLists(OffGridValues offGridValues) {
     double[] weights = matrix.copyWeights();
     double[] values = new double[weights.length];
     byte[] termCounts = new byte[matrix.getRowCount()];

@@ -2,7 +2,8 @@ package io.ecstream.core.model;
 
 import io.ecstream.core.numeric.Kernels;
 import io.ecstream.core.numeric.LittleEndian;
-import io.ecstream.packing.ColumnReader;
+import io.ecstream.core.numeric.StandardizedColumns;
+import io.ecstream.packing.FloatMatrix;
 import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
@@ -66,9 +67,12 @@ public final class Learner {
     standardizer.standardizeRows(LittleEndian.viewDoubles(writableRows));
   }
 
-  /** Returns {@code columns} with the values that {@link #standardizeRows} would give. */
-  public ColumnReader standardizeColumns(ColumnReader columns) {
-    return standardizer.standardizeColumns(columns);
+  /**
+   * Returns the columns of {@code matrix}, with the values that {@link #standardizeRows} would
+   * give.
+   */
+  public StandardizedColumns standardizeColumns(FloatMatrix matrix) {
+    return standardizer.standardizeColumns(matrix);
   }
 
   /** Returns the exact margin of each standardized row, rounded once. */

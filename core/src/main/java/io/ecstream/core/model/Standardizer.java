@@ -1,7 +1,8 @@
 package io.ecstream.core.model;
 
 import io.ecstream.core.numeric.Kernels;
-import io.ecstream.packing.ColumnReader;
+import io.ecstream.core.numeric.StandardizedColumns;
+import io.ecstream.packing.FloatMatrix;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -31,18 +32,8 @@ final class Standardizer {
     chunks = ThreadLocal.withInitial(() -> new double[capacity]);
   }
 
-  ColumnReader standardizeColumns(ColumnReader columns) {
-    return new ColumnReader(columns.getRowCount(), columns.getColumnCount()) {
-      private int nextColumn;
-
-      @Override
-      public void readColumn(double[] values) {
-        columns.readColumn(values);
-        KERNELS.standardizeColumn(
-            values, offsets[nextColumn], scales[nextColumn], Kernels.alignLength(getRowCount()));
-        nextColumn++;
-      }
-    };
+  StandardizedColumns standardizeColumns(FloatMatrix matrix) {
+    return new StandardizedColumns(matrix, offsets, scales);
   }
 
   void standardizeRows(DoubleBuffer rows) {

@@ -1,106 +1,182 @@
 package io.ecstream.core.numeric;
 
 import java.util.Arrays;
-import java.util.Optional;
 
 /**
  * The exact dot products of rows with one weight vector, as integers of {@link #DIGIT_COUNT} digits
- * with a common exponent.
+ * with a common exponent. One thread's scratch space: not thread-safe.
  *
- * @param digits indexed by digit, lowest first, and then by row; each is below 2^51 in magnitude
- * @param lowestExponent digit d has the weight 2^(lowestExponent + d * digitBits)
+ * <p>Each digit is a float64 bin that starts at a shifter. Adding to it rounds to the digit's grid,
+ * and the remainder goes to the next lower bin, so no addition loses a bit. The loops over rows
+ * hold only float64 arithmetic, which the JIT vectorizes without the Vector API.
  */
-@SuppressWarnings("ArrayRecordComponent") // The caller takes over the arrays.
-public record FixedPointProducts(long[][] digits, int lowestExponent, int digitBits) {
+public final class FixedPointProducts {
   public static final int DIGIT_COUNT = 4;
 
   /** The bits of a bin's integer, such that adding it to a shifter keeps the shifter's exponent. */
   private static final int BIN_BITS = 50;
 
+  private static final int NO_BITS = Integer.MAX_VALUE;
+
+  private double[][] bins = new double[DIGIT_COUNT][0];
+  private long[][] digits = new long[DIGIT_COUNT][0];
+  private int rowCount;
+  private int lowestExponent;
+  private int digitBits;
+
   /**
-   * Returns the products of the rows of {@code terms}, or empty if they span more bits than the
+   * Computes the products of the rows of {@code terms}, unless their ranges span more bits than the
    * digits hold (182 for 40 weights).
    */
-  public static Optional<FixedPointProducts> tryCompute(TermMatrix terms) {
-    int digitBits = BIN_BITS - (Integer.SIZE - Integer.numberOfLeadingZeros(terms.columnCount));
-    double magnitudeSum = 0;
-    int lowestBitExponent = Integer.MAX_VALUE;
-    for (int column = 0; column < terms.columnCount; column++) {
-      double weight = terms.weights[column];
-      ValueRange range = terms.ranges[column];
-      if (weight != 0 && range.maxMagnitude() != 0) {
-        magnitudeSum += Math.abs(weight) * range.maxMagnitude();
-        lowestBitExponent =
-            Math.min(
-                lowestBitExponent,
-                Math.getExponent(weight) - Float64.FRACTION_BITS + range.lowestBitExponent());
+  public boolean tryCompute(TermMatrix terms) {
+    if (!trySelectGrid(terms)) {
+      return false;
+    }
+    rowCount = terms.getRowCount();
+    if (rowCount > bins[0].length) {
+      bins = new double[DIGIT_COUNT][rowCount];
+      digits = new long[DIGIT_COUNT][rowCount];
+    }
+    for (int digit = 0; digit < DIGIT_COUNT; digit++) {
+      Arrays.fill(bins[digit], 0, rowCount, getShifter(digit));
+    }
+    sumColumns(terms);
+    for (int digit = 0; digit < DIGIT_COUNT; digit++) {
+      convertBins(bins[digit], getShifter(digit), digits[digit]);
+      if (digit > 0) {
+        propagateCarries(digits[digit - 1], digits[digit]);
       }
     }
-    int topExponent = magnitudeSum == 0 ? 0 : Math.getExponent(magnitudeSum) + 1;
-    int lowestExponent = topExponent - BIN_BITS - (DIGIT_COUNT - 1) * digitBits;
-    if (topExponent > TermList.MAX_UNSCALED_EXPONENT
-        || lowestExponent < TermList.MIN_UNSCALED_EXPONENT
-        || lowestBitExponent < lowestExponent) {
-      return Optional.empty();
+    return true;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns one digit of each row, below 2^52 in magnitude. The array may be longer. */
+  public long[] getDigits(int digit) {
+    return digits[digit];
+  }
+
+  /** Digit d has the weight 2^(lowestExponent + d * digitBits). */
+  public int getLowestExponent() {
+    return lowestExponent;
+  }
+
+  public int getDigitBits() {
+    return digitBits;
+  }
+
+  private boolean trySelectGrid(TermMatrix terms) {
+    digitBits = BIN_BITS - (Integer.SIZE - Integer.numberOfLeadingZeros(terms.columnCount));
+    double magnitudeSum = 0;
+    int lowestBitExponent = NO_BITS;
+    for (int column = 0; column < terms.columnCount; column++) {
+      // NaN for a zero weight and an infinite bound, which fails the test of topExponent.
+      magnitudeSum += Math.abs(terms.weights[column]) * terms.maxMagnitudes[column];
+      lowestBitExponent = Math.min(lowestBitExponent, computeLowestBitExponent(terms, column));
     }
-    long[][] digits = new long[DIGIT_COUNT][];
-    Arrays.setAll(digits, _ -> new long[terms.getRowCount()]);
-    FixedPointProducts products = new FixedPointProducts(digits, lowestExponent, digitBits);
-    products.sumColumns(terms);
-    return Optional.of(products);
+    int topExponent = magnitudeSum == 0 ? 0 : Math.getExponent(magnitudeSum) + 1;
+    lowestExponent = topExponent - BIN_BITS - (DIGIT_COUNT - 1) * digitBits;
+    return topExponent <= TermList.MAX_UNSCALED_EXPONENT
+        && lowestExponent >= TermList.MIN_UNSCALED_EXPONENT
+        && lowestBitExponent >= lowestExponent;
+  }
+
+  private static int computeLowestBitExponent(TermMatrix terms, int column) {
+    double weight = terms.weights[column];
+    return weight == 0 || terms.maxMagnitudes[column] == 0
+        ? NO_BITS
+        : Math.getExponent(weight) - Float64.FRACTION_BITS + terms.lowestBitExponents[column];
   }
 
   private void sumColumns(TermMatrix terms) {
-    int rowCount = terms.getRowCount();
-    double[][] bins = new double[DIGIT_COUNT][];
-    for (int digit = 0; digit < DIGIT_COUNT; digit++) {
-      bins[digit] = new double[rowCount];
-      Arrays.fill(bins[digit], getShifter(digit));
-    }
     for (int column = 0; column < terms.columnCount; column++) {
-      addProducts(terms.columns[column], terms.weights[column], bins[0], bins[1], bins[2], bins[3]);
-    }
-    for (int digit = 0; digit < DIGIT_COUNT; digit++) {
-      long shifterBits = Double.doubleToRawLongBits(getShifter(digit));
-      for (int row = 0; row < rowCount; row++) {
-        digits[digit][row] = Double.doubleToRawLongBits(bins[digit][row]) - shifterBits;
+      int lowestBitExponent = computeLowestBitExponent(terms, column);
+      if (lowestBitExponent < lowestExponent + digitBits) {
+        addToAllBins(terms.columns[column], terms.weights[column]);
+      } else if (lowestBitExponent != NO_BITS) {
+        addToUpperBins(terms.columns[column], terms.weights[column]);
       }
     }
   }
 
   /**
-   * Each digit is a float64 bin that starts at a shifter. Adding to it rounds to the digit's grid,
-   * and the remainder goes to the next lower bin, so no addition loses a bit.
+   * Adds products that are multiples of the unit of bin 1. The product is kept negated, because a
+   * negation in the loop makes it 1.6 times slower.
    */
-  private static void addProducts(
-      double[] values,
-      double weight,
-      double[] bins0,
-      double[] bins1,
-      double[] bins2,
-      double[] bins3) {
-    for (int row = 0; row < bins0.length; row++) {
+  private void addToUpperBins(double[] values, double weight) {
+    double[] bins1 = bins[1];
+    double[] bins2 = bins[2];
+    double[] bins3 = bins[3];
+    double negatedWeight = -weight;
+    int count = rowCount;
+    for (int row = 0; row < count; row++) {
+      double value = values[row];
+      double bin1 = bins1[row];
+      double bin2 = bins2[row];
+      double bin3 = bins3[row];
+      double negated = value * negatedWeight;
+      double error = Math.fma(value, weight, negated);
+      double sum3 = bin3 - negated;
+      negated += sum3 - bin3;
+      double partial2 = bin2 - negated;
+      negated += partial2 - bin2;
+      double sum2 = partial2 + error;
+      error -= sum2 - partial2;
+      bins1[row] = bin1 + (error - negated);
+      bins2[row] = sum2;
+      bins3[row] = sum3;
+    }
+  }
+
+  private void addToAllBins(double[] values, double weight) {
+    double[] bins0 = bins[0];
+    double[] bins1 = bins[1];
+    double[] bins2 = bins[2];
+    double[] bins3 = bins[3];
+    double negatedWeight = -weight;
+    int count = rowCount;
+    for (int row = 0; row < count; row++) {
       double value = values[row];
       double bin0 = bins0[row];
       double bin1 = bins1[row];
       double bin2 = bins2[row];
       double bin3 = bins3[row];
-      double product = value * weight;
-      double error = Math.fma(value, weight, -product);
-      double sum3 = bin3 + product;
-      product -= sum3 - bin3;
-      double partial2 = bin2 + product;
-      product -= partial2 - bin2;
+      double negated = value * negatedWeight;
+      double error = Math.fma(value, weight, negated);
+      double sum3 = bin3 - negated;
+      negated += sum3 - bin3;
+      double partial2 = bin2 - negated;
+      negated += partial2 - bin2;
       double sum2 = partial2 + error;
       error -= sum2 - partial2;
-      double partial1 = bin1 + product;
-      product -= partial1 - bin1;
+      double partial1 = bin1 - negated;
+      negated += partial1 - bin1;
       double sum1 = partial1 + error;
       error -= sum1 - partial1;
-      bins0[row] = bin0 + (product + error);
+      bins0[row] = bin0 + (error - negated);
       bins1[row] = sum1;
       bins2[row] = sum2;
       bins3[row] = sum3;
+    }
+  }
+
+  private void convertBins(double[] sums, double shifter, long[] integers) {
+    long shifterBits = Double.doubleToRawLongBits(shifter);
+    for (int row = 0; row < rowCount; row++) {
+      integers[row] = Double.doubleToRawLongBits(sums[row]) - shifterBits;
+    }
+  }
+
+  /** Reduces each low digit to {@link #digitBits} signed bits, without changing the integer. */
+  private void propagateCarries(long[] lows, long[] highs) {
+    int bitCount = digitBits;
+    for (int row = 0; row < rowCount; row++) {
+      long carry = (lows[row] + (1L << (bitCount - 1))) >> bitCount;
+      lows[row] -= carry << bitCount;
+      highs[row] += carry;
     }
   }
 

@@ -22,6 +22,13 @@ public final class Float64 {
             : 1L << (exponent - LOWEST_BIT_EXPONENT));
   }
 
+  /** Uses a mask, because missing values would make a branch unpredictable. */
+  static double replaceNanWithZero(double value) {
+    long bits = Double.doubleToRawLongBits(value);
+    long nanMask = (INFINITY_BITS - (bits & Long.MAX_VALUE)) >> 63;
+    return Double.longBitsToDouble(bits & ~nanMask);
+  }
+
   /** Returns the largest magnitude from {@code start} up to {@code end}, or NaN if one is NaN. */
   public static double findMaxMagnitude(double[] values, int start, int end) {
     long maxBits = 0;

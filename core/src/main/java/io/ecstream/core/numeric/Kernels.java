@@ -32,14 +32,11 @@ public interface Kernels {
   /** Replaces each value with {@code (value - offset) / scale}, or with 0 if that is NaN. */
   void standardizeValues(double[] values, double[] offsets, double[] scales, int length);
 
-  /** Like {@link #standardizeValues}, with one offset and scale for all values. */
-  void standardizeColumn(double[] values, double offset, double scale, int length);
-
   /** Returns the largest magnitude, or NaN if a value is NaN. */
   double findMaxMagnitude(double[] values, int length);
 
-  /** Returns the smallest magnitude other than 0 and NaN, or infinity if there is none. */
-  double findMinMagnitude(double[] values, int length);
+  /** Adds each value to {@code range}. */
+  void measureValues(double[] values, int length, ValueRange.Builder range);
 
   /** Returns a mask of up to 64 bits, in which bit i means {@code values[start + i] == value}. */
   long matchValue(double[] values, double value, int start, int length);

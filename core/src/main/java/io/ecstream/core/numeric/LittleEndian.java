@@ -1,6 +1,5 @@
 package io.ecstream.core.numeric;
 
-import io.ecstream.packing.ColumnReader;
 import io.ecstream.packing.FloatMatrix;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -34,9 +33,10 @@ public final class LittleEndian {
     return values;
   }
 
-  /** Returns the columns of row-major float64 {@code rows}. */
-  public static ColumnReader readColumns(ByteBuffer rows, int featureCount) {
-    return new FloatMatrix(rows, countRows(rows, featureCount), featureCount).readColumns();
+  /** Returns the columns of row-major, standardized {@code rows}. */
+  public static StandardizedColumns readColumns(ByteBuffer rows, int featureCount) {
+    return StandardizedColumns.viewMatrix(
+        new FloatMatrix(rows, countRows(rows, featureCount), featureCount));
   }
 
   /** Returns the number of rows of {@code featureCount} float64 values in {@code rows}. */

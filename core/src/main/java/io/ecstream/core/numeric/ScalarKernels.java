@@ -26,26 +26,11 @@ final class ScalarKernels implements Kernels {
     return Float64.findMaxMagnitude(values, 0, length);
   }
 
-  /** Clears NaN with a mask, because missing values would make a branch unpredictable. */
   @Override
-  public void standardizeColumn(double[] values, double offset, double scale, int length) {
+  public void measureValues(double[] values, int length, ValueRange.Builder range) {
     for (int index = 0; index < length; index++) {
-      long bits = Double.doubleToRawLongBits((values[index] - offset) / scale);
-      long nanMask = (Float64.INFINITY_BITS - (bits & Long.MAX_VALUE)) >> 63;
-      values[index] = Double.longBitsToDouble(bits & ~nanMask);
+      range.addValue(values[index]);
     }
-  }
-
-  @Override
-  public double findMinMagnitude(double[] values, int length) {
-    // The subtraction turns a zero into the largest value.
-    long minBitsMinusOne = Float64.INFINITY_BITS - 1;
-    for (int index = 0; index < length; index++) {
-      minBitsMinusOne =
-          Math.min(
-              minBitsMinusOne, (Double.doubleToRawLongBits(values[index]) - 1) & Long.MAX_VALUE);
-    }
-    return Double.longBitsToDouble(minBitsMinusOne + 1);
   }
 
   @Override

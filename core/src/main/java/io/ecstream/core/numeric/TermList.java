@@ -23,15 +23,6 @@ public final class TermList {
     exponents = new short[initialCapacity];
   }
 
-  /** Returns the list of {@code values}, each with exponent 0, without copying them. */
-  public static TermList wrapTerms(double[] values) {
-    TermList terms = new TermList(0);
-    terms.values = values;
-    terms.exponents = new short[values.length];
-    terms.size = values.length;
-    return terms;
-  }
-
   /** Reads {@code size} terms that {@link #writeTo} wrote, which end at the limit of the buffer. */
   public static TermList readFrom(ByteBuffer source, int size) {
     boolean hasExponents = source.remaining() != (long) size * Double.BYTES;

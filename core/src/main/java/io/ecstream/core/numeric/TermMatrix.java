@@ -10,36 +10,44 @@ import java.util.Arrays;
 public final class TermMatrix {
   double[][] columns = {};
   double[] weights = {};
-  ValueRange[] ranges = {};
+  double[] maxMagnitudes = {};
+  int[] lowestBitExponents = {};
   int columnCount;
   private int rowCount;
   private int rowCapacity;
 
-  /** Removes the columns, and reserves {@code maxColumnCount} columns of {@code rowCount} rows. */
-  public void resetColumns(int rowCount, int maxColumnCount) {
-    if (rowCount > rowCapacity || maxColumnCount > columns.length) {
+  /** Sets the size, and leaves the columns undefined. */
+  public void resizeMatrix(int rowCount, int columnCount) {
+    if (rowCount > rowCapacity || columnCount > columns.length) {
       rowCapacity = rowCount;
-      columns = new double[maxColumnCount][rowCount + ColumnReader.PADDING];
-      weights = new double[maxColumnCount];
-      ranges = new ValueRange[maxColumnCount];
+      columns = new double[columnCount][rowCount + ColumnReader.PADDING];
+      weights = new double[columnCount];
+      maxMagnitudes = new double[columnCount];
+      lowestBitExponents = new int[columnCount];
     }
     this.rowCount = rowCount;
-    columnCount = 0;
+    this.columnCount = columnCount;
   }
 
-  /** Appends the next column of {@code reader}. */
-  public void addColumn(ColumnReader reader, double weight) {
-    reader.readColumn(columns[columnCount]);
-    ranges[columnCount] = ValueRange.measureValues(columns[columnCount], rowCount);
-    weights[columnCount++] = weight;
+  /** Returns the array that the caller is to fill, with {@link ColumnReader#PADDING}. */
+  public double[] getColumn(int column) {
+    return columns[column];
   }
 
-  /** Appends the column {@code integers[row] * 2^unitExponent}, which must not round. */
-  public void addColumn(long[] integers, int unitExponent, double weight) {
-    convertIntegers(
-        integers, rowCount, Float64.computePowerOfTwo(unitExponent), columns[columnCount]);
-    ranges[columnCount] = ValueRange.measureIntegers(integers, rowCount, unitExponent);
-    weights[columnCount++] = weight;
+  /** Completes a column, all of whose values are within {@code range}. */
+  public void describeColumn(int column, ValueRange range, double weight) {
+    maxMagnitudes[column] = range.maxMagnitude();
+    lowestBitExponents[column] = range.lowestBitExponent();
+    weights[column] = weight;
+  }
+
+  /** Narrows the range of each column to that of its values. */
+  public void measureColumns() {
+    for (int column = 0; column < columnCount; column++) {
+      ValueRange range = ValueRange.measureValues(columns[column], rowCount);
+      maxMagnitudes[column] = range.maxMagnitude();
+      lowestBitExponents[column] = Math.max(lowestBitExponents[column], range.lowestBitExponent());
+    }
   }
 
   public int getRowCount() {
@@ -53,12 +61,6 @@ public final class TermMatrix {
   public void copyRow(int row, double[] target) {
     for (int column = 0; column < columnCount; column++) {
       target[column] = columns[column][row];
-    }
-  }
-
-  private static void convertIntegers(long[] integers, int count, double unit, double[] values) {
-    for (int index = 0; index < count; index++) {
-      values[index] = (double) integers[index] * unit;
     }
   }
 }

@@ -18,20 +18,31 @@ public record ValueRange(double maxMagnitude, int lowestBitExponent) {
   public static ValueRange measureValues(double[] values, int count) {
     int length = Kernels.alignLength(count);
     Arrays.fill(values, count, length, 0);
-    int minExponent = Math.getExponent(KERNELS.findMinMagnitude(values, length));
-    return new ValueRange(
-        KERNELS.findMaxMagnitude(values, length), minExponent - Float64.FRACTION_BITS);
+    Builder range = new Builder();
+    KERNELS.measureValues(values, length, range);
+    return range.build();
   }
 
-  /** Returns bounds for the values {@code integers[i] * 2^unitExponent}. */
-  public static ValueRange measureIntegers(long[] integers, int count, int unitExponent) {
-    long usedBits = 0;
-    for (int index = 0; index < count; index++) {
-      long sign = integers[index] >> 63;
-      usedBits |= (integers[index] ^ sign) - sign;
+  /** Measures the values that are added to it. Magnitudes order like their bits. */
+  public static final class Builder {
+    private long maxBits;
+
+    /** The subtraction turns a zero into the largest value. */
+    private long minBitsMinusOne = Float64.INFINITY_BITS - 1;
+
+    public void addValue(double value) {
+      long bits = Double.doubleToRawLongBits(value);
+      addBits(bits & Long.MAX_VALUE, (bits - 1) & Long.MAX_VALUE);
     }
-    return new ValueRange(
-        (double) usedBits * Float64.computePowerOfTwo(unitExponent),
-        unitExponent + Long.numberOfTrailingZeros(usedBits));
+
+    public ValueRange build() {
+      int minExponent = Math.getExponent(Double.longBitsToDouble(minBitsMinusOne + 1));
+      return new ValueRange(Double.longBitsToDouble(maxBits), minExponent - Float64.FRACTION_BITS);
+    }
+
+    void addBits(long otherMaxBits, long otherMinBitsMinusOne) {
+      maxBits = Math.max(maxBits, otherMaxBits);
+      minBitsMinusOne = Math.min(minBitsMinusOne, otherMinBitsMinusOne);
+    }
   }
 }

@@ -54,21 +54,16 @@ final class VectorKernels implements Kernels {
   }
 
   @Override
-  public void standardizeColumn(double[] values, double offset, double scale, int length) {
-    for (int index = 0; index < length; index += LANE_COUNT) {
-      DoubleVector value = DoubleVector.fromArray(DOUBLES, values, index).sub(offset).div(scale);
-      DoubleVector.zero(DOUBLES).blend(value, value.eq(value)).intoArray(values, index);
-    }
-  }
-
-  @Override
-  public double findMinMagnitude(double[] values, int length) {
+  public void measureValues(double[] values, int length, ValueRange.Builder range) {
     LongVector minBitsMinusOne = LongVector.broadcast(LONGS, Float64.INFINITY_BITS - 1);
     for (int index = 0; index < length; index += LANE_COUNT) {
       LongVector bits = DoubleVector.fromArray(DOUBLES, values, index).reinterpretAsLongs();
       minBitsMinusOne = minBitsMinusOne.min(bits.sub(1).and(Long.MAX_VALUE));
     }
-    return minBitsMinusOne.add(1).reinterpretAsDoubles().reduceLanes(VectorOperators.MIN);
+    double minMinusOne = minBitsMinusOne.reinterpretAsDoubles().reduceLanes(VectorOperators.MIN);
+    range.addBits(
+        Double.doubleToRawLongBits(findMaxMagnitude(values, length)) & Long.MAX_VALUE,
+        Double.doubleToRawLongBits(minMinusOne));
   }
 
   @Override

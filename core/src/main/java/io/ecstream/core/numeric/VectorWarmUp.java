@@ -58,15 +58,15 @@ public final class VectorWarmUp {
     long[] integers = new long[ROW_LENGTH];
     int[] offsets = new int[ROW_COUNT];
     double[] factors = new double[ROW_COUNT];
+    ValueRange.Builder range = new ValueRange.Builder();
     List<IntConsumer> probes = new ArrayList<>();
     probes.add(length -> kernels.standardizeValues(values, zeros, zeros, length));
-    probes.add(length -> kernels.standardizeColumn(values, 0, 1, length));
     probes.add(length -> kernels.matchValue(values, 0, 0, length));
     probes.add(
         length ->
             kernels.combineLimbs(values, offsets, factors, 1.5, 1.5, integers, integers, length));
     probes.add(length -> kernels.sumMatchingFactors(values, 0, offsets, factors, integers, length));
-    probes.add(length -> kernels.findMinMagnitude(values, length));
+    probes.add(length -> kernels.measureValues(values, length, range));
     probes.add(length -> kernels.findMaxMagnitude(values, length));
 
     probes.add(

@@ -73,9 +73,9 @@ class ErasureCodeTest {
   }
 
   @Test
-  void partitionsRowsEvenly() {
+  void givesEachDataPieceARowOfEveryStripeWhileRowsAreLeft() {
     assertThat(IntStream.rangeClosed(0, 8).map(piece -> CODE.getFirstRow(piece, 500)))
-        .containsExactly(0, 62, 125, 187, 250, 312, 375, 437, 500);
+        .containsExactly(0, 63, 126, 189, 252, 315, 378, 441, 500);
   }
 
   @ParameterizedTest
@@ -120,8 +120,11 @@ class ErasureCodeTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> CODE.encodeParity(LittleEndian.readColumns(createView(1, 2, 3), 2)));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> CODE.encodeParity(LittleEndian.readColumns(createView(1, Double.NaN), 2)))
-        .withMessageContaining("NaN");
+        .isThrownBy(
+            () ->
+                CODE.encodeParity(
+                    LittleEndian.readColumns(createView(1, Double.POSITIVE_INFINITY), 2)))
+        .withMessageContaining("Infinity");
     ByteBuffer parity = CODE.encodeParity(LittleEndian.readColumns(createView(1, 2), 2)).getFirst();
     assertThatIllegalArgumentException()
         .isThrownBy(() -> PieceProducts.computeParityProducts(parity, new double[4]));

@@ -32,7 +32,7 @@ class KernelsTest {
       double[] residuals = random.doubles(ROW_COUNT, -1, 1).toArray();
       assertSameBits(kernels -> standardizeValues(kernels, rows));
       assertSameBits(kernels -> kernels.findMaxMagnitude(rows, LENGTH));
-      assertSameBits(kernels -> kernels.findMinMagnitude(rows, LENGTH));
+      assertSameBits(kernels -> measureValues(kernels, rows));
       assertSameBits(kernels -> encodeColumn(kernels, rows));
       assertSameBits(kernels -> computeSigmoids(kernels, Arrays.copyOf(rows, LENGTH)));
       assertSameBits(kernels -> accumulateGradient(kernels, rows, residuals));
@@ -117,11 +117,15 @@ class KernelsTest {
     }
   }
 
+  private static ValueRange measureValues(Kernels kernels, double[] rows) {
+    ValueRange.Builder range = new ValueRange.Builder();
+    kernels.measureValues(rows, LENGTH, range);
+    return range.build();
+  }
+
   private static Object[] encodeColumn(Kernels kernels, double[] rows) {
     double[] values = Arrays.copyOf(rows, LENGTH);
-    values[1] = Double.NaN;
-    kernels.standardizeColumn(values, 0.1, -3, LENGTH);
-    assertThat(values).startsWith((rows[0] - 0.1) / -3, 0);
+    values[1] = 0;
     values[STRIDE + 1] = -0.0;
     long[] sums = new long[ROW_LENGTH];
     kernels.sumMatchingFactors(

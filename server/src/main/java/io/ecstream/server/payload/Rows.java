@@ -5,7 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
-import io.ecstream.packing.ColumnReader;
+import io.ecstream.core.numeric.StandardizedColumns;
 import io.ecstream.packing.FloatMatrix;
 import io.ecstream.packing.FloatMatrixCodec;
 import io.ecstream.protocol.ByteStrings;
@@ -50,9 +50,10 @@ public record Rows(
   }
 
   /** Returns the features as the model of {@code learner} sees them. */
-  public ColumnReader readStandardizedColumns(Learner learner) {
-    ColumnReader columns = features.readColumns();
-    return isStandardized ? columns : learner.standardizeColumns(columns);
+  public StandardizedColumns readStandardizedColumns(Learner learner) {
+    return isStandardized
+        ? StandardizedColumns.viewMatrix(features)
+        : learner.standardizeColumns(features);
   }
 
   /** Returns the rows with plain, standardized features. */

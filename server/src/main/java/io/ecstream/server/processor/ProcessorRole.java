@@ -9,6 +9,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.ByteStrings;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
@@ -175,7 +176,7 @@ public final class ProcessorRole implements Role {
     if (piece.hasParity()) {
       products =
           PieceProducts.computeParityProducts(
-              piece.getParity().asReadOnlyByteBuffer(), coefficients);
+              ByteStrings.viewArray(piece.getParity()), coefficients);
     } else {
       Learner learner = learners.getLearner(rowParameters);
       Rows rows = Rows.unpackRows(piece.getRows(), learner.getFeatureCount());

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
+import io.ecstream.protocol.ByteStrings;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.runtime.Environment;
@@ -65,7 +66,7 @@ final class ResultDecoder {
     List<@Nullable ByteBuffer> products = new ArrayList<>();
     for (int index = 0; index < code.getPieceCount(); index++) {
       PieceReply reply = task.findReply(index);
-      products.add(reply == null ? null : reply.getProducts().asReadOnlyByteBuffer());
+      products.add(reply == null ? null : ByteStrings.viewArray(reply.getProducts()));
     }
     metrics
         .decodedErasures()
