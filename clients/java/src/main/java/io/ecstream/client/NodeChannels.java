@@ -37,12 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
 final class NodeChannels implements AutoCloseable {
-  /** A stream without any message for this long suggests that its node is paused or cut off. */
-  static final long INACTIVITY_TIMEOUT_MILLIS = 70;
-
-  /** After this much inactivity, a new connection recovers sooner than TCP retransmission. */
-  static final long CONNECTION_TIMEOUT_MILLIS = 2_000;
-
   private static final long TICK_MILLIS = 10;
   private static final long MAX_TICK_CREDIT_MILLIS = 30;
   private static final long RECONNECT_INTERVAL_MILLIS = 100;

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.client.receiving.SinkSelector;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.ResultsGrpc;
@@ -9,39 +10,26 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one Subscribe call open, and moves it to another sink at the same offset when it fails, is
- * unresponsive, lags or reports that it is unhealthy. Runs on the I/O thread.
+ * Runs a subscriber's {@link SinkSelector} on the I/O thread, and queues the results of its calls.
  *
  * <p>The next response is requested only while the queue is not full, so gRPC flow control holds
- * back the sink. Inactivity counts only while a response is requested.
+ * back the sink.
  */
-final class SubscribeSession {
+final class SubscribeSession implements SinkSelector.Transport {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubscribeSession.class);
-  private static final long REOPEN_DELAY_MILLIS = 20;
-  private static final int MAX_INACTIVITY_DOUBLINGS = 3;
-  private static final long BACKOFF_RESET_MILLIS = 3_000;
 
   private final NodeChannels channels;
   private final ResultQueue queue;
   private final SubscribeRequest.Builder request;
   private final CompletableFuture<SubscribeRequest> acceptance = new CompletableFuture<>();
-  private final SinkLagDetector lagDetector = new SinkLagDetector();
-  private final ResultDelayDetector delayDetector = new ResultDelayDetector();
-  private final SlowLinkDetector linkDetector = new SlowLinkDetector();
+  private final SinkSelector selector;
   private @Nullable ClientCall<SubscribeRequest, SubscribeResponse> call;
-  private int nodeIndex;
-  private boolean isAwaitingResponse;
-  private long openedMillis = -REOPEN_DELAY_MILLIS;
-  private long requestedMillis;
-  private int inactivityDoublingCount;
   private int rejectionCount;
   private boolean isReceiving;
   private boolean isStopped;
@@ -51,6 +39,7 @@ final class SubscribeSession {
 
   SubscribeSession(NodeChannels channels, SubscribeRequest request) {
     this.channels = channels;
+    this.selector = new SinkSelector(channels.getNodeCount(), 0, this);
     this.queue = new ResultQueue(() -> channels.execute(this::requestResponse));
     this.request =
         request.toBuilder()
@@ -81,28 +70,8 @@ final class SubscribeSession {
   }
 
   void handleTick() {
-    long nowMillis = channels.getClockMillis();
-    if (call == null) {
-      openCallIfDue();
-      return;
-    }
-    if (nowMillis - openedMillis >= BACKOFF_RESET_MILLIS) {
-      inactivityDoublingCount = 0;
-    }
-    if (isFiltered) {
-      // Heartbeats are less frequent, and hundreds of subscribers would reconnect at once.
-      inactivityDoublingCount = Math.max(1, inactivityDoublingCount);
-    }
-    long inactivityMillis = isAwaitingResponse ? nowMillis - requestedMillis : 0;
-    if (inactivityMillis >= NodeChannels.CONNECTION_TIMEOUT_MILLIS) {
-      channels.replaceConnection(nodeIndex);
-      switchSink("no heartbeat");
-    } else if (inactivityMillis >= NodeChannels.INACTIVITY_TIMEOUT_MILLIS << inactivityDoublingCount
-        && hasAlternative()) {
-      // A large response on a slow link looks like inactivity, so repeated timeouts get longer.
-      inactivityDoublingCount = Math.min(MAX_INACTIVITY_DOUBLINGS, inactivityDoublingCount + 1);
-      channels.replaceConnection(nodeIndex);
-      switchSink("no heartbeat");
+    if (!isStopped) {
+      selector.poll(channels.getClockMillis());
     }
   }
 
@@ -113,29 +82,41 @@ final class SubscribeSession {
     acceptance.completeExceptionally(failure);
   }
 
-  private boolean hasAlternative() {
-    return findConnectedAlternative().isPresent();
+  @Override
+  public void openCall(int sinkIndex) {
+    var newCall =
+        channels.createCall(sinkIndex, ResultsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
+    call = newCall;
+    newCall.start(new CallListener(newCall), new Metadata());
+    newCall.sendMessage(request.build());
+    newCall.halfClose();
+    requestResponse();
   }
 
-  private OptionalInt findConnectedAlternative() {
-    int nodeCount = channels.getNodeCount();
-    return IntStream.range(1, nodeCount)
-        .map(step -> (nodeIndex + step) % nodeCount)
-        .filter(channels::isConnected)
-        .findFirst();
-  }
-
+  @Override
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the I/O thread writes failoverCount.
-  private void switchSink(String reason) {
-    problem = channels.describeNode(nodeIndex) + ": " + reason;
+  public void leaveSink(int sinkIndex, String reason) {
+    problem = channels.describeNode(sinkIndex) + ": " + reason;
     if (isReceiving) {
       isReceiving = false;
       failoverCount++;
       LOGGER.info("Subscription '{}' switches sink after {}", request.getSubscription(), problem);
     }
     cancelCall();
-    nodeIndex = findConnectedAlternative().orElse((nodeIndex + 1) % channels.getNodeCount());
-    openCallIfDue();
+  }
+
+  @Override
+  public boolean isConnected(int sinkIndex) {
+    return channels.isConnected(sinkIndex);
+  }
+
+  @Override
+  public void replaceConnection(int sinkIndex) {
+    channels.replaceConnection(sinkIndex);
+  }
+
+  private String describeSink() {
+    return channels.describeNode(selector.getSinkIndex());
   }
 
   private void cancelCall() {
@@ -143,65 +124,24 @@ final class SubscribeSession {
       call.cancel("the subscriber abandoned the call", null);
       call = null;
     }
-    isAwaitingResponse = false;
-  }
-
-  private void openCallIfDue() {
-    if (isStopped || channels.getClockMillis() - openedMillis < REOPEN_DELAY_MILLIS) {
-      return;
-    }
-    var newCall =
-        channels.createCall(nodeIndex, ResultsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
-    call = newCall;
-    lagDetector.restartMeasurement();
-    delayDetector.restartMeasurement();
-    linkDetector.restartMeasurement();
-    openedMillis = channels.getClockMillis();
-    newCall.start(new CallListener(newCall), new Metadata());
-    newCall.sendMessage(request.build());
-    newCall.halfClose();
-    requestResponse();
   }
 
   private void requestResponse() {
-    if (call != null && !isAwaitingResponse && !queue.isFull()) {
-      isAwaitingResponse = true;
-      requestedMillis = channels.getClockMillis();
+    if (call != null && !queue.isFull() && selector.tryAwaitResponse(channels.getClockMillis())) {
       call.request(1);
     }
   }
 
   private void handleResponse(SubscribeResponse response) {
-    isAwaitingResponse = false;
-    if (response.getIsHealthy()
-        || response.getBatchesCount() > 0
-        || getStartOffset(response) < response.getNextOffset()) {
+    if (SinkSelector.showsProgress(response)) {
       acceptResponse(response);
-      checkLag(response);
-    } else if (channels.getClockMillis() - openedMillis >= NodeChannels.INACTIVITY_TIMEOUT_MILLIS
-        && hasAlternative()) {
-      switchSink("reports that it cannot make progress");
     } else {
-      problem = channels.describeNode(nodeIndex) + ": reports that it cannot make progress";
+      problem = describeSink() + ": reports that it cannot make progress";
     }
-    requestResponse();
-  }
-
-  /** Leaves a sink whose results are late, unless the application is the cause. */
-  private void checkLag(SubscribeResponse response) {
-    long nowMillis = channels.getClockMillis();
-    if (queue.isFull() || isStopped) {
-      lagDetector.restartMeasurement();
-      delayDetector.restartMeasurement();
-      linkDetector.restartMeasurement();
-    } else if (lagDetector.recordResponse(
-            request.getFirstOffset(), response.getEndOffset(), nowMillis)
-        && hasAlternative()) {
-      switchSink("results lag behind the commits");
-    } else if (delayDetector.recordResponse(response, nowMillis) && hasAlternative()) {
-      switchSink("results are suddenly delayed");
-    } else if (linkDetector.recordResponse(response, nowMillis) && hasAlternative()) {
-      switchSink("its link is slower than the results");
+    if (!isStopped) {
+      selector.handleResponse(
+          response, request.getFirstOffset(), queue.isFull(), channels.getClockMillis());
+      requestResponse();
     }
   }
 
@@ -209,7 +149,7 @@ final class SubscribeSession {
     isReceiving = true;
     rejectionCount = 0;
     if (!request.hasFirstOffset()) {
-      request.setFirstOffset(getStartOffset(response));
+      request.setFirstOffset(SinkSelector.getStartOffset(response));
     }
     if (!request.hasExpectedCreationToken()) {
       acceptance.complete(request.setExpectedCreationToken(response.getCreationToken()).build());
@@ -230,22 +170,13 @@ final class SubscribeSession {
     }
   }
 
-  private static long getStartOffset(SubscribeResponse response) {
-    if (response.hasFiltered()) {
-      return response.getFiltered().getStartOffset();
-    }
-    return response.getBatchesCount() > 0
-        ? response.getBatches(0).getFirstOffset()
-        : response.getNextOffset();
-  }
-
   /** Stops the session and returns false unless {@code offset} is the next one. */
   private boolean verifyOffset(long offset) {
     if (offset != request.getFirstOffset()) {
       stopSession(
           new ClientException(
               "%s sent offset %d, expected %d"
-                  .formatted(channels.describeNode(nodeIndex), offset, request.getFirstOffset())));
+                  .formatted(describeSink(), offset, request.getFirstOffset())));
     }
     return !isStopped;
   }
@@ -257,12 +188,12 @@ final class SubscribeSession {
     call = null;
     String description = NodeChannels.describeStatus(status);
     if (NodeChannels.isRetryable(status) || ++rejectionCount < channels.getNodeCount()) {
-      switchSink(description);
+      selector.switchSink(description, channels.getClockMillis());
       return;
     }
     String message =
         "%s rejected subscription '%s': %s"
-            .formatted(channels.describeNode(nodeIndex), request.getSubscription(), description);
+            .formatted(describeSink(), request.getSubscription(), description);
     stopSession(
         switch (status.getCode()) {
           case NOT_FOUND -> new UnknownSubscriptionException(request.getSubscription());

@@ -70,7 +70,12 @@ public final class ProduceCall {
 
   void sendHeartbeat(ProduceResponse heartbeat) {
     if (responses.isReady()) {
-      responses.send(heartbeat.toBuilder().setReceivedRequestCount(receivedCount).build());
+      // Another call's throttling must not keep a producer on a link that delivers nothing.
+      responses.send(
+          heartbeat.toBuilder()
+              .setIsThrottled(heartbeat.getIsThrottled() && isBusy())
+              .setReceivedRequestCount(receivedCount)
+              .build());
     }
   }
 

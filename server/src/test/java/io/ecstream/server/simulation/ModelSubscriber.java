@@ -1,5 +1,6 @@
 package io.ecstream.server.simulation;
 
+import io.ecstream.client.receiving.SinkSelector;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
@@ -12,11 +13,16 @@ import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.verify.check.Invariant;
 import io.grpc.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The reader of one subscription. It checks every result, including those that it reads again. */
-final class ModelSubscriber {
-  private static final long TICK_NANOS = 20_000_000;
-  private static final long INACTIVITY_TIMEOUT_NANOS = 100_000_000;
+/**
+ * The reader of one subscription, whose sink the Java client's {@link SinkSelector} chooses. It
+ * checks every result, including those that it reads again.
+ */
+final class ModelSubscriber implements SinkSelector.Transport {
+  private static final long TICK_NANOS = 10_000_000;
+  private static final long SAVE_INTERVAL_NANOS = 20_000_000;
   private static final long UNKNOWN_OFFSET = -1;
 
   /** Of a subscription that the configuration names. */
@@ -25,16 +31,15 @@ final class ModelSubscriber {
   private final SimulatedCluster cluster;
   private final String subscription;
   private final Runnable outputListener;
-  private SimulatedNode sink;
-  private ClientCall<SubscribeResponse> call;
+  private final List<SimulatedNode> sinks;
+  private final SinkSelector selector;
+  private @Nullable ClientCall<SubscribeResponse> call;
 
   /** The next offset of the call; unknown until a call without first_offset has answered. */
   private long nextOffset;
 
   private long durableOffset;
   private long committedOffset;
-  private long lastMessageNanos;
-  private boolean isUnhealthy;
   private boolean isReading = true;
 
   /** Alternates from call to call. */
@@ -44,9 +49,10 @@ final class ModelSubscriber {
     this.cluster = cluster;
     this.subscription = subscription;
     this.outputListener = outputListener;
-    sink = cluster.pickNode(NodeRole.SINK);
-    call = subscribe();
-    runTick();
+    sinks = cluster.getNodes(NodeRole.SINK);
+    selector = new SinkSelector(sinks.size(), sinks.indexOf(cluster.pickNode(NodeRole.SINK)), this);
+    pollSelector();
+    saveResults();
   }
 
   /** Returns the end of what this subscriber has saved, below which alone it commits. */
@@ -57,38 +63,37 @@ final class ModelSubscriber {
   /** A subscriber that does not read does not commit either. */
   void setReading(boolean isReading) {
     this.isReading = isReading;
-    call.setClientReading(isReading);
+    if (call != null) {
+      call.setClientReading(isReading);
+    }
+    awaitResponse();
   }
 
   /** Forgets what was not saved, and resumes at the own offset or at the committed position. */
   void restart() {
     nextOffset = cluster.random.nextBoolean() ? durableOffset : UNKNOWN_OFFSET;
-    switchSink();
+    selector.switchSink("restarted", getNowMillis());
   }
 
-  private void runTick() {
-    if (isReading) {
-      if (isUnhealthy
-          || cluster.scheduler.getNowNanos() - lastMessageNanos > INACTIVITY_TIMEOUT_NANOS) {
-        switchSink();
-      }
-      durableOffset = Math.max(durableOffset, nextOffset);
-      if (durableOffset > committedOffset) {
-        commitPosition();
-      }
+  @Override
+  public void leaveSink(int sinkIndex, String reason) {
+    if (call != null) {
+      call.cancel();
+      call = null;
     }
-    cluster.scheduler.schedule(TICK_NANOS, this::runTick);
   }
 
-  private void switchSink() {
-    call.cancel();
-    sink = cluster.getNextNode(sink);
-    call = subscribe();
+  @Override
+  public boolean isConnected(int sinkIndex) {
+    return sinks.get(sinkIndex).findInstance().isPresent();
   }
 
-  private ClientCall<SubscribeResponse> subscribe() {
-    isUnhealthy = false;
-    lastMessageNanos = cluster.scheduler.getNowNanos();
+  /** Each simulated call has its own connection. */
+  @Override
+  public void replaceConnection(int sinkIndex) {}
+
+  @Override
+  public void openCall(int sinkIndex) {
     acceptsPackedEvents = !acceptsPackedEvents;
     SubscribeRequest.Builder request =
         SubscribeRequest.newBuilder()
@@ -99,14 +104,50 @@ final class ModelSubscriber {
       request.setFirstOffset(nextOffset).setExpectedCreationToken(CONFIGURED_CREATION_TOKEN);
     }
     ClientCall<SubscribeResponse> newCall =
-        new ClientCall<>(cluster, sink, this::handleResponse, this::handleClose);
+        new ClientCall<>(cluster, sinks.get(sinkIndex), this::handleResponse, this::handleClose);
     newCall.setClientReading(isReading);
     newCall.sendToServer(
         SinkRole.class,
         role ->
             role.getSubscriberRequests()
                 .subscribe(request.build(), new ClientConnection(), newCall));
-    return newCall;
+    call = newCall;
+    awaitResponse();
+  }
+
+  private void awaitResponse() {
+    if (isReading) {
+      selector.tryAwaitResponse(getNowMillis());
+    }
+  }
+
+  private void pollSelector() {
+    if (call != null && call.isReset()) {
+      handleClose(Status.UNAVAILABLE);
+    }
+    // A simulated sink that is not read sends nothing, not even the response that was awaited.
+    if (isReading) {
+      selector.poll(getNowMillis());
+    }
+    cluster.scheduler.schedule(TICK_NANOS, this::pollSelector);
+  }
+
+  private void saveResults() {
+    if (isReading) {
+      durableOffset = Math.max(durableOffset, nextOffset);
+      if (durableOffset > committedOffset) {
+        commitPosition();
+      }
+    }
+    cluster.scheduler.schedule(SAVE_INTERVAL_NANOS, this::saveResults);
+  }
+
+  private long getNowMillis() {
+    return cluster.scheduler.getNowNanos() / 1_000_000;
+  }
+
+  private SimulatedNode getSink() {
+    return sinks.get(selector.getSinkIndex());
   }
 
   private void commitPosition() {
@@ -119,7 +160,7 @@ final class ModelSubscriber {
     ClientCall<Subscription> commitCall =
         new ClientCall<>(
             cluster,
-            sink,
+            getSink(),
             response -> committedOffset = Math.max(committedOffset, response.getPosition()),
             ModelSubscriber::requireRetryable);
     commitCall.sendToServer(
@@ -130,13 +171,8 @@ final class ModelSubscriber {
   }
 
   private void handleResponse(SubscribeResponse response) {
-    lastMessageNanos = cluster.scheduler.getNowNanos();
-    isUnhealthy |= !response.getIsHealthy();
     if (nextOffset == UNKNOWN_OFFSET) {
-      nextOffset =
-          response.getBatchesCount() > 0
-              ? response.getBatches(0).getFirstOffset()
-              : response.getNextOffset();
+      nextOffset = SinkSelector.getStartOffset(response);
       Invariant.RETENTION_FOLLOWS_POSITIONS.requireCondition(
           nextOffset <= durableOffset,
           () -> this + " resumes at " + nextOffset + ", past what it has consumed");
@@ -155,16 +191,18 @@ final class ModelSubscriber {
     Invariant.OFFSETS_ARE_CONSECUTIVE.requireCondition(
         response.getNextOffset() == nextOffset,
         () -> this + " got next_offset " + response.getNextOffset());
+    selector.handleResponse(response, nextOffset, !isReading, getNowMillis());
+    awaitResponse();
   }
 
   private void handleClose(Status status) {
-    isUnhealthy = true;
     if (status.getCode() == Status.Code.OUT_OF_RANGE && nextOffset < durableOffset) {
       // It was reading again what an earlier commit has released meanwhile.
       nextOffset = durableOffset;
     } else {
       requireRetryable(status);
     }
+    selector.switchSink(status.toString(), getNowMillis());
   }
 
   private static void requireRetryable(Status status) {
@@ -175,6 +213,6 @@ final class ModelSubscriber {
 
   @Override
   public String toString() {
-    return "subscriber '%s' at offset %d on %s".formatted(subscription, nextOffset, sink);
+    return "subscriber '%s' at offset %d on %s".formatted(subscription, nextOffset, getSink());
   }
 }

@@ -1,4 +1,4 @@
-package io.ecstream.client;
+package io.ecstream.client.receiving;
 
 /** Detects a delay far above the moving mean. Expects about one sample per heartbeat interval. */
 final class DelayThreshold {

@@ -1,4 +1,4 @@
-package io.ecstream.client;
+package io.ecstream.client.receiving;
 
 import io.ecstream.protocol.AdaptiveTimeout;
 import io.ecstream.protocol.v1.SubscribeResponse;

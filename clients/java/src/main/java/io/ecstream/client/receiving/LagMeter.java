@@ -1,4 +1,4 @@
-package io.ecstream.client;
+package io.ecstream.client.receiving;
 
 /** Measures how long a position takes to reach what was the end of its sequence. */
 final class LagMeter {

@@ -1,4 +1,4 @@
-package io.ecstream.client;
+package io.ecstream.client.receiving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
