@@ -1,5 +1,8 @@
 # Client failover
 
+The producers' current design is in [One hedge policy](#one-hedge-policy-for-producers). The sections before it
+describe the first design, whose probing, clock and reconnecting remain.
+
 ## Problem
 
 When a source or sink is killed, paused or cut off, the client must continue on the other within about
@@ -80,3 +83,93 @@ leaves the client's own limit.
 | Python, `poll` into arrays | the same cluster | 0.9 to 2.9 million |
 
 `clients/python/examples/measure_throughput.py CLUSTER_YAML 1000000` measures the last two rows.
+
+## One hedge policy for producers
+
+### Problem
+
+0.3.0's producer left a source through a stall timeout, an inactivity timeout, a lag timeout with a drain, and
+a detector of transit delays, and returned after one of two delays. Each had its own doubling. Python had other
+ones, and an estimator of its caller's backlog. None ran in the simulation. A slow link cost Python 0.4 to 0.6 s
+([link-stalls.md](link-stalls.md)).
+
+Both clients also reported "nothing from there on was committed" for an invalid request while an earlier attempt
+was unanswered. A job update can make that attempt valid, and it then commits.
+
+### Design
+
+`RequestSender` has no I/O, and `HedgePolicy` makes its decisions. A hedge changes the active source, and each call
+has its own next sequence, so a call never gets a request twice unless it has refused it.
+
+- **An invalid request** counts as a refusal while another open call has it. Then the client opens its own id with
+  a new token and its epoch as the expected one. That fences the attempts on ended calls, and returns the final
+  sequence. If another instance was faster, the outcome is reported as unknown.
+- **A repeated request is no latency sample** (Karn's rule). A source answers a duplicate at once, which would pull the
+  baseline towards 0. Chosen by reasoning, as were the next two.
+- **The baseline is a mean of clipped samples.** The first draft fell quickly and rose slowly, so it tracked the minimum.
+- **The budget is earned when a request is added,** not when it commits: a link at a tenth of its need would repay a
+  debt ten times more slowly, just when a hedge is needed.
+- **A source without answers for 2 s** gets a new call and connection, unless it reports throttling or ill health. That
+  timeout doubles, or a message that takes longer would never arrive.
+
+### Figures
+
+`SourceFaultTest` simulates 1,500 requests/s, commits of 10 to 15 ms, and links of three times the need. Faults last 20 s,
+and the traffic is that of the whole run of 40 s. Highest latency, and requests sent twice:
+
+| Fault of the assigned source | First version | A return needs budget (chosen) |
+| --- | --- | --- |
+| Killed | 29 ms, 0.1% | the same |
+| Paused | 73 ms, 0.2% | the same |
+| Receives nothing, heartbeats arrive | 73 ms, 0.5% | the same |
+| Link at 10% of the need | 74 ms, 1.1% | the same |
+| Link at 90% | 121 ms, 3.8% | 66 ms, 3.7% |
+| Stalls of 200 ms, twice a second | 76 ms, 1.8% | the same |
+| Commits take 300 ms | **304 ms, 34%** | 75 ms, 4.2% |
+
+A slow source answers at once what its hedge has committed, so it looked healthy again after 0.4 s. The producer
+returned until the budget was spent, and then could not leave. Now it returns only while a hedge could undo that.
+
+| Commits of all sources take | First version | Samples survive a return, which needs budget | And no failure timeout below the recent latency (chosen) |
+| --- | --- | --- | --- |
+| 100 ms; 2 and 16 sources | 0.9%; 2.5% | 0.9%; 3.5% | the same |
+| 300 ms | 5.0%; 5.0% | 4.5%; 4.5% | the same |
+| 1,000 ms | **98%; 98%** | 19%; **95%** | 19%; 14% |
+
+These are requests sent twice in the 20 s after the change. The wrong guess was that the budget bounds them. A hedge from a
+*failed* source is free, and a source that receives a second of repeated requests makes no progress for 400 ms, so each hedge
+caused the next. An election of 450 ms repeats 167 ms of input, with 2 or 16 sources: while two usable sources have the
+oldest request, no third gets it.
+
+With a blocking Python caller (`test_slow_source.py`, links at 40 to 100% of the input), the highest latency is 0.17 to
+0.20 s; the test's limit was 0.7 s before. The price: where both sources are equally slow, the old producer sent nothing twice, and
+this one repeats 0.8 to 10% of the events.
+
+The two languages also agreed on 300 random traces of 400 inputs, with 2,275 failovers, which were not kept.
+
+### Sending at once
+
+The 4 ms linger that collected bundles is gone, because the source is the one batching point. One producer sent 750,000
+events/s in prepared requests, over loopback, to a source that only acknowledges, 5 to 10 ms later. CPU time is that of the
+sending and the I/O thread, in 6 s after a warm-up of 10 s. Three alternating runs on a 32-core machine at a load average of 27 to 42:
+
+| Client | CPU per event, ns | Median acknowledgement, ms |
+| --- | --- | --- |
+| 0.3.0 | 258, 293, 264 | 10.6, 11.1, 10.9 |
+| 0.3.0 without the linger | 388, 325, 342 | 8.3, 8.0, 8.1 |
+| `RequestSender` | 419, 371, 361 | 8.9, 8.4, 8.1 |
+
+So 2.5 ms cost 0.08 of a core per producer at that rate, mostly for the linger's removal. Runs at a load average above 100 were too noisy
+to use; in one of them the new client's median was 1.8 s, and the cause was not found.
+
+### Size
+
+The code did not shrink. Lines, with the transport and the session:
+
+| | 0.3.0 | Now | `HedgePolicy` |
+| --- | --- | --- | --- |
+| Java | 772 | 841 | 200, shared with the source's copies |
+| Python | 474 | 497 | 101 |
+
+The choice of the source fell from 184 lines to about 55 in Java, beside the policy. Credits, fencing, the state of every call instead of
+one, and the interfaces for the simulation took more than that.

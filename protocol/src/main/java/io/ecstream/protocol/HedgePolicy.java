@@ -146,14 +146,12 @@ public final class HedgePolicy {
    */
   public boolean tryHedge(
       int peerIndex, int alternativeIndex, long ageNanos, int itemCount, long nowNanos) {
-    if ((double) ageNanos <= computeLimitNanos(getExpectedLatencyNanos(alternativeIndex, nowNanos))
-        && !(ageNanos > MAX_FAILURE_TIMEOUT_NANOS && hasFailed(peerIndex, ageNanos, nowNanos))) {
-      return false;
-    }
+    boolean isLate =
+        (double) ageNanos > computeLimitNanos(getExpectedLatencyNanos(alternativeIndex, nowNanos));
     if (hasFailed(peerIndex, ageNanos, nowNanos)) {
-      return true;
+      return isLate || ageNanos > MAX_FAILURE_TIMEOUT_NANOS;
     }
-    if (!hasBudget()) {
+    if (!isLate || !hasBudget()) {
       return false;
     }
     budgetItems -= itemCount;

@@ -29,6 +29,18 @@ class ProduceCallTest implements ResponseStream<ProduceResponse> {
     assertThat(responses.getLast().getReceivedRequestCount()).isEqualTo(2);
   }
 
+  @Test
+  void onlyACallWithAnUnansweredRequestIsThrottled() {
+    ProduceCall call = new ProduceCall(this);
+    ProduceResponse heartbeat = ProduceResponse.newBuilder().setIsThrottled(true).build();
+
+    call.sendHeartbeat(heartbeat);
+    call.beginRequest(ProducerRange.getDefaultInstance(), new MetadataState().getProducers());
+    call.sendHeartbeat(heartbeat);
+
+    assertThat(responses).map(ProduceResponse::getIsThrottled).containsExactly(false, true);
+  }
+
   @Override
   public boolean isReady() {
     return true;
