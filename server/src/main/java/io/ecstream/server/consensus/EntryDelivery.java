@@ -16,6 +16,7 @@ final class EntryDelivery {
   private final Executor roleExecutor;
   private final Queue<Consumer<Consensus.StateMachine>> tasks = new ConcurrentLinkedQueue<>();
   private Consensus.@Nullable StateMachine stateMachine;
+  private volatile boolean isUrgent = true;
   private AppliedPrefix deliveredPrefix = AppliedPrefix.EMPTY;
 
   EntryDelivery(Executor roleExecutor) {
@@ -29,6 +30,16 @@ final class EntryDelivery {
           stateMachine = target;
           runTasks();
         });
+  }
+
+  /**
+   * Delivers what is queued. For the role thread only.
+   *
+   * @param isUrgent whether later entries wake the role thread, or wait for its next poll
+   */
+  void poll(boolean isUrgent) {
+    this.isUrgent = isUrgent;
+    runTasks();
   }
 
   /** Returns what the state machine includes. For the role thread only. */
@@ -57,7 +68,9 @@ final class EntryDelivery {
 
   private void queueTask(Consumer<Consensus.StateMachine> task) {
     tasks.add(task);
-    roleExecutor.execute(this::runTasks);
+    if (isUrgent) {
+      roleExecutor.execute(this::runTasks);
+    }
   }
 
   private void runTasks() {

@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.RaftMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -32,6 +33,10 @@ import org.slf4j.LoggerFactory;
 final class NetworkLogAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(NetworkLogAppender.class);
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /** The follower learns of commits this often, and so applies them in groups. */
+  private static final long COMMIT_INDEX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+
   private static final int MAX_REQUEST_ENTRIES = 256;
 
   /** A request takes no further entry once it has this size. */
@@ -48,9 +53,14 @@ final class NetworkLogAppender extends LogAppenderBase {
   /** Replies to earlier calls belong to an earlier term or Raft server. */
   private final long firstCallId;
 
-  /** Its monitor guards it, and is never held during a disk read or a call into Ratis's leader. */
+  /**
+   * Its monitor guards it and the sampled commit index, and is never held during a disk read or a
+   * call into Ratis's leader.
+   */
   private final AppendWindow window;
 
+  private final Interval commitIndexInterval = Interval.ofNanos(COMMIT_INDEX_INTERVAL_NANOS);
+  private long sampledCommitIndex;
   private volatile @Nullable Thread thread;
   private volatile long lastSendNanos = System.nanoTime() - HEARTBEAT_INTERVAL_NANOS;
 
@@ -245,7 +255,16 @@ final class NetworkLogAppender extends LogAppenderBase {
     // Ratis's follower takes a missing previous entry for one at index 0, and would commit one
     // entry more than the request verifies. A deposed first leader has a conflicting entry there.
     long verifiedIndex = (previous == null ? -1 : previous.getIndex()) + request.getEntriesCount();
-    return request.setLeaderCommit(Math.min(log.getLastCommittedIndex(), verifiedIndex)).build();
+    return request.setLeaderCommit(Math.min(sampleCommitIndex(), verifiedIndex)).build();
+  }
+
+  private long sampleCommitIndex() {
+    synchronized (window) {
+      if (commitIndexInterval.tryRestart(System.nanoTime())) {
+        sampledCommitIndex = getRaftLog().getLastCommittedIndex();
+      }
+      return sampledCommitIndex;
+    }
   }
 
   /** Blocks, and returns whether the follower now has {@code snapshot}. */

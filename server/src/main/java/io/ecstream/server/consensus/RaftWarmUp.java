@@ -4,6 +4,9 @@ import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.wire.ConsensusControl;
+import io.ecstream.server.wire.RaftMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -11,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.util.FileUtils;
@@ -30,7 +34,7 @@ final class RaftWarmUp {
   private static final int ELECTION_COUNT = 4;
   private static final int ENTRIES_PER_TERM = 8;
 
-  private final List<RaftMember> members = new ArrayList<>();
+  private final List<RaftMember> members = new CopyOnWriteArrayList<>();
   private final BlockingQueue<Runnable> deliveries = new LinkedBlockingQueue<>();
   private final long startNanos = System.nanoTime();
 
@@ -63,7 +67,9 @@ final class RaftWarmUp {
         long term = candidate.getCurrentTerm();
         long minTerm = candidate.isLeader() ? term : term + 1;
         if (candidate.isFollower()) {
-          candidate.startElection(new LeaderContact(getNodeId(1 - round % 2), term, 0));
+          LeaderContact contact = new LeaderContact(getNodeId(1 - round % 2), term, 0);
+          suspectLeader(contact);
+          candidate.startElection(contact);
         }
         commitEntries(minTerm);
       }
@@ -72,6 +78,24 @@ final class RaftWarmUp {
         members.getFirst().close();
       }
     }
+  }
+
+  /** Runs a detector that receives its own suspicion, as if from the other follower. */
+  private static void suspectLeader(LeaderContact contact) {
+    List<ByteString> messages = new ArrayList<>();
+    LeaderFailureDetector detector =
+        new LeaderFailureDetector(
+            NAME,
+            List.of(contact.leaderId()),
+            _ -> false,
+            (_, control) -> messages.add(control.build().toByteString()));
+    detector.checkLeader(contact, 0);
+    detector.checkLeader(contact, 0);
+    for (ByteString message : messages) {
+      detector.handleMessage(
+          contact.leaderId(), Protobufs.parseMessage(ConsensusControl.parser(), message), 0);
+    }
+    detector.checkLeader(contact, 0);
   }
 
   private void commitEntries(long minTerm) throws IOException {
@@ -103,16 +127,26 @@ final class RaftWarmUp {
   }
 
   private RaftMember startMember(ClusterConfig config, int index) throws IOException {
-    String nodeId = getNodeId(index);
     RaftMember member =
         new RaftMember(
-            new RaftSettings(config, nodeId),
+            new RaftSettings(config, getNodeId(index)),
             new EntryDelivery(_ -> {}),
-            (_, message) ->
-                deliveries.add(() -> members.get(1 - index).handleMessage(nodeId, message)));
-    member.getGate().setFloor(new AdmissionFloor(0, new LogPosition(0, 0)));
+            (_, message) -> queueMessage(index, message));
     members.add(member);
+    member.getGate().setFloor(new AdmissionFloor(0, new LogPosition(0, 0)));
     return member;
+  }
+
+  /** Drops the requests of a deposed leader, about which Ratis would warn. */
+  private boolean queueMessage(int senderIndex, RaftMessage message) {
+    long term = members.get(senderIndex).getCurrentTerm();
+    return deliveries.add(
+        () -> {
+          RaftMember receiver = members.get(1 - senderIndex);
+          if (message.getIsReply() || term >= receiver.getCurrentTerm()) {
+            receiver.handleMessage(getNodeId(senderIndex), message);
+          }
+        });
   }
 
   private static ClusterConfig createConfig(ClusterConfig config, Path directory) {

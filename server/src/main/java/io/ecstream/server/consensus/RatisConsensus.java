@@ -173,10 +173,12 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     if (member != admission.getMember()) {
       admission = createAdmission(member);
     }
+    // No source or sink waits for the entries that a follower applies.
+    delivery.poll(/* isUrgent= */ !member.isFollower());
     admission.poll();
     detectLeaderFailure(member);
     linkDetector.poll(environment.getNanoTime());
-    member.getSlowLeaderMonitor().poll(linkDetector.isSlowerThanPeers());
+    member.getSlowLeaderMonitor().poll(linkDetector);
   }
 
   /** Stops the Raft server and unlocks the log. Blocks. A process may exit without calling it. */

@@ -58,11 +58,12 @@ final class SlowLeaderMonitor {
   }
 
   /** Takes a sample, and resigns if that is due. */
-  void poll(boolean isLinkSlow) {
+  void poll(SlowLinkDetector linkDetector) {
     long nowNanos = System.nanoTime();
     if (!sampleInterval.tryRestart(nowNanos)) {
       return;
     }
+    boolean isLinkSlow = linkDetector.isSlowerThanPeers();
     boolean isInBackoff = nowNanos - backoffEndNanos < 0;
     gate.setCandidacySuspended(isInBackoff);
     try {

@@ -88,7 +88,6 @@ public final class ControllerRole implements Role {
   @Override
   public long poll() {
     consensus.poll();
-    router.poll(environment.getNanoTime());
     if (consensus.isInQuorum()) {
       HistoryPosition applied = getAppliedPosition();
       long nowNanos = environment.getNanoTime();

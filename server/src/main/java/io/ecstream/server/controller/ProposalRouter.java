@@ -9,12 +9,8 @@ import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Propose;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
-/**
- * Submits proposals on the leader, without their repeats, and forwards retries elsewhere. A
- * follower keeps each sender's last proposal, so that as a new leader it need not wait for a retry.
- */
+/** Submits proposals on the leader, without their repeats, and forwards them elsewhere. */
 final class ProposalRouter {
 
   private final Consensus consensus;
@@ -24,19 +20,10 @@ final class ProposalRouter {
   /** The submit time of each recent proposal, oldest first. */
   private final LinkedHashMap<ByteString, Long> submitNanos = new LinkedHashMap<>();
 
-  private final Map<String, ByteString> lastProposalsBySender = new LinkedHashMap<>();
-
   ProposalRouter(Consensus consensus, Network network, List<String> peerIds) {
     this.consensus = consensus;
     this.network = network;
     this.peerIds = peerIds;
-  }
-
-  void poll(long nowNanos) {
-    if (!lastProposalsBySender.isEmpty() && consensus.isLeader()) {
-      lastProposalsBySender.values().forEach(proposal -> submitOnce(proposal, nowNanos));
-      lastProposalsBySender.clear();
-    }
   }
 
   void routeProposal(String senderId, Propose propose, long nowNanos) {
@@ -45,10 +32,8 @@ final class ProposalRouter {
       return;
     }
     submitNanos.clear();
-    lastProposalsBySender.put(senderId, propose.getProposal());
-    if (propose.getIsRetry()) {
-      NodeMessage forwarded =
-          NodeMessage.newBuilder().setPropose(propose.toBuilder().clearIsRetry()).build();
+    if (!peerIds.contains(senderId)) {
+      NodeMessage forwarded = NodeMessage.newBuilder().setPropose(propose).build();
       peerIds.forEach(peerId -> network.send(peerId, forwarded));
     }
   }

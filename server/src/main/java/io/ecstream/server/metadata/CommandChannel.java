@@ -57,9 +57,13 @@ final class CommandChannel {
   private long queuedBytes;
   private long incarnation;
 
+  /** Gets the first attempt, and forwards it if it does not lead. Retries go to all controllers. */
+  private String leaderId;
+
   CommandChannel(Environment environment, ClusterConfig config) {
     this.environment = environment;
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
+    leaderId = controllerIds.getFirst();
 
     limits = LimitSets.createCurrent(config.settings().maxBacklogBytes());
 
@@ -107,6 +111,14 @@ final class CommandChannel {
     }
   }
 
+  /** Repeats the proposal in flight at once if the term is new: its leader may have failed. */
+  void followLeader(String controllerId, boolean isNewTerm) {
+    leaderId = controllerId;
+    if (isNewTerm && !inFlightCommands.isEmpty()) {
+      sendProposal(inFlightProposal, List.of(leaderId));
+    }
+  }
+
   void poll(MetadataState state, long nowNanos) {
     SessionState session = state.getSession(environment.getNodeId());
     if (session.getToken() != token) {
@@ -120,7 +132,7 @@ final class CommandChannel {
     }
     if (!inFlightCommands.isEmpty()) {
       if (retryInterval.tryRestart(nowNanos)) {
-        sendProposal(inFlightProposal, true);
+        sendProposal(inFlightProposal, controllerIds);
       }
     } else if (!queue.isEmpty()) {
       proposeQueuedCommands(session.getNextSequence());
@@ -140,7 +152,7 @@ final class CommandChannel {
               .setExpectedIncarnation(session.getIncarnation())
               .setToken(token)
               .setDefinition(definition);
-      sendProposal(createProposal().setOpenSession(request).build().toByteString(), true);
+      sendProposal(createProposal().setOpenSession(request).build().toByteString(), controllerIds);
     }
   }
 
@@ -162,7 +174,7 @@ final class CommandChannel {
 
     inFlightSequence = sequence;
     inFlightProposal = createProposal().setCommandList(list).build().toByteString();
-    sendProposal(inFlightProposal, false);
+    sendProposal(inFlightProposal, List.of(leaderId));
   }
 
   private List<PendingCommand> takeInFlightCommands() {
@@ -175,11 +187,9 @@ final class CommandChannel {
     return Proposal.newBuilder().setNodeId(environment.getNodeId());
   }
 
-  private void sendProposal(ByteString proposal, boolean isRetry) {
+  private void sendProposal(ByteString proposal, List<String> receiverIds) {
     NodeMessage message =
-        NodeMessage.newBuilder()
-            .setPropose(Propose.newBuilder().setProposal(proposal).setIsRetry(isRetry))
-            .build();
-    controllerIds.forEach(controllerId -> environment.getNetwork().send(controllerId, message));
+        NodeMessage.newBuilder().setPropose(Propose.newBuilder().setProposal(proposal)).build();
+    receiverIds.forEach(controllerId -> environment.getNetwork().send(controllerId, message));
   }
 }

@@ -32,7 +32,7 @@ final class CommitWitness {
         .build();
   }
 
-  private HistoryPosition getHighestPosition() {
+  HistoryPosition getHighestPosition() {
     return Collections.max(announcedPositions.values(), Histories.POSITION_ORDER);
   }
 }

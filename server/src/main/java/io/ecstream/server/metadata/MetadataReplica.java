@@ -160,6 +160,11 @@ public final class MetadataReplica {
   /** Reports to {@code controllerId} only; the others get the report with the next request. */
   public void handleAnnouncement(String controllerId, HistoryPosition position) {
     if (controllerIds.contains(controllerId)) {
+      HistoryPosition known = witness.getHighestPosition();
+      if (Histories.POSITION_ORDER.compare(position, known) > 0) {
+        // The leader applies an entry first, and announces it unasked.
+        commandChannel.followLeader(controllerId, position.getTerm() > known.getTerm());
+      }
       witness.recordAnnouncement(controllerId, position);
       WitnessReport report = witness.createReport(isSessionOpen());
       environment

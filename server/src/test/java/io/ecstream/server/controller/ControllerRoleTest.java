@@ -190,7 +190,7 @@ class ControllerRoleTest {
   void submitsARepeatedProposalAgainOnlyAfterATimeout() {
     consensus.isLeader = true;
     for (int attempt = 0; attempt < 3; attempt++) {
-      role.handleMessage(SOURCE_ID, createPropose(attempt > 0));
+      role.handleMessage(SOURCE_ID, createPropose());
       scheduler.runFor(Duration.ofMillis(50));
     }
 
@@ -198,20 +198,20 @@ class ControllerRoleTest {
   }
 
   @Test
-  void forwardsOnlyRetriesAndOnlyOnce() {
-    role.handleMessage(SOURCE_ID, createPropose(false));
-    role.handleMessage(SOURCE_ID, createPropose(true));
+  void forwardsAProposalOnlyOnce() {
+    role.handleMessage(SOURCE_ID, createPropose());
+    role.handleMessage("controller-1", createPropose());
 
     assertThat(network.takeMessages("controller-0")).isEmpty();
-    assertThat(network.takeMessages("controller-1")).containsExactly(createPropose(false));
-    assertThat(network.takeMessages("controller-2")).containsExactly(createPropose(false));
+    assertThat(network.takeMessages("controller-1")).containsExactly(createPropose());
+    assertThat(network.takeMessages("controller-2")).containsExactly(createPropose());
     assertThat(consensus.submittedEntries).isEmpty();
   }
 
   @Test
   void ignoresAProcessor() {
     consensus.isLeader = true;
-    role.handleMessage("processor-0", createPropose(false));
+    role.handleMessage("processor-0", createPropose());
 
     assertThat(consensus.submittedEntries).isEmpty();
   }
@@ -269,9 +269,9 @@ class ControllerRoleTest {
     return Proposal.newBuilder().setNodeId("x".repeat(paddingBytes)).build().toByteString();
   }
 
-  private static NodeMessage createPropose(boolean isRetry) {
+  private static NodeMessage createPropose() {
     return NodeMessage.newBuilder()
-        .setPropose(Propose.newBuilder().setProposal(createProposal(10)).setIsRetry(isRetry))
+        .setPropose(Propose.newBuilder().setProposal(createProposal(10)))
         .build();
   }
 }

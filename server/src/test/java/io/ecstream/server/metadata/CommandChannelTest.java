@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.server.runtime.RecordingNetwork;
+import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.simulation.SimulatedProcess;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class CommandChannelTest {
   private static final String CONTROLLER_ID = "controller-0";
+  private static final String OTHER_CONTROLLER_ID = "controller-1";
 
   private final Scheduler scheduler = new Scheduler();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -33,6 +35,7 @@ class CommandChannelTest {
           createConfig(
               null,
               createNode(CONTROLLER_ID, "127.0.0.1:1"),
+              createNode(OTHER_CONTROLLER_ID, "127.0.0.1:4"),
               createNode("source-0", "127.0.0.1:2"),
               createNode("source-1", "127.0.0.1:3")));
 
@@ -46,6 +49,27 @@ class CommandChannelTest {
       assertThat(commitNextProposal()).isTrue();
       assertThat(commitNextProposal()).isFalse();
     }
+  }
+
+  @Test
+  void proposesToTheLeaderAndRepeatsInANewTermOrAfterATimeout() {
+    commitNextProposal();
+    network.takeMessages(OTHER_CONTROLLER_ID);
+    submitProgressReport();
+
+    channel.poll(state, 0);
+    List<NodeMessage> firstAttempt = network.takeMessages(CONTROLLER_ID);
+    channel.followLeader(OTHER_CONTROLLER_ID, /* isNewTerm= */ false);
+    assertThat(firstAttempt).hasSize(1);
+    assertThat(network.takeMessages(OTHER_CONTROLLER_ID)).isEmpty();
+
+    channel.followLeader(OTHER_CONTROLLER_ID, /* isNewTerm= */ true);
+    assertThat(network.takeMessages(CONTROLLER_ID)).isEmpty();
+    assertThat(network.takeMessages(OTHER_CONTROLLER_ID)).isEqualTo(firstAttempt);
+
+    channel.poll(state, Timeouts.PROPOSAL_RETRY_INTERVAL_NANOS);
+    assertThat(network.takeMessages(CONTROLLER_ID)).isEqualTo(firstAttempt);
+    assertThat(network.takeMessages(OTHER_CONTROLLER_ID)).isEqualTo(firstAttempt);
   }
 
   @Test
