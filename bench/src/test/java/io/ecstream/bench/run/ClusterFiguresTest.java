@@ -19,7 +19,6 @@ class ClusterFiguresTest {
           NodeRole.SINK,
           "127.0.0.1:1",
           "127.0.0.1:2",
-          null,
           "127.0.0.1:3",
           Path.of("/data"),
           null,
