@@ -4,10 +4,9 @@ import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Gradient;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
-import io.ecstream.core.model.Model;
+import io.ecstream.core.numeric.StandardizedColumns;
 import io.ecstream.core.numeric.VectorWarmUp;
 import io.ecstream.packing.FloatMatrix;
-import io.ecstream.packing.FloatMatrixCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
@@ -23,7 +22,9 @@ public final class KernelWarmUp {
 
   private KernelWarmUp() {}
 
-  /** Warms up what a holder does with packed features: validating, splitting and encoding. */
+  /**
+   * Warms up what a holder does with packed features: validating, splitting, training and encoding.
+   */
   public static void warmUpEncoder(Job job, ErasureCode code) {
     Learner learner = new Learner(job);
     runTasks(
@@ -35,7 +36,7 @@ public final class KernelWarmUp {
               features.exceedsMagnitude(Double.MAX_VALUE);
               features.selectRows(new int[] {0});
               features.splitRows(code.computeFirstRows(batch.rowCount));
-              FloatMatrixCodec.collectRows(learner.standardizeColumns(features));
+              updateModel(learner, batch);
               code.encodeParity(learner.standardizeColumns(features));
             });
   }
@@ -52,24 +53,26 @@ public final class KernelWarmUp {
         });
   }
 
-  /** Warms up decoding with 0 to r erasures, predictions, gradients and updates. */
+  /** Warms up decoding with 0 to r erasures, and predictions. */
   public static void warmUpDecoder(Job job, ErasureCode code) {
     Learner learner = new Learner(job);
-    Model model = learner.createInitialModel();
     runTasks(
         job,
         code,
         batch -> {
           List<ByteBuffer> replies = computeReplies(batch.createPieceTasks(learner, code));
-          return () -> {
-            decodeReplies(learner, code, batch, replies);
-            Gradient gradient =
-                learner.computeGradient(
-                    batch.coefficients, batch.rows, batch.labels, batch.sampleWeights);
-            Gradient received = Gradient.fromBytes(gradient.toBytes().asReadOnlyBuffer());
-            learner.applyGradient(model, gradient.add(received));
-          };
+          return () -> decodeReplies(learner, code, batch, replies);
         });
+  }
+
+  private static void updateModel(Learner learner, WarmUpBatch batch) {
+    StandardizedColumns columns = learner.standardizeColumns(batch.viewRawFeatures());
+    Gradient columnGradient =
+        learner.computeGradient(batch.coefficients, columns, batch.labels, batch.sampleWeights);
+    Gradient rowGradient =
+        learner.computeGradient(batch.coefficients, batch.rows, batch.labels, batch.sampleWeights);
+    Gradient received = Gradient.fromBytes(rowGradient.toBytes().asReadOnlyBuffer());
+    learner.applyGradient(learner.createInitialModel(), columnGradient.add(received));
   }
 
   private static List<ByteBuffer> computeReplies(List<Supplier<ByteBuffer>> pieceTasks) {

@@ -139,7 +139,7 @@ final class JvmOptions {
         "--add-modules=jdk.incubator.vector",
         // The start waits for the compilation of these kernels.
         "-XX:CompileCommand=quiet",
-        "-XX:CompileCommand=CompileThresholdScaling,*.VectorKernels::*,0.1",
+        "-XX:CompileCommand=CompileThresholdScaling,io.ecstream.core.numeric.Vector*::*,0.1",
         // HeapWarmUp expands the heap.
         "-Xms128m",
         "-XX:-ZUncommit",

@@ -9,7 +9,7 @@ import static io.ecstream.packing.PackedWriter.MAX_GROUPED_WIDTH;
  * <p>The loops take several codes from one load. Those that write float64 values have no tail: they
  * overwrite up to {@link PackedWriter#GROUP_SIZE} - 1 elements after {@code count}.
  */
-final class CodeBlock {
+public final class CodeBlock {
   final long base;
 
   /** The largest unsigned code that the block's width allows. */
@@ -26,6 +26,19 @@ final class CodeBlock {
     this.bytes = bytes;
     this.offset = offset;
     codeMask = width == Long.SIZE ? -1 : (1L << width) - 1;
+  }
+
+  /** Returns the array that holds the codes, which callers must not modify. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  public int getWidth() {
+    return width;
   }
 
   long readCode(int index) {
@@ -60,10 +73,6 @@ final class CodeBlock {
   /** Writes {@code count} codes from {@code firstIndex}, without decoding them. */
   void copyCodes(int firstIndex, int count, PackedWriter writer) {
     writer.copyBits(bytes, getBitOffset(firstIndex), (long) count * width);
-  }
-
-  int getWidth() {
-    return width;
   }
 
   /** Replaces each value with the integer that its bits are, times {@code unit}. */

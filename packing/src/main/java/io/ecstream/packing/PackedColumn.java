@@ -56,6 +56,34 @@ public final class PackedColumn {
         && (block.codeMask + 1) * MIN_ROWS_PER_CODE <= rowCount;
   }
 
+  public CodeBlock getBlock() {
+    return block;
+  }
+
+  public int getTableSize() {
+    return table.length;
+  }
+
+  /** Returns the shift of a column that is not decimal. */
+  public int getShift() {
+    return transform - BINARY_TRANSFORM;
+  }
+
+  /** Returns whether the column is decimal, with integers below 2^51 in magnitude. */
+  public boolean hasSmallDividends() {
+    return isDecimal()
+        && getMinDividend() > -MAX_SHIFTED_MAGNITUDE
+        && getMaxDividend() < MAX_SHIFTED_MAGNITUDE;
+  }
+
+  /**
+   * Returns what to add to a code to get its integer, or if {@link #hasSmallDividends}, the bits of
+   * the sum of its integer and 1.5 * 2^52.
+   */
+  public long getCodeBias() {
+    return hasSmallDividends() ? SHIFTER_BITS + block.base : block.base;
+  }
+
   /** Returns the power of ten of a decimal column, and otherwise 1. */
   public double getDivisor() {
     return isDecimal() ? FloatColumnFormat.getPowerOfTen(transform) : 1;
@@ -71,13 +99,16 @@ public final class PackedColumn {
     return canOverflow() ? MAX_DECIMAL_MAGNITUDE : (double) (block.base + block.codeMask);
   }
 
-  /** Writes the value of each code that has an entry, and returns their number. */
-  public int readEntries(double[] entries) {
-    int count = hasOnlyEntries() ? (int) block.codeMask + 1 : table.length;
+  /** Returns the number of codes that have an entry. */
+  public int getEntryCount() {
+    return hasOnlyEntries() ? (int) block.codeMask + 1 : table.length;
+  }
+
+  /** Writes the values of the first {@code count} codes. */
+  public void readEntries(double[] entries, int count) {
     for (int code = 0; code < count; code++) {
       entries[code] = convertCode(code);
     }
-    return count;
   }
 
   /**
@@ -86,23 +117,19 @@ public final class PackedColumn {
    * decimal.
    */
   public double readDividends(double[] values, long[] entryRows) {
-    boolean isShifted =
-        isDecimal()
-            && getMinDividend() > -MAX_SHIFTED_MAGNITUDE
-            && getMaxDividend() < MAX_SHIFTED_MAGNITUDE;
-    long bias = isShifted ? SHIFTER_BITS + block.base : block.base;
+    long bias = getCodeBias();
     block.readCodes(values, rowCount, bias);
     for (int start = 0; table.length > 0 && start < rowCount; start += Long.SIZE) {
       entryRows[start / Long.SIZE] =
           markTableRows(values, start, Math.min(rowCount, start + Long.SIZE), bias);
     }
-    if (isShifted) {
+    if (hasSmallDividends()) {
       return SHIFTER;
     }
     if (isDecimal()) {
       CodeBlock.convertIntegers(values, rowCount, 1);
     } else {
-      convertBinaries(values, rowCount, transform - BINARY_TRANSFORM);
+      convertBinaries(values, rowCount, getShift());
     }
     return 0;
   }
@@ -134,7 +161,7 @@ public final class PackedColumn {
 
   /** Magnitudes order like their bits, unless the sum or the shift overflows. */
   private double computeBinaryBound() {
-    int shift = transform - BINARY_TRANSFORM;
+    int shift = getShift();
     long maxInteger = block.base + block.codeMask;
     boolean isFinite =
         Long.compareUnsigned(maxInteger, block.base) >= 0
@@ -152,7 +179,7 @@ public final class PackedColumn {
     }
     return isDecimal()
         ? (double) (block.base + code) / getDivisor()
-        : FloatColumnFormat.convertBinary(block.base + code, transform - BINARY_TRANSFORM);
+        : FloatColumnFormat.convertBinary(block.base + code, getShift());
   }
 
   /** Has no branch, because the rows with missing values are unpredictable. */

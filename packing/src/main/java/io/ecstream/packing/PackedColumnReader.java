@@ -17,7 +17,7 @@ final class PackedColumnReader extends ColumnReader {
   @Override
   public void readColumn(double[] values) {
     PackedColumn column = columns[nextColumn++];
-    column.readEntries(entries);
+    column.readEntries(entries, column.getEntryCount());
     if (!column.hasOnlyEntries()) {
       double shifter = column.readDividends(values, entryRows);
       if (column.isDecimal()) {

@@ -1,12 +1,16 @@
 package io.ecstream.core.model;
 
+import static io.ecstream.core.model.GradientBlock.MAX_ROWS;
+
 import io.ecstream.core.numeric.Float64;
 import io.ecstream.core.numeric.Kernels;
+import io.ecstream.core.numeric.StandardizedColumns;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
+import java.util.stream.DoubleStream;
 
 /**
- * Sums the gradient terms of labelled rows, a {@link RowBlock} at a time. One thread's scratch
+ * Sums the gradient terms of labelled rows, a {@link GradientBlock} at a time. One thread's scratch
  * space: not thread-safe.
  *
  * <p>A term is rounded to a multiple of 2^-86. A row whose largest term reaches 2^12 has a level
@@ -15,10 +19,12 @@ import java.util.Arrays;
  */
 final class GradientCalculator {
   private static final Kernels KERNELS = Kernels.getPreferred();
-  private static final double[] INTERCEPT_ROW = Arrays.copyOf(new double[] {1}, Kernels.ALIGNMENT);
+  private static final double[][] INTERCEPT_COLUMN = {
+    DoubleStream.generate(() -> 1).limit(MAX_ROWS).toArray()
+  };
 
-  /** A block adds less than 2^56 to a digit, so this many cannot overflow one. */
-  private static final int BLOCKS_PER_CARRY = 64;
+  /** A block adds less than 2^59 to a digit, so this many cannot overflow one. */
+  private static final int BLOCKS_PER_CARRY = 8;
 
   /** Two digits receive the terms of a level, and one more their carries. */
   private static final int DIGITS_PER_LEVEL = 3;
@@ -26,74 +32,102 @@ final class GradientCalculator {
   private final Loss loss;
   private final double gradientClip;
   private final double maxResidual;
-  private final RowBlock block;
+  private final int featureCount;
+  private final RowBlock rowBlock;
+  private final ColumnBlock columnBlock;
   private final int interceptIndex;
   private final long[][] digits;
-  private final double[] blockLabels = new double[RowBlock.MAX_ROWS];
-  private final double[] blockSampleWeights = new double[RowBlock.MAX_ROWS];
-  private final double[] residuals = new double[RowBlock.MAX_ROWS];
-  private final double[] levelResiduals = new double[RowBlock.MAX_ROWS];
-  private final int[] levels = new int[RowBlock.MAX_ROWS];
+  private final double[] blockLabels = new double[MAX_ROWS];
+  private final double[] blockSampleWeights = new double[MAX_ROWS];
+  private final double[] residuals = new double[MAX_ROWS];
+  private final double[] levelResiduals = new double[MAX_ROWS];
+  private final double[] magnitudes = new double[MAX_ROWS];
+  private final int[] levels = new int[MAX_ROWS];
+  private int labelledCount;
+  private int blockCount;
 
-  GradientCalculator(Job job, RowBlock block) {
-    this.block = block;
+  GradientCalculator(Job job, RowBlock rowBlock) {
+    this.rowBlock = rowBlock;
+    featureCount = job.getFeatureCount();
+    columnBlock = new ColumnBlock(featureCount);
     loss = job.loss();
     gradientClip = job.optimizer().gradientClip();
     maxResidual = loss.getMaxResidual(gradientClip);
-    interceptIndex = Kernels.alignLength(block.featureCount);
+    interceptIndex = Kernels.alignLength(featureCount);
     // The factor 2 covers the rounding of the clip factor.
     double maxTerm = 2 * maxResidual * Learner.MAX_SAMPLE_WEIGHT * Math.max(gradientClip, 1);
-    digits =
-        Gradient.allocateDigits(
-            computeLevel(maxTerm) + DIGITS_PER_LEVEL, interceptIndex + Kernels.ALIGNMENT);
+    digits = Gradient.allocateDigits(computeLevel(maxTerm) + DIGITS_PER_LEVEL, interceptIndex + 1);
   }
 
   /** Skips rows whose label is NaN. An empty {@code sampleWeights} gives every row the weight 1. */
   Gradient computeGradient(
       double[] coefficients, DoubleBuffer rows, double[] labels, double[] sampleWeights) {
-    block.setCoefficients(coefficients);
+    rowBlock.setCoefficients(coefficients);
+    clearSums();
+    for (int nextRow = skipUnlabelledRows(labels, 0); nextRow < labels.length; ) {
+      nextRow = loadBlock(rows, labels, sampleWeights, nextRow);
+      accumulateBlock(rowBlock);
+    }
+    return createGradient();
+  }
+
+  /** Gives the same bits for rows that are stored by column. */
+  Gradient computeGradient(
+      double[] coefficients, StandardizedColumns columns, double[] labels, double[] sampleWeights) {
+    columnBlock.readColumns(columns, coefficients);
+    clearSums();
+    for (int start = 0; start < labels.length; start += MAX_ROWS) {
+      int rowCount = Math.min(MAX_ROWS, labels.length - start);
+      columnBlock.selectRows(start, rowCount);
+      loadLabels(labels, sampleWeights, start, 0, rowCount);
+      accumulateBlock(columnBlock);
+    }
+    return createGradient();
+  }
+
+  private void clearSums() {
     for (long[] digit : digits) {
       Arrays.fill(digit, 0);
     }
-    int labelledCount = 0;
-    int nextRow = skipUnlabelledRows(labels, 0);
-    for (int blockCount = 1; nextRow < labels.length; blockCount++) {
-      nextRow = loadBlock(rows, labels, sampleWeights, nextRow);
-      labelledCount += block.getRowCount();
-      accumulateBlock();
-      if (blockCount % BLOCKS_PER_CARRY == 0) {
-        Gradient.propagateCarries(digits);
-      }
-    }
+    labelledCount = 0;
+    blockCount = 0;
+  }
+
+  private Gradient createGradient() {
     long[][] sums = new long[digits.length][];
     for (int digit = 0; digit < digits.length; digit++) {
-      sums[digit] = Arrays.copyOf(digits[digit], coefficients.length);
-      sums[digit][block.featureCount] = digits[digit][interceptIndex];
+      sums[digit] = Arrays.copyOf(digits[digit], featureCount + 1);
+      sums[digit][featureCount] = digits[digit][interceptIndex];
     }
-    return new Gradient(labelledCount, coefficients.length, sums);
+    return new Gradient(labelledCount, featureCount + 1, sums);
   }
 
   /** Loads labelled rows from {@code firstRow} on, and returns the next labelled row. */
   private int loadBlock(DoubleBuffer rows, double[] labels, double[] sampleWeights, int firstRow) {
-    block.clearRows();
+    rowBlock.clearRows();
     int start = firstRow;
-    while (start < labels.length && block.getRowCount() < block.getRowCapacity()) {
-      int offset = block.getRowCount();
-      int limit = Math.min(labels.length, start + block.getRowCapacity() - offset);
+    while (start < labels.length && rowBlock.getRowCount() < rowBlock.getRowCapacity()) {
+      int offset = rowBlock.getRowCount();
+      int limit = Math.min(labels.length, start + rowBlock.getRowCapacity() - offset);
       int end = start + 1;
       while (end < limit && !Double.isNaN(labels[end])) {
         end++;
       }
-      block.appendRows(rows, start, end - start);
-      System.arraycopy(labels, start, blockLabels, offset, end - start);
-      if (sampleWeights.length == 0) {
-        Arrays.fill(blockSampleWeights, offset, block.getRowCount(), 1);
-      } else {
-        System.arraycopy(sampleWeights, start, blockSampleWeights, offset, end - start);
-      }
+      rowBlock.appendRows(rows, start, end - start);
+      loadLabels(labels, sampleWeights, start, offset, end - start);
       start = skipUnlabelledRows(labels, end);
     }
     return start;
+  }
+
+  private void loadLabels(
+      double[] labels, double[] sampleWeights, int firstRow, int blockOffset, int count) {
+    System.arraycopy(labels, firstRow, blockLabels, blockOffset, count);
+    if (sampleWeights.length == 0) {
+      Arrays.fill(blockSampleWeights, blockOffset, blockOffset + count, 1);
+    } else {
+      System.arraycopy(sampleWeights, firstRow, blockSampleWeights, blockOffset, count);
+    }
   }
 
   private static int skipUnlabelledRows(double[] labels, int firstRow) {
@@ -104,33 +138,46 @@ final class GradientCalculator {
     return row;
   }
 
-  private void accumulateBlock() {
-    int rowCount = block.getRowCount();
-    block.computeMargins();
-    double[] predictions = block.margins;
-    loss.convertToPredictions(predictions, Kernels.alignLength(rowCount));
+  private void accumulateBlock(GradientBlock block) {
+    int length = Kernels.alignLength(block.getRowCount());
+    double[] predictions = block.computeMargins();
+    loss.convertToPredictions(predictions, length);
+    computeResiduals(predictions, block.getRowCount());
+    double maxTerm =
+        KERNELS.findMaxMagnitude(residuals, length) * Math.max(block.getMaxMagnitude(), 1);
+    if (block.getMaxMagnitude() <= gradientClip && computeLevel(maxTerm) == 0) {
+      accumulateLevel(block, 0, residuals);
+    } else {
+      accumulateLargeRows(block);
+    }
+    if (++blockCount % BLOCKS_PER_CARRY == 0) {
+      Gradient.propagateCarries(digits);
+    }
+  }
+
+  /** A row without a label, and the padding, get the residual 0. */
+  private void computeResiduals(double[] predictions, int rowCount) {
+    Arrays.fill(residuals, 0, Kernels.alignLength(rowCount), 0);
     for (int row = 0; row < rowCount; row++) {
+      if (Double.isNaN(blockLabels[row])) {
+        continue;
+      }
       double residual = predictions[row] - blockLabels[row];
       if (Math.abs(residual) > maxResidual) {
         residual = Math.copySign(maxResidual, residual);
       }
       residuals[row] = residual * blockSampleWeights[row];
-    }
-    double maxTerm =
-        Float64.findMaxMagnitude(residuals, 0, rowCount) * Math.max(block.getMaxMagnitude(), 1);
-    if (block.getMaxMagnitude() <= gradientClip && computeLevel(maxTerm) == 0) {
-      accumulateLevel(0, residuals);
-    } else {
-      accumulateLargeRows();
+      labelledCount++;
     }
   }
 
   /** The general case, in which rows may be clipped or have a level above 0. */
-  private void accumulateLargeRows() {
+  private void accumulateLargeRows(GradientBlock block) {
     int rowCount = block.getRowCount();
+    block.findRowMagnitudes(magnitudes);
     int maxLevel = 0;
     for (int row = 0; row < rowCount; row++) {
-      double magnitude = block.findRowMagnitude(row);
+      double magnitude = magnitudes[row];
       if (magnitude > gradientClip) {
         residuals[row] *= gradientClip / magnitude;
       }
@@ -138,38 +185,21 @@ final class GradientCalculator {
       maxLevel = Math.max(maxLevel, levels[row]);
     }
     for (int level = 0; level <= maxLevel; level++) {
-      for (int row = 0; row < rowCount; row++) {
+      for (int row = 0; row < Kernels.alignLength(rowCount); row++) {
         levelResiduals[row] = levels[row] == level ? residuals[row] : 0;
       }
-      accumulateLevel(level, levelResiduals);
+      accumulateLevel(block, level, levelResiduals);
     }
   }
 
-  private void accumulateLevel(int level, double[] factors) {
-    int rowCount = block.getRowCount();
+  private void accumulateLevel(GradientBlock block, int level, double[] factors) {
     double gridScale = Float64.computePowerOfTwo(level * Kernels.GRADIENT_DIGIT_BITS);
     long[] high = digits[level + 1];
     long[] low = digits[level];
-    KERNELS.accumulateGradient(
-        block.values,
-        rowCount,
-        block.featureCount,
-        factors,
-        gridScale,
-        high,
-        low,
-        0,
-        interceptIndex);
-    KERNELS.accumulateGradient(
-        INTERCEPT_ROW,
-        rowCount,
-        0,
-        factors,
-        gridScale,
-        high,
-        low,
-        interceptIndex,
-        Kernels.ALIGNMENT);
+    block.accumulateTerms(factors, gridScale, high, low);
+    int length = Kernels.alignLength(block.getRowCount());
+    KERNELS.accumulateColumnGradient(
+        INTERCEPT_COLUMN, 0, length, factors, gridScale, high, low, interceptIndex);
   }
 
   private static int computeLevel(double maxTerm) {

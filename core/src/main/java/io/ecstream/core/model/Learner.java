@@ -85,8 +85,7 @@ public final class Learner {
     for (int start = 0; start < margins.length; start += block.getRowCapacity()) {
       block.clearRows();
       block.appendRows(values, start, Math.min(block.getRowCapacity(), margins.length - start));
-      block.computeMargins();
-      System.arraycopy(block.margins, 0, margins, start, block.getRowCount());
+      System.arraycopy(block.computeMargins(), 0, margins, start, block.getRowCount());
     }
     return margins;
   }
@@ -109,9 +108,28 @@ public final class Learner {
   public Gradient computeGradient(
       double[] coefficients, ByteBuffer rows, ByteBuffer labels, ByteBuffer sampleWeights) {
     requireCoefficientCount(coefficients);
-    int rowCount = LittleEndian.countRows(rows, job.getFeatureCount());
     double[] labelValues = LittleEndian.decodeDoubles(labels);
     double[] weightValues = LittleEndian.decodeDoubles(sampleWeights);
+    validateLabels(LittleEndian.countRows(rows, job.getFeatureCount()), labelValues, weightValues);
+    return calculators
+        .get()
+        .computeGradient(coefficients, LittleEndian.viewDoubles(rows), labelValues, weightValues);
+  }
+
+  /** Returns the same gradient from {@code columns}, which is faster if their matrix is packed. */
+  public Gradient computeGradient(
+      double[] coefficients,
+      StandardizedColumns columns,
+      ByteBuffer labels,
+      ByteBuffer sampleWeights) {
+    requireCoefficientCount(coefficients);
+    double[] labelValues = LittleEndian.decodeDoubles(labels);
+    double[] weightValues = LittleEndian.decodeDoubles(sampleWeights);
+    validateLabels(columns.getRowCount(), labelValues, weightValues);
+    return calculators.get().computeGradient(coefficients, columns, labelValues, weightValues);
+  }
+
+  private static void validateLabels(int rowCount, double[] labelValues, double[] weightValues) {
     if (labelValues.length != rowCount
         || (weightValues.length != 0 && weightValues.length != rowCount)) {
       throw new IllegalArgumentException(
@@ -123,9 +141,6 @@ public final class Learner {
         Ranges.requireRange("sample_weight", weightValues[row], 0, MAX_SAMPLE_WEIGHT);
       }
     }
-    return calculators
-        .get()
-        .computeGradient(coefficients, LittleEndian.viewDoubles(rows), labelValues, weightValues);
   }
 
   /**

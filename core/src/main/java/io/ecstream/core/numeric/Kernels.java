@@ -84,8 +84,8 @@ public interface Kernels {
 
   /**
    * Rounds each term {@code residuals[row] * value} to the two gradient grids, both multiplied by
-   * the power of two {@code gridScale}, and adds the integers to the {@code length} digits of each
-   * array that start at {@code digitOffset}.
+   * the power of two {@code gridScale}, and adds the integers to the first {@code length} digits of
+   * each array.
    */
   void accumulateGradient(
       double[] rows,
@@ -95,6 +95,32 @@ public interface Kernels {
       double gridScale,
       long[] highDigits,
       long[] lowDigits,
-      int digitOffset,
       int length);
+
+  /** Like {@link #estimateDotProducts}, for the {@code length} rows from {@code firstRow}. */
+  void estimateColumnProducts(
+      double[][] columns,
+      int firstRow,
+      int length,
+      double[] weights,
+      double shifter,
+      double[] highs,
+      double[] lows);
+
+  /**
+   * Like {@link #accumulateGradient}, for the {@code length} rows from {@code firstRow}. Column c
+   * has the digits at {@code digitOffset + c}.
+   */
+  void accumulateColumnGradient(
+      double[][] columns,
+      int firstRow,
+      int length,
+      double[] residuals,
+      double gridScale,
+      long[] highDigits,
+      long[] lowDigits,
+      int digitOffset);
+
+  /** Writes the largest magnitude of each of the {@code length} rows from {@code firstRow}. */
+  void findRowMagnitudes(double[][] columns, int firstRow, int length, double[] magnitudes);
 }

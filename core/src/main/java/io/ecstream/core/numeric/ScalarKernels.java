@@ -11,6 +11,8 @@ import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
 import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER;
 import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
 
+import java.util.Arrays;
+
 /** The kernels in plain Java. They define the bits that {@link VectorKernels} reproduces. */
 final class ScalarKernels implements Kernels {
   @Override
@@ -130,7 +132,6 @@ final class ScalarKernels implements Kernels {
       double gridScale,
       long[] highDigits,
       long[] lowDigits,
-      int digitOffset,
       int length) {
     double highShifter = HIGH_GRID_SHIFTER * gridScale;
     double lowShifter = LOW_GRID_SHIFTER * gridScale;
@@ -144,8 +145,70 @@ final class ScalarKernels implements Kernels {
         highSum += Double.doubleToRawLongBits(high);
         lowSum += Double.doubleToRawLongBits(low);
       }
+      highDigits[column] += highSum;
+      lowDigits[column] += lowSum;
+    }
+  }
+
+  @Override
+  public void estimateColumnProducts(
+      double[][] columns,
+      int firstRow,
+      int length,
+      double[] weights,
+      double shifter,
+      double[] highs,
+      double[] lows) {
+    Arrays.fill(highs, 0, length, 0);
+    Arrays.fill(lows, 0, length, 0);
+    for (int column = 0; column < columns.length; column++) {
+      double[] values = columns[column];
+      double weight = weights[column];
+      for (int row = 0; row < length; row++) {
+        double value = values[firstRow + row];
+        double negatedPart = shifter - Math.fma(value, weight, shifter);
+        highs[row] -= negatedPart;
+        lows[row] += Math.fma(value, weight, negatedPart);
+      }
+    }
+  }
+
+  @Override
+  public void accumulateColumnGradient(
+      double[][] columns,
+      int firstRow,
+      int length,
+      double[] residuals,
+      double gridScale,
+      long[] highDigits,
+      long[] lowDigits,
+      int digitOffset) {
+    double highShifter = HIGH_GRID_SHIFTER * gridScale;
+    double lowShifter = LOW_GRID_SHIFTER * gridScale;
+    for (int column = 0; column < columns.length; column++) {
+      double[] values = columns[column];
+      long highSum = -length * Double.doubleToRawLongBits(highShifter);
+      long lowSum = -length * Double.doubleToRawLongBits(lowShifter);
+      for (int row = 0; row < length; row++) {
+        double value = values[firstRow + row];
+        double high = Math.fma(value, residuals[row], highShifter);
+        highSum += Double.doubleToRawLongBits(high);
+        lowSum +=
+            Double.doubleToRawLongBits(
+                Math.fma(value, residuals[row], highShifter - high) + lowShifter);
+      }
       highDigits[digitOffset + column] += highSum;
       lowDigits[digitOffset + column] += lowSum;
+    }
+  }
+
+  @Override
+  public void findRowMagnitudes(double[][] columns, int firstRow, int length, double[] magnitudes) {
+    Arrays.fill(magnitudes, 0, length, 0);
+    for (double[] values : columns) {
+      for (int row = 0; row < length; row++) {
+        magnitudes[row] = Math.max(magnitudes[row], Math.abs(values[firstRow + row]));
+      }
     }
   }
 }

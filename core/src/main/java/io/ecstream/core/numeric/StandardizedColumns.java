@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
  * Reads each value of a matrix as {@code (value - offset) / scale}, or as 0 if that is NaN. Not
  * thread-safe.
  *
- * <p>Loops over rows hold only float64 arithmetic, which the JIT vectorizes without the Vector API.
+ * <p>The loops over rows here hold only float64 arithmetic, which the JIT vectorizes without the
+ * Vector API.
  */
 public final class StandardizedColumns extends ColumnReader {
   /** Below this magnitude, the rounding errors of a dividend are a small fraction of 1. */
   private static final double MAX_BOUNDED_DIVIDEND = 0x1p48;
+
+  private static final boolean HAS_VECTORS = !(Kernels.getPreferred() instanceof ScalarKernels);
 
   private final FloatMatrix matrix;
   private final @Nullable ColumnReader plainColumns;
@@ -31,7 +34,7 @@ public final class StandardizedColumns extends ColumnReader {
     this.offsets = offsets;
     this.scales = scales;
     plainColumns = matrix.isPlain() ? matrix.readColumns() : null;
-    entries = new double[getRowCount()];
+    entries = new double[getRowCount() + PADDING];
     entryRows = new long[getRowCount() / Long.SIZE + 1];
   }
 
@@ -62,22 +65,33 @@ public final class StandardizedColumns extends ColumnReader {
       return measureColumn(values);
     }
     PackedColumn column = matrix.getPackedColumn(index);
-    ValueRange entryRange = standardizeEntries(column.readEntries(entries), offset, scale);
-    if (column.hasOnlyEntries()) {
+    boolean usesVectors = HAS_VECTORS && VectorDecoder.canDecode(column, rowCount);
+    int entryCount = usesVectors ? column.getTableSize() : column.getEntryCount();
+    column.readEntries(entries, entryCount);
+    ValueRange entryRange = standardizeEntries(entryCount, offset, scale);
+    if (usesVectors) {
+      VectorDecoder.decodeColumn(
+          column, entries, offset, scale, values, Kernels.alignLength(rowCount));
+    } else if (column.hasOnlyEntries()) {
       column.applyEntries(entries, values, entryRows);
       return entryRange;
+    } else {
+      decodeColumn(column, offset, scale, values);
     }
+    return column.isDecimal() && Math.abs(offset * column.getDivisor()) < MAX_BOUNDED_DIVIDEND
+        ? boundDecimals(column, offset, scale, entryRange)
+        : measureColumn(values);
+  }
+
+  private void decodeColumn(PackedColumn column, double offset, double scale, double[] values) {
     double shifter = column.readDividends(values, entryRows);
     double divisor = column.getDivisor();
     if (divisor == 1) {
-      standardizeValues(values, rowCount, shifter, offset, scale);
+      standardizeValues(values, getRowCount(), shifter, offset, scale);
     } else {
-      standardizeQuotients(values, rowCount, shifter, divisor, offset, scale);
+      standardizeQuotients(values, getRowCount(), shifter, divisor, offset, scale);
     }
     column.applyEntries(entries, values, entryRows);
-    return column.isDecimal() && Math.abs(offset * divisor) < MAX_BOUNDED_DIVIDEND
-        ? boundDecimals(column, offset, scale, entryRange)
-        : measureColumn(values);
   }
 
   private ValueRange standardizeEntries(int count, double offset, double scale) {

@@ -11,6 +11,7 @@ import static io.ecstream.core.numeric.KernelConstants.LOG2_E;
 import static io.ecstream.core.numeric.KernelConstants.LOW_GRID_SHIFTER;
 import static io.ecstream.core.numeric.KernelConstants.MIN_EXP_ARGUMENT;
 
+import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -188,14 +189,13 @@ final class VectorKernels implements Kernels {
       double gridScale,
       long[] highDigits,
       long[] lowDigits,
-      int digitOffset,
       int length) {
     double highShifter = HIGH_GRID_SHIFTER * gridScale;
     double lowShifter = LOW_GRID_SHIFTER * gridScale;
     DoubleVector highShifters = DoubleVector.broadcast(DOUBLES, highShifter);
     for (int column = 0; column < length; column += LANE_COUNT) {
-      LongVector highSum = LongVector.fromArray(LONGS, highDigits, digitOffset + column);
-      LongVector lowSum = LongVector.fromArray(LONGS, lowDigits, digitOffset + column);
+      LongVector highSum = LongVector.fromArray(LONGS, highDigits, column);
+      LongVector lowSum = LongVector.fromArray(LONGS, lowDigits, column);
       for (int row = 0; row < rowCount; row++) {
         DoubleVector value = DoubleVector.fromArray(DOUBLES, rows, row * stride + column);
         DoubleVector residual = DoubleVector.broadcast(DOUBLES, residuals[row]);
@@ -204,12 +204,80 @@ final class VectorKernels implements Kernels {
         highSum = highSum.add(high.reinterpretAsLongs());
         lowSum = lowSum.add(low.reinterpretAsLongs());
       }
-      highSum
-          .sub(rowCount * Double.doubleToRawLongBits(highShifter))
-          .intoArray(highDigits, digitOffset + column);
-      lowSum
-          .sub(rowCount * Double.doubleToRawLongBits(lowShifter))
-          .intoArray(lowDigits, digitOffset + column);
+      highSum.sub(rowCount * Double.doubleToRawLongBits(highShifter)).intoArray(highDigits, column);
+      lowSum.sub(rowCount * Double.doubleToRawLongBits(lowShifter)).intoArray(lowDigits, column);
+    }
+  }
+
+  @Override
+  public void estimateColumnProducts(
+      double[][] columns,
+      int firstRow,
+      int length,
+      double[] weights,
+      double shifter,
+      double[] highs,
+      double[] lows) {
+    DoubleVector shifters = DoubleVector.broadcast(DOUBLES, shifter);
+    Arrays.fill(highs, 0, length, 0);
+    Arrays.fill(lows, 0, length, 0);
+    for (int column = 0; column < columns.length; column++) {
+      double[] values = columns[column];
+      DoubleVector weight = DoubleVector.broadcast(DOUBLES, weights[column]);
+      for (int row = 0; row < length; row += LANE_COUNT) {
+        DoubleVector value = DoubleVector.fromArray(DOUBLES, values, firstRow + row);
+        DoubleVector negatedPart = shifters.sub(value.fma(weight, shifters));
+        DoubleVector.fromArray(DOUBLES, highs, row).sub(negatedPart).intoArray(highs, row);
+        DoubleVector.fromArray(DOUBLES, lows, row)
+            .add(value.fma(weight, negatedPart))
+            .intoArray(lows, row);
+      }
+    }
+  }
+
+  @Override
+  public void accumulateColumnGradient(
+      double[][] columns,
+      int firstRow,
+      int length,
+      double[] residuals,
+      double gridScale,
+      long[] highDigits,
+      long[] lowDigits,
+      int digitOffset) {
+    double highShifter = HIGH_GRID_SHIFTER * gridScale;
+    double lowShifter = LOW_GRID_SHIFTER * gridScale;
+    DoubleVector highShifters = DoubleVector.broadcast(DOUBLES, highShifter);
+    for (int column = 0; column < columns.length; column++) {
+      double[] values = columns[column];
+      LongVector highSum = LongVector.zero(LONGS);
+      LongVector lowSum = LongVector.zero(LONGS);
+      for (int row = 0; row < length; row += LANE_COUNT) {
+        DoubleVector value = DoubleVector.fromArray(DOUBLES, values, firstRow + row);
+        DoubleVector residual = DoubleVector.fromArray(DOUBLES, residuals, row);
+        DoubleVector high = value.fma(residual, highShifters);
+        highSum = highSum.add(high.reinterpretAsLongs());
+        lowSum =
+            lowSum.add(
+                value.fma(residual, highShifters.sub(high)).add(lowShifter).reinterpretAsLongs());
+      }
+      highDigits[digitOffset + column] +=
+          highSum.reduceLanes(VectorOperators.ADD)
+              - length * Double.doubleToRawLongBits(highShifter);
+      lowDigits[digitOffset + column] +=
+          lowSum.reduceLanes(VectorOperators.ADD) - length * Double.doubleToRawLongBits(lowShifter);
+    }
+  }
+
+  @Override
+  public void findRowMagnitudes(double[][] columns, int firstRow, int length, double[] magnitudes) {
+    for (int row = 0; row < length; row += LANE_COUNT) {
+      LongVector maxBits = LongVector.zero(LONGS);
+      for (double[] values : columns) {
+        DoubleVector value = DoubleVector.fromArray(DOUBLES, values, firstRow + row);
+        maxBits = maxBits.max(value.reinterpretAsLongs().and(Long.MAX_VALUE));
+      }
+      maxBits.reinterpretAsDoubles().intoArray(magnitudes, row);
     }
   }
 }

@@ -75,7 +75,18 @@ public final class VectorWarmUp {
     probes.add(
         length ->
             kernels.accumulateGradient(
-                values, ROW_COUNT, length, zeros, 1, integers, integers, 0, length));
+                values, ROW_COUNT, length, zeros, 1, integers, integers, length));
+    double[][] columns = {values, values, values};
+    probes.add(
+        length -> kernels.estimateColumnProducts(columns, 0, length, zeros, 1.5, zeros, zeros));
+    probes.add(
+        length ->
+            kernels.accumulateColumnGradient(columns, 0, length, zeros, 1, integers, integers, 0));
+    probes.add(length -> kernels.findRowMagnitudes(columns, 0, length, zeros));
+    byte[] bytes = new byte[ROW_LENGTH * Long.BYTES];
+    probes.add(length -> VectorDecoder.readCodes(bytes, 0, 1, 0, values, length));
+    probes.add(length -> VectorDecoder.convertDecimals(values, length, 0, 1, zeros, 1, 0, 1));
+    probes.add(length -> VectorDecoder.convertBinaries(values, length, 0, 1, zeros, 1, 0, 1));
     return probes;
   }
 }

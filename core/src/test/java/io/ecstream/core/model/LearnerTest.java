@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.within;
 import io.ecstream.core.ExactOracle;
 import io.ecstream.core.RowDistribution;
 import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.core.numeric.StandardizedColumns;
+import io.ecstream.packing.FloatMatrix;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -94,6 +96,26 @@ class LearnerTest {
   }
 
   @ParameterizedTest
+  @EnumSource(RowDistribution.class)
+  void gradientOfPackedColumnsEqualsThatOfRows(RowDistribution distribution) {
+    for (Loss loss : Loss.values()) {
+      for (double clip : new double[] {1e-6, 100, 1e50}) {
+        Learner learner = createLearner(loss, clip);
+        int rowCount = random.nextInt(1, 1100);
+        ByteBuffer rows = createView(distribution.drawRows(random, rowCount, FEATURE_COUNT));
+        double[] coefficients = distribution.drawCoefficients(random, FEATURE_COUNT);
+        ByteBuffer labels = createView(repeatValues(drawLabels(), rowCount));
+        ByteBuffer weights = createView(repeatValues(drawSampleWeights(), rowCount));
+        FloatMatrix matrix = new FloatMatrix(rows, rowCount, FEATURE_COUNT).packColumns();
+        assertThat(
+                learner.computeGradient(
+                    coefficients, learner.standardizeColumns(matrix), labels, weights))
+            .isEqualTo(learner.computeGradient(coefficients, rows, labels, weights));
+      }
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"NORMAL, 100", "NORMAL, 0.5", "OUTLIERS, 100", "OUTLIERS, 1e50", "RANDOM_BITS, 1e50"})
   void gradientMatchesExactSum(RowDistribution distribution, double clip) {
     Learner learner = createLearner(Loss.LOGISTIC, clip);
@@ -154,6 +176,11 @@ class LearnerTest {
             .computeGradient(
                 new double[2], createView(ones), createView(ones), createView(weights));
     assertThat(gradient.toDoubles()).containsOnly(-0.5 * 8191 * ones.length);
+    StandardizedColumns columns = LittleEndian.readColumns(createView(ones), 1);
+    assertThat(
+            new Learner(createJob(1))
+                .computeGradient(new double[2], columns, createView(ones), createView(weights)))
+        .isEqualTo(gradient);
   }
 
   @Test
@@ -213,6 +240,10 @@ class LearnerTest {
     return new Learner(
         createJob(
             FEATURE_COUNT, loss, new OptimizerSettings(OptimizerSettings.Type.SGD, 1, 0, 0, clip)));
+  }
+
+  private static double[] repeatValues(double[] values, int count) {
+    return IntStream.range(0, count).mapToDouble(index -> values[index % values.length]).toArray();
   }
 
   private double[] drawLabels() {

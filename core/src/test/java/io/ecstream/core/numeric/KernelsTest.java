@@ -36,6 +36,23 @@ class KernelsTest {
       assertSameBits(kernels -> encodeColumn(kernels, rows));
       assertSameBits(kernels -> computeSigmoids(kernels, Arrays.copyOf(rows, LENGTH)));
       assertSameBits(kernels -> accumulateGradient(kernels, rows, residuals));
+      assertSameBits(kernels -> applyColumnKernels(kernels, rows, residuals));
+    }
+  }
+
+  @Test
+  void correctedProductsEqualTheQuotientsOfDecimals() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (double divisor = 1; divisor <= 1e18; divisor *= 10) {
+      double[] values = new double[8000];
+      double[] expected = new double[values.length];
+      for (int index = 0; index < values.length; index++) {
+        double integer = (double) (random.nextLong() >> random.nextInt(13, 64));
+        values[index] = integer + Float64.INTEGER_SHIFTER;
+        expected[index] = integer / divisor;
+      }
+      VectorDecoder.convertDecimals(values, values.length, 0, 0, new double[2], divisor, 0, 1);
+      assertThat(values).as("divisor %s", divisor).isEqualTo(expected);
     }
   }
 
@@ -156,12 +173,27 @@ class KernelsTest {
     return margins;
   }
 
+  private static Object[] applyColumnKernels(Kernels kernels, double[] rows, double[] residuals) {
+    double[][] columns = {rows, Arrays.copyOfRange(rows, STRIDE, LENGTH)};
+    double[] magnitudes = new double[ROW_COUNT];
+    kernels.findRowMagnitudes(columns, Kernels.ALIGNMENT, ROW_COUNT, magnitudes);
+    double scale = 4000 / Math.max(kernels.findMaxMagnitude(magnitudes, ROW_COUNT), 1);
+    double[] factors = Arrays.stream(residuals).map(residual -> residual * scale).toArray();
+    double[][] sums = new double[2][ROW_COUNT];
+    kernels.estimateColumnProducts(
+        columns, Kernels.ALIGNMENT, ROW_COUNT, factors, 0x1.8p16, sums[0], sums[1]);
+    long[][] digits = new long[2][columns.length + 1];
+    kernels.accumulateColumnGradient(
+        columns, Kernels.ALIGNMENT, ROW_COUNT, factors, 1, digits[1], digits[0], 1);
+    return new Object[] {magnitudes, sums, digits};
+  }
+
   private static long[][] accumulateGradient(Kernels kernels, double[] rows, double[] residuals) {
     double scale = 4000 / Math.max(kernels.findMaxMagnitude(rows, LENGTH + Kernels.ALIGNMENT), 1);
     double[] factors = Arrays.stream(residuals).map(residual -> residual * scale).toArray();
     long[][] digits = new long[2][ROW_LENGTH];
     kernels.accumulateGradient(
-        rows, ROW_COUNT, STRIDE, factors, 1, digits[1], digits[0], 0, ROW_LENGTH);
+        rows, ROW_COUNT, STRIDE, factors, 1, digits[1], digits[0], ROW_LENGTH);
     return digits;
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** The last columns of a matrix lack room for a vector load, so they cover the scalar loops. */
 class StandardizedColumnsTest {
   private static final int COLUMN_COUNT = 6;
   private static final int SEED_COUNT = 300;

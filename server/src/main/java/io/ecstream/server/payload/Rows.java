@@ -7,7 +7,6 @@ import io.ecstream.core.model.Learner;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.numeric.StandardizedColumns;
 import io.ecstream.packing.FloatMatrix;
-import io.ecstream.packing.FloatMatrixCodec;
 import io.ecstream.protocol.ByteStrings;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
@@ -56,22 +55,25 @@ public record Rows(
         : learner.standardizeColumns(features);
   }
 
-  /** Returns the rows with plain, standardized features. */
+  /** Returns the rows as {@link #computeGradient} reads them fastest: packed, or standardized. */
   public Rows standardizeRows(Learner learner) {
-    ByteBuffer values =
-        isStandardized
-            ? features.unpackRows()
-            : FloatMatrixCodec.collectRows(readStandardizedColumns(learner));
+    if (isStandardized || !features.isPlain()) {
+      return this;
+    }
+    ByteBuffer values = ByteBuffer.allocate(features.viewBytes().remaining());
+    learner.standardizeRows(values.put(features.viewBytes()).flip());
     return new Rows(viewMatrix(values, features.getRowCount()), true, labels, sampleWeights);
   }
 
   /** Returns the gradient of the labelled rows. */
   public Gradient computeGradient(Learner learner, double[] coefficients) {
-    return learner.computeGradient(
-        coefficients,
-        standardizeRows(learner).features.unpackRows(),
-        labels.asReadOnlyByteBuffer(),
-        sampleWeights.asReadOnlyByteBuffer());
+    ByteBuffer labelValues = labels.asReadOnlyByteBuffer();
+    ByteBuffer weightValues = sampleWeights.asReadOnlyByteBuffer();
+    return features.isPlain()
+        ? learner.computeGradient(
+            coefficients, standardizeRows(learner).features.viewBytes(), labelValues, weightValues)
+        : learner.computeGradient(
+            coefficients, readStandardizedColumns(learner), labelValues, weightValues);
   }
 
   /** Returns the model after these rows, which are a micro-batch or its labelled rows. */
