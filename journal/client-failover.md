@@ -147,6 +147,14 @@ this one repeats 0.8 to 10% of the events.
 
 The two languages also agreed on 300 random traces of 400 inputs, with 2,275 failovers, which were not kept.
 
+On a local cluster (2+1, ext4, 200,000 `freight` events/s, label share 0.02, load average 48), `bench --fault-node source-0`
+gave these highest result latencies in the 2 s of the fault, in one run each: 114 ms for a kill and 92 ms for a pause. Without a fault
+they were 21 to 172 ms. At a load average of 107 that cluster was saturated, and one producer once had no acknowledgement for 4.4 s after the
+source's restart; the cause was not found.
+
+Python's `send` of 400,000 events to such a cluster reached 0.25 to 0.36 million events/s, and 0.3.0's client 0.28 to 0.35
+(three alternating runs after a warm-up, at a load average of 104).
+
 ### Sending at once
 
 The 4 ms linger that collected bundles is gone, because the source is the one batching point. One producer sent 750,000

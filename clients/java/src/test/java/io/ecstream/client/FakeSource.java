@@ -21,6 +21,8 @@ final class FakeSource extends FakeNode {
 
   final AtomicInteger requestCount = new AtomicInteger();
 
+  final AtomicInteger maxBundledCount = new AtomicInteger();
+
   /** Requests from this sequence on are refused. */
   volatile long refusedSequence = Long.MAX_VALUE;
 
@@ -138,6 +140,7 @@ final class FakeSource extends FakeNode {
       return new StreamObserver<>() {
         @Override
         public void onNext(ProduceRequest request) {
+          maxBundledCount.accumulateAndGet(request.getBundledRequestsCount(), Math::max);
           ProduceRequest first = request.toBuilder().clearBundledRequests().build();
           if (isSlow) {
             delayedRequests.add(first);

@@ -66,6 +66,15 @@ class ProducerTest {
   }
 
   @Test
+  void bundlesWaitingRequestsUpToTheProtocolsLimit() throws Exception {
+    second.close();
+
+    producer.send(createEvents(0, 10_000)).get();
+
+    assertThat(first.maxBundledCount).hasValue(31);
+  }
+
+  @Test
   void sendsAPartialBatchWithoutAFlush() throws Exception {
     CompletableFuture<Long> bulk = producer.send(createEvents(0, 5));
 
