@@ -5,8 +5,8 @@ groups:
     rules:
       - alert: EcstreamSinksDown
         expr: >-
-          (group by (job) (up{job=~"ecstream.*"}) unless on (job) ecstream_sink_driving)
-          or on () absent(ecstream_sink_driving)
+          (group by (job) (up{job=~"ecstream.*"}) unless on (job) ecstream_sink_results_total)
+          or on () absent(ecstream_sink_results_total)
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -104,3 +104,34 @@ The faults were not repeated on separate machines.
 - With 48 flooding producers on 4 cores, the quiet producer's results exceeded 200 ms in 8 of 20 s, and it was refused
   19 times, because floods that changed their source filled its queue. Busy producers now leave an eighth of that
   queue free; the run was not repeated.
+
+## Credits replace the throttles
+
+The sections above describe 0.3.0: six classes of 739 lines that classified producers, kept two windows and a token bucket, and probed on the
+driving sink's clock. Each had been added for a failure of the previous one. They are replaced by one limit at the sinks (`CreditWindow`), which
+sources take gradually (`CreditBalance`), and start-time fair queueing. That gives the shares of deficit round robin without a quantum, which would have had to suit
+requests of 100 bytes and of 4 MiB. No producer is classified.
+
+Each row includes those above it. The figures are the quiet producer's worst latency in `FloodTest`'s six timed cases, whose limit is 200 ms.
+
+| Window | Outcome |
+| --- | --- |
+| 100 ms times the highest rate sample, where a sample is a commit's queue divided by its latency. Twice the lowest recent latency if that is more | 213 to 2,778 ms. In a model, the window stayed at its maximum of 1 s: after a drain, one commit filled it again, so no short latency was ever sampled |
+| The limit falls by half of what is scored, and a drain ends only with the next commit | 206 to 2,808 ms. A queue still raised the lowest latency, and so the window |
+| The base latency rises only by a drained window's sample | 224 to 2,735 ms. A small run after a drain gave a rate up to 20 times the capacity |
+| The peak of a mean rate over 250 ms | All pass. In 60 further runs, 7 had 202 to 228 ms |
+| 80 ms | 1 of 60, with 208 ms; none once the simulation ran the real producer |
+| Replies go to both sinks, which halves the capacity of the cases' shared link | 4 of 20 falls of the capacity had 0.3 to 2.5 s. Many runs shared the link and finished together, and 400 ms without a result counted as an outage |
+| A new reply counts as progress. A sparse request may overdraw the credit. Two sources use `handoff` | All pass, and 60 of 60 |
+
+- **A fixed delay above the window** must not lower the rate, and no stationary rule can tell it from a queue. So a window that is full and slow is
+  drained to a quarter, and the next commit's latency becomes the base. The first version compared the limit with a quarter of the current window, which fell
+  as fast as the limit did: with a delay of 250 ms, the rate fell for 5 s, to almost 0.
+- **A floor of 4 micro-batches** made a request wait 56 ms at the start of a cluster with tiny micro-batches, against a limit of 50. 16 were 128 ms of the slowest link of the tests.
+- **Uncommitted events** do not count against the window, as a slow commit would then lower the rate. A source instead takes the unused credit over 25 ms.
+
+### Limits
+
+- A flood that saturates the link of the copies queues there, up to the 32 MiB of uncommitted runs: 250 ms at 1 Gbit/s.
+- When scoring suddenly takes over 80 ms without any queue, the rate falls for the few seconds until the base latency is measured.
+- Shares are equal among the producers of one source, not across sources.

@@ -76,7 +76,7 @@ def main(root: str, rate: str, processor_count: str, duration: str, load_count: 
             for _ in range(int(load_count)):
                 run_load([ecstream, *load.split()], roles_by_pid, timeline)
             for log in cluster.glob("logs/s*.log"):
-                print(log.stem, re.findall(r"Driving|Warmed up .*|failed.*", log.read_text()))
+                print(log.stem, re.findall(r"Warmed up .*|failed.*", log.read_text()))
         finally:
             subprocess.run([ecstream, "cluster", "stop", cluster], capture_output=True)
 

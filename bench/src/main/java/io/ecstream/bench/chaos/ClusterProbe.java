@@ -23,11 +23,17 @@ final class ClusterProbe {
   }
 
   String findLeader() throws ExecutionException, InterruptedException {
-    return findActiveNode(NodeRole.CONTROLLER, "ecstream_controller_leader");
-  }
-
-  String findDrivingSink() throws ExecutionException, InterruptedException {
-    return findActiveNode(NodeRole.SINK, "ecstream_sink_driving");
+    List<String> leaderIds = new ArrayList<>();
+    Liveness.waitUntil(
+        Invariant.NODES_RECOVER,
+        () -> "no controller reports that it leads",
+        () ->
+            leaderIds.addAll(
+                cluster.getConfig().getNodes(NodeRole.CONTROLLER).stream()
+                    .filter(node -> readGauge(node, "ecstream_controller_leader") == 1)
+                    .map(NodeConfig::id)
+                    .toList()));
+    return leaderIds.getFirst();
   }
 
   /** Returns the highest backlog that a source reports; 0 if none answers. */
@@ -74,21 +80,6 @@ final class ClusterProbe {
           () -> node.id() + " reports " + gauge + " " + readGauge(node, gauge),
           () -> readGauge(node, gauge) == 0);
     }
-  }
-
-  private String findActiveNode(NodeRole role, String gauge)
-      throws ExecutionException, InterruptedException {
-    List<String> activeIds = new ArrayList<>();
-    Liveness.waitUntil(
-        Invariant.NODES_RECOVER,
-        () -> "no node reports " + gauge + " 1",
-        () ->
-            activeIds.addAll(
-                cluster.getConfig().getNodes(role).stream()
-                    .filter(node -> readGauge(node, gauge) == 1)
-                    .map(NodeConfig::id)
-                    .toList()));
-    return activeIds.getFirst();
   }
 
   /** Returns NaN if the node does not answer or lacks the gauge. */

@@ -41,7 +41,8 @@ final class FaultInjector {
       case KILL_SOURCE, PAUSE_SOURCE ->
           processes.failTolerably(List.of(context.chooseNode(NodeRole.SOURCE)), isKill);
       case KILL_SINK, PAUSE_SINK ->
-          processes.failTolerably(List.of(context.probe().findDrivingSink()), isKill);
+          processes.failTolerably(
+              List.of(context.getConfig().getNodeIds(NodeRole.SINK).getFirst()), isKill);
       case KILL_LEADER, PAUSE_LEADER ->
           processes.failTolerably(List.of(context.probe().findLeader()), isKill);
       case ANY_NODE ->

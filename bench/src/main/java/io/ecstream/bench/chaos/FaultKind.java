@@ -12,7 +12,7 @@ public enum FaultKind {
   KILL_ALL_PROCESSORS(PauseLimit.UNLIMITED),
   KILL_SOURCE(PauseLimit.FAILOVER),
   PAUSE_SOURCE(PauseLimit.FAILOVER),
-  /** The sink that drives the processors. */
+  /** The first sink. */
   KILL_SINK(PauseLimit.FAILOVER),
   PAUSE_SINK(PauseLimit.FAILOVER),
   /** The controller that leads. */

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The fault of a benchmark. Times count from the end of the warm-up.
  *
  * @param processorsPerGroup how many processors of every group fail
- * @param nodeIds further nodes that fail at the same time, by id or {@link ElectedNode} name
+ * @param nodeIds further nodes that fail at the same time, by id or as {@code leading-controller}
  * @param rejoinTime when the nodes are restarted or resumed; null for after the measurement
  * @param period from one failure to the next, if the rejoin has ended by then; null for one failure
  */
@@ -41,7 +40,9 @@ public record FaultSpec(
           "the fault count is %d; expected 0 to %d, the size of a group"
               .formatted(processorsPerGroup, groupSize));
     }
-    nodeIds.stream().filter(id -> ElectedNode.findByName(id).isEmpty()).forEach(config::getNode);
+    nodeIds.stream()
+        .filter(id -> !id.equals(LeadingController.OPTION_NAME))
+        .forEach(config::getNode);
   }
 
   /** Returns whether more processors of a group fail than its parity replaces. */
@@ -55,8 +56,11 @@ public record FaultSpec(
     validateNodes(config);
     List<String> selectedIds = new ArrayList<>();
     for (String nodeId : nodeIds) {
-      Optional<ElectedNode> elected = ElectedNode.findByName(nodeId);
-      selectedIds.add(elected.isPresent() ? elected.get().queryNodeId(config) : nodeId);
+
+      selectedIds.add(
+          nodeId.equals(LeadingController.OPTION_NAME)
+              ? LeadingController.queryNodeId(config)
+              : nodeId);
     }
     selectedIds.addAll(chooseProcessors(config, processorsPerGroup, new Random(seed)));
     return kind == Kind.NONE ? List.of() : selectedIds.stream().distinct().toList();

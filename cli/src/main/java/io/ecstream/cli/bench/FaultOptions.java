@@ -28,8 +28,7 @@ final class FaultOptions {
       names = "--fault-node",
       paramLabel = "ID",
       split = ",",
-      description =
-          "A failing node: an id such as source-0, driving-sink or leading-controller. Repeatable.")
+      description = "A failing node: an id such as source-0, or leading-controller. Repeatable.")
   List<String> nodeIds = new ArrayList<>();
 
   @Option(

@@ -73,7 +73,7 @@ class BenchCommandTest {
               "--config",
               config,
               "--fault=pause",
-              "--fault-node=driving-sink,leading-controller",
+              "--fault-node=sink-0,leading-controller",
               "--fault-at=0",
               "--rejoin-at=0.1",
               "--fault-period=1.6");

@@ -18,7 +18,7 @@ class AlertRulesTest {
   private static final Map<String, String> HEALTHY_SERIES =
       Map.of(
           "up{job='ecstream'}", "1x70",
-          "ecstream_sink_driving{job='ecstream'}", "1x70",
+          "ecstream_sink_results_total{job='ecstream'}", "1x70",
           "ecstream_source_committed_events_total{job='ecstream'}", "0+100x70",
           "ecstream_controller_leader{job='ecstream'}", "1x70");
 
@@ -35,7 +35,7 @@ class AlertRulesTest {
 
   static Stream<Failure> listFailures() {
     return Stream.of(
-        new Failure("SinksDown", "sink_driving", STOPPED),
+        new Failure("SinksDown", "sink_results_total", STOPPED),
         new Failure("SourcesDown", "source_committed_events_total", STOPPED),
         new Failure("NoControllerLeader", "controller_leader", STOPPED),
         new Failure("NoControllerLeader", "controller_leader", "0+0x70"),

@@ -137,7 +137,6 @@ final class StatusServer implements AutoCloseable {
         "sink-0",
         uptimeMs,
         current.isHealthy,
-        true,
         current.hasLostResults,
         2,
         2,

@@ -11,6 +11,7 @@ package io.ecstream.core.plan;
  * </ul>
  *
  * The first plan with spare capacity is chosen, and otherwise the less utilized of the last two.
+ * Two sources both hold and train every run, so they need no hop and never use {@code LOOKAHEAD}.
  * All plans can be in flight at once, so a switch causes no pause.
  */
 public final class PlanSelector {
@@ -20,7 +21,7 @@ public final class PlanSelector {
   private static final double MAX_SPARE_UTILIZATION = 0.2;
 
   /** The most updates that may queue for one round trip each. */
-  private static final int MAX_PENDING_UPDATES = 2;
+  public static final int MAX_PENDING_UPDATES = 2;
 
   /** 1 Gbit/s. */
   private static final double LINK_BYTES_PER_NANO = 0.125;
@@ -29,6 +30,7 @@ public final class PlanSelector {
   private static final long ROUND_TRIP_WINDOW_NANOS = 1_000_000_000;
 
   private final Plan configuredPlan;
+  private final boolean needsHops;
   private double updatesPerNano;
   private double labelledBytesPerNano;
   private long lastDecayNanos;
@@ -39,7 +41,8 @@ public final class PlanSelector {
   private double previousMinRoundTripNanos = Double.POSITIVE_INFINITY;
   private long windowStartNanos;
 
-  public PlanSelector(Plan configuredPlan, long nowNanos) {
+  public PlanSelector(Plan configuredPlan, int sourceCount, long nowNanos) {
+    needsHops = sourceCount > 2;
     this.configuredPlan = configuredPlan;
     lastDecayNanos = nowNanos;
     windowStartNanos = nowNanos;
@@ -73,12 +76,13 @@ public final class PlanSelector {
       return Plan.CODED;
     }
     double linkUtilization = labelledBytesPerNano / LINK_BYTES_PER_NANO;
-    return linkUtilization <= Math.max(MAX_SPARE_UTILIZATION, estimateHandoffUtilization())
+    return needsHops
+            && linkUtilization <= Math.max(MAX_SPARE_UTILIZATION, estimateHandoffUtilization())
         ? Plan.LOOKAHEAD
         : Plan.HANDOFF;
   }
 
-  /** Is 0 until a round trip is known, so that a takeover's backlog does not flood the new sink. */
+  /** Is 0 until a round trip is known, so that a backlog does not flood a restarted sink. */
   private double estimateHandoffUtilization() {
     double hopNanos = Math.min(minRoundTripNanos, previousMinRoundTripNanos) / 2;
     return Double.isFinite(hopNanos) ? hopNanos / (double) MAX_HANDOFF_INTERVAL_NANOS : 0;

@@ -11,7 +11,7 @@ class PlanSelectorTest {
   private static final long MILLI_NANOS = 1_000_000;
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  private final PlanSelector selector = new PlanSelector(Plan.AUTO, 0);
+  private final PlanSelector selector = new PlanSelector(Plan.AUTO, 3, 0);
   private long nowNanos;
 
   @ParameterizedTest
@@ -29,6 +29,11 @@ class PlanSelectorTest {
 
     assertThat(selector.selectPlan(1, (double) (roundTripMillis * MILLI_NANOS), nowNanos))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void twoSourcesLeaveCodedForHandoff() {
+    assertThat(new PlanSelector(Plan.AUTO, 2, 0).selectPlan(50, 1e6, 0)).isEqualTo(Plan.HANDOFF);
   }
 
   @Test
@@ -50,7 +55,7 @@ class PlanSelectorTest {
   @ParameterizedTest
   @EnumSource(names = {"CODED", "LOOKAHEAD", "HANDOFF"})
   void keepsAConfiguredPlan(Plan plan) {
-    assertThat(new PlanSelector(plan, 0).selectPlan(1000, 1e9, 0)).isEqualTo(plan);
+    assertThat(new PlanSelector(plan, 3, 0).selectPlan(1000, 1e9, 0)).isEqualTo(plan);
   }
 
   private void recordSecond(int updateCount, int bytesPerUpdate, long roundTripMillis) {

@@ -25,12 +25,12 @@ public final class CopyPlacement {
 
   /**
    * Returns the nodes that may hold the records of {@code sourceId}, in the order of preference:
-   * that source, the following ones, and last the first sink, which normally drives.
+   * that source, the following ones, and the sinks.
    */
   public static List<String> listCandidateIds(ClusterConfig config, String sourceId) {
     List<String> ids = new ArrayList<>(config.getNodeIds(NodeRole.SOURCE));
     Collections.rotate(ids, -ids.indexOf(sourceId));
-    ids.addAll(config.getNodeIds(NodeRole.SINK).reversed());
+    ids.addAll(config.getNodeIds(NodeRole.SINK));
     return ids;
   }
 

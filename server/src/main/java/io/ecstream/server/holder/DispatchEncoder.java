@@ -11,9 +11,9 @@ import io.ecstream.server.payload.PayloadFormat;
 import io.ecstream.server.payload.Rows;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.training.TrainingRun;
-import io.ecstream.server.wire.Dispatch;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
+import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PackedRows;
@@ -27,7 +27,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Objects;
 
 /** Turns the payloads of a dispatch into manifests and pieces, and sends them. Thread-safe. */
 final class DispatchEncoder {
@@ -40,103 +40,99 @@ final class DispatchEncoder {
   private final Network network;
   private final JobCatalog jobs;
 
-  private final Consumer<TrainingRun> trainer;
+  private final List<String> sinkIds;
+  private final int dataPieceCount;
 
-  private record LoadedBatch(OrderedBatch entry, PackedEvents resultColumns, Rows rows) {}
+  record LoadedBatch(OrderedBatch entry, PackedEvents resultColumns, Rows rows) {}
 
-  /** {@code trainer} gets the labelled rows of dispatches that this node is to train on. */
-  DispatchEncoder(Network network, JobCatalog jobs, Consumer<TrainingRun> trainer) {
+  DispatchEncoder(Network network, JobCatalog jobs, List<String> sinkIds, int dataPieceCount) {
     this.network = network;
     this.jobs = jobs;
-    this.trainer = trainer;
+    this.sinkIds = sinkIds;
+    this.dataPieceCount = dataPieceCount;
   }
 
-  void sendDispatch(
-      String sinkId, Dispatch dispatch, Learner learner, Map<RecordId, ByteString> payloads) {
-    List<LoadedBatch> batches = loadBatches(dispatch, payloads);
-    Manifests.Builder manifests = Manifests.newBuilder().setDispatchId(dispatch.getDispatchId());
-    for (OrderedBatch entry : dispatch.getBatchesList()) {
-      if (!payloads.containsKey(entry.getRecord().getId())) {
-        manifests.addMissingBatches(entry.getBatch());
-      }
-    }
+  void sendMissingBatches(List<Long> batches) {
+    sendToSinks(Manifests.newBuilder().addAllMissingBatches(batches));
+  }
+
+  void sendManifests(Dispatch dispatch, List<LoadedBatch> batches) {
+    Manifests.Builder manifests =
+        Manifests.newBuilder()
+            .setDispatchId(dispatch.id())
+            .setTrainer(dispatch.trainer())
+            .addAllProcessorIds(dispatch.processorIds());
     for (LoadedBatch batch : batches) {
       Manifest.Builder manifest =
           Manifest.newBuilder().setBatch(batch.entry().getBatch()).setEvents(batch.resultColumns());
-      if (dispatch.getTrainer() == Trainer.TRAINER_SINK && batch.entry().getLabelledCount() > 0) {
+      if (dispatch.trainer() == Trainer.TRAINER_SINK && batch.entry().getLabelledCount() > 0) {
         manifest.setTrainingRows(batch.rows().selectLabelledRows().packRows());
       }
       manifests.addManifests(manifest);
     }
-    // The manifests go first, so that the sink computes the updates while the pieces are encoded.
-    network.send(sinkId, NodeMessage.newBuilder().setManifests(manifests).build());
-    if (dispatch.getTrainer() == Trainer.TRAINER_HOLDER) {
-      createTrainingRuns(sinkId, dispatch, learner, batches).forEach(trainer);
-    }
-    if (dispatch.getProcessorIdsCount() > 0 && !batches.isEmpty()) {
-      sendPieces(sinkId, dispatch, learner, batches);
-    }
+    sendToSinks(manifests);
   }
 
-  private List<LoadedBatch> loadBatches(Dispatch dispatch, Map<RecordId, ByteString> payloads) {
-    long jobEpoch = dispatch.getBatches(0).getJobEpoch();
+  private void sendToSinks(Manifests.Builder manifests) {
+    NodeMessage message = NodeMessage.newBuilder().setManifests(manifests).build();
+    sinkIds.forEach(sinkId -> network.send(sinkId, message));
+  }
+
+  List<LoadedBatch> loadBatches(Dispatch dispatch, Map<RecordId, ByteString> payloads) {
+    long jobEpoch = dispatch.entries().getFirst().getJobEpoch();
     Map<RecordId, List<OrderedBatch>> entriesByRecord = new LinkedHashMap<>();
-    for (OrderedBatch entry : dispatch.getBatchesList()) {
+    for (OrderedBatch entry : dispatch.entries()) {
       entriesByRecord.computeIfAbsent(entry.getRecord().getId(), _ -> new ArrayList<>()).add(entry);
     }
     List<LoadedBatch> batches = new ArrayList<>();
     entriesByRecord.forEach(
         (id, entries) -> {
-          ByteString payload = payloads.get(id);
-          if (payload != null) {
-            Iterator<OrderedBatch> iterator = entries.iterator();
-            for (MicroBatch batch :
-                PayloadFormat.readMicroBatches(
-                    entries, payload, epoch -> jobs.getMapping(epoch, jobEpoch))) {
-              batches.add(new LoadedBatch(iterator.next(), batch.resultColumns(), batch.rows()));
-            }
+          ByteString payload = Objects.requireNonNull(payloads.get(id));
+          Iterator<OrderedBatch> iterator = entries.iterator();
+          for (MicroBatch batch :
+              PayloadFormat.readMicroBatches(
+                  entries, payload, epoch -> jobs.getMapping(epoch, jobEpoch))) {
+            batches.add(new LoadedBatch(iterator.next(), batch.resultColumns(), batch.rows()));
           }
         });
     return batches;
   }
 
-  /** A hedge can skip micro-batches, so a dispatch may have several runs. */
-  private List<TrainingRun> createTrainingRuns(
-      String sinkId, Dispatch dispatch, Learner learner, List<LoadedBatch> batches) {
-    List<TrainingRun> runs = new ArrayList<>();
-    for (LoadedBatch batch : batches) {
-      long number = batch.entry().getBatch();
-      if (runs.isEmpty() || runs.getLast().getEndBatch() != number) {
-        runs.add(
-            new TrainingRun(sinkId, dispatch.getDispatchId(), learner, number, new ArrayList<>()));
-      }
-      // The labels of a frozen micro-batch are not in its labelled_count.
-      runs.getLast()
-          .rowsByBatch()
-          .add(
-              batch.entry().getLabelledCount() == 0
-                  ? Rows.createEmpty(learner.getFeatureCount())
-                  : batch.rows().selectLabelledRows().standardizeRows(learner));
-    }
-    return runs;
+  static TrainingRun createTrainingRun(Dispatch dispatch, List<LoadedBatch> batches) {
+    Learner learner = dispatch.learner();
+    // The labels of a frozen micro-batch are not in its labelled_count.
+    List<Rows> rows =
+        batches.stream()
+            .map(
+                batch ->
+                    batch.entry().getLabelledCount() == 0
+                        ? Rows.createEmpty(learner.getFeatureCount())
+                        : batch.rows().selectLabelledRows().standardizeRows(learner))
+            .toList();
+    return new TrainingRun(learner, dispatch.getFirstBatch(), rows);
   }
 
-  private void sendPieces(
-      String sinkId, Dispatch dispatch, Learner learner, List<LoadedBatch> batches) {
-    int dataPieceCount = dispatch.getDataPieceCount();
+  /**
+   * Sends the pieces of the micro-batches that {@code versions} score, since a sink omits those
+   * that it has finished. Without versions, sends all.
+   */
+  void sendPieces(Dispatch dispatch, List<LoadedBatch> allBatches, List<ModelVersion> versions) {
+    long firstBatch = versions.isEmpty() ? 0 : versions.getFirst().getBatches(0);
+    List<LoadedBatch> batches =
+        allBatches.stream().filter(batch -> batch.entry().getBatch() >= firstBatch).toList();
     ErasureCode code =
-        ErasureCode.of(dataPieceCount, dispatch.getProcessorIdsCount() - dataPieceCount);
+        ErasureCode.of(dataPieceCount, dispatch.processorIds().size() - dataPieceCount);
     // With k = 1 every parity piece equals the data piece, whose packed form is smaller.
     int packedPieceCount = dataPieceCount == 1 ? code.getPieceCount() : dataPieceCount;
-    boolean includesLabels = dispatch.getTrainer() == Trainer.TRAINER_PROCESSORS;
+    boolean includesLabels = dispatch.trainer() == Trainer.TRAINER_PROCESSORS;
     List<List<Piece>> piecesByBatch =
         batches.stream().map(batch -> createDataPieces(code, batch, includesLabels)).toList();
     for (int pieceIndex = 0; pieceIndex < packedPieceCount; pieceIndex++) {
       List<Piece> dataPieces = selectPieces(piecesByBatch, pieceIndex % dataPieceCount);
-      sendToProcessor(sinkId, dispatch, learner, pieceIndex, dataPieces);
+      sendToProcessor(dispatch, versions, pieceIndex, dataPieces);
     }
     if (packedPieceCount < code.getPieceCount()) {
-      sendParityPieces(sinkId, dispatch, learner, code, batches);
+      sendParityPieces(dispatch, versions, code, batches);
     }
   }
 
@@ -152,22 +148,17 @@ final class DispatchEncoder {
   }
 
   private void sendParityPieces(
-      String sinkId,
-      Dispatch dispatch,
-      Learner learner,
-      ErasureCode code,
-      List<LoadedBatch> batches) {
+      Dispatch dispatch, List<ModelVersion> versions, ErasureCode code, List<LoadedBatch> batches) {
     List<List<Piece>> piecesByBatch = new ArrayList<>();
     int messageBytes = 0;
     for (Iterator<LoadedBatch> iterator = batches.iterator(); iterator.hasNext(); ) {
-      List<Piece> pieces = createParityPieces(code, iterator.next(), learner);
+      List<Piece> pieces = createParityPieces(code, iterator.next(), dispatch.learner());
       piecesByBatch.add(pieces);
       messageBytes += pieces.getLast().getParity().size();
       if (messageBytes >= TARGET_PARITY_MESSAGE_BYTES || !iterator.hasNext()) {
         for (int index = 0; index < pieces.size(); index++) {
           int pieceIndex = code.getDataPieceCount() + index;
-          sendToProcessor(
-              sinkId, dispatch, learner, pieceIndex, selectPieces(piecesByBatch, index));
+          sendToProcessor(dispatch, versions, pieceIndex, selectPieces(piecesByBatch, index));
         }
         piecesByBatch.clear();
         messageBytes = 0;
@@ -193,17 +184,21 @@ final class DispatchEncoder {
   }
 
   private void sendToProcessor(
-      String sinkId, Dispatch dispatch, Learner learner, int pieceIndex, List<Piece> pieces) {
+      Dispatch dispatch, List<ModelVersion> versions, int pieceIndex, List<Piece> pieces) {
     Pieces.Builder message =
         Pieces.newBuilder()
-            .setSinkId(sinkId)
-            .setDispatchId(dispatch.getDispatchId())
+            .addAllSinkIds(sinkIds)
+            .setDispatchId(dispatch.id())
+            .setDataPieceCount(dataPieceCount)
+            .addAllVersions(versions)
             .setPieceIndex(pieceIndex)
             .addAllPieces(pieces);
     if (pieces.getFirst().hasRows()) {
-      message.setRowParameters(UnsafeByteOperations.unsafeWrap(learner.getRowParameters()));
+      message.setRowParameters(
+          UnsafeByteOperations.unsafeWrap(dispatch.learner().getRowParameters()));
     }
     network.send(
-        dispatch.getProcessorIds(pieceIndex), NodeMessage.newBuilder().setPieces(message).build());
+        dispatch.processorIds().get(pieceIndex),
+        NodeMessage.newBuilder().setPieces(message).build());
   }
 }

@@ -1,109 +1,207 @@
 package io.ecstream.server.holder;
 
+import static io.ecstream.server.runtime.Timeouts.CHAIN_WAIT_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
+
 import com.google.protobuf.ByteString;
-import io.ecstream.core.model.Learner;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.server.holder.DispatchEncoder.LoadedBatch;
+import io.ecstream.server.holder.DispatchLoader.Purpose;
 import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.training.HandoffTrainer;
-import io.ecstream.server.wire.Dispatch;
-import io.ecstream.server.wire.Manifests;
-import io.ecstream.server.wire.NodeMessage;
-import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.training.TrainingRun;
+import io.ecstream.server.wire.Handoff;
+import io.ecstream.server.wire.ModelVersion;
+import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.RecordId;
-import io.ecstream.server.wire.RecordReference;
-import java.util.HashMap;
+import io.ecstream.server.wire.Trainer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Serves sinks' dispatch requests: loads the payloads, then has a worker encode and send them. */
+/**
+ * Takes each loaded dispatch through its steps, on workers: send the manifests; get the model
+ * versions, from either sink or by training here; send the pieces with those versions. A dispatch
+ * that waits may be evicted, and a sink then requests it again.
+ */
 final class Dispatcher {
-  private static final int MAX_READ_AHEAD_BATCHES = 1024;
-  private static final int READ_AHEAD_DIVISOR = 16;
+  private record Content(List<LoadedBatch> batches, @Nullable TrainingRun trainingRun) {}
+
+  private static final class WaitingDispatch {
+    final Dispatch dispatch;
+    final boolean isRequested;
+    final long byteCount;
+    final long startNanos;
+    @Nullable Content content;
+    @Nullable List<ModelVersion> versions;
+    boolean isTraining;
+
+    WaitingDispatch(Dispatch dispatch, boolean isRequested, long byteCount, long startNanos) {
+      this.dispatch = dispatch;
+      this.isRequested = isRequested;
+      this.byteCount = byteCount;
+      this.startNanos = startNanos;
+    }
+  }
 
   private final Environment environment;
-  private final MetadataReplica replica;
-  private final PayloadStore store;
+
   private final DispatchEncoder encoder;
-  private long activeBytes;
+  private final HandoffTrainer trainer;
+  private final List<WaitingDispatch> waitingDispatches = new ArrayList<>();
+  private long computingBytes;
 
-  /** A dispatch whose payloads are loading. */
-  private static final class LoadingDispatch {
-    final Map<RecordId, ByteString> payloads = new HashMap<>();
-    int loadedCount;
-  }
-
-  Dispatcher(
-      Environment environment,
-      MetadataReplica replica,
-      PayloadStore store,
-      HandoffTrainer trainer) {
+  Dispatcher(Environment environment, ClusterConfig config, JobCatalog jobs) {
     this.environment = environment;
-    this.replica = replica;
-    this.store = store;
-    encoder =
-        new DispatchEncoder(
-            environment.getNetwork(),
-            replica.getJobs(),
-            run -> environment.execute(() -> trainer.addRun(run)));
+
+    List<String> sinkIds = config.getNodeIds(NodeRole.SINK);
+    encoder = new DispatchEncoder(environment.getNetwork(), jobs, sinkIds, config.dataPieceCount());
+    trainer = new HandoffTrainer(environment, sinkIds);
   }
 
-  /** Drops the request if too many are in progress; the sink then repeats it. */
-  void handleDispatch(String sinkId, Dispatch dispatch) {
-    if (dispatch.getBatchesCount() == 0 || activeBytes > environment.getMaxQueueBytes()) {
-      return;
-    }
-    Learner learner = replica.getJobs().findLearner(dispatch.getBatches(0).getJobEpoch());
-    if (learner == null || !replica.isDefinitionVerified()) {
-      reportMissingBatches(sinkId, dispatch);
-      return;
-    }
-    List<RecordReference> records =
-        dispatch.getBatchesList().stream().map(OrderedBatch::getRecord).distinct().toList();
-    long dispatchBytes = records.stream().mapToLong(RecordReference::getPayloadBytes).sum();
-    activeBytes += dispatchBytes;
-    LoadingDispatch loading = new LoadingDispatch();
-    for (RecordReference record : records) {
-      store.loadPayload(
-          record,
-          loaded -> {
-            loaded.ifPresent(payload -> loading.payloads.put(record.getId(), payload));
-            if (++loading.loadedCount == records.size()) {
-              environment.compute(
-                  () -> {
-                    encoder.sendDispatch(sinkId, dispatch, learner, loading.payloads);
-                    return dispatchBytes;
-                  },
-                  finishedBytes -> activeBytes -= finishedBytes);
-            }
-          });
-    }
-    readAhead(dispatch.getBatchesList().getLast());
+  /** Returns the size of the payloads that workers have yet to process. */
+  long getComputingBytes() {
+    return computingBytes;
   }
 
-  /** Loads the runs that follow {@code last} and that the sink will request from the same node. */
-  private void readAhead(OrderedBatch last) {
-    BatchOrder order = replica.getState().getOrder();
-    long firstBatch = Math.max(last.getBatch() + 1, order.getCheckpoint().getNextBatch());
-    long endBatch = Math.min(order.getNextBatch(), firstBatch + MAX_READ_AHEAD_BATCHES);
-    long remainingBytes = environment.getMaxQueueBytes() / READ_AHEAD_DIVISOR;
-    RecordReference previous = last.getRecord();
-    for (long batch = firstBatch; batch < endBatch && remainingBytes > 0; batch++) {
-      RecordReference record = order.getBatch(batch).getRecord();
-      if (record.getHolderIdsCount() > 0
-          && !record.getId().equals(previous.getId())
-          && record.getHolderIds(0).equals(previous.getHolderIds(0))) {
-        store.prefetchPayload(record);
-        remainingBytes -= record.getPayloadBytes();
-        previous = record;
+  /** Returns whether labelled rows have waited long for the model of the preceding run. */
+  boolean isUpdateChainBehind(long nowNanos) {
+    return waitingDispatches.stream()
+        .anyMatch(
+            waiting ->
+                waiting.dispatch.trainer() == Trainer.TRAINER_HOLDER
+                    && !waiting.isRequested
+                    && !waiting.isTraining
+                    && nowNanos - waiting.startNanos > CHAIN_WAIT_TIMEOUT_NANOS);
+  }
+
+  void reportMissingBatches(List<Long> batches) {
+    encoder.sendMissingBatches(batches);
+  }
+
+  void startDispatch(
+      Dispatch dispatch, Purpose purpose, Map<RecordId, ByteString> payloads, long byteCount) {
+    WaitingDispatch waiting =
+        new WaitingDispatch(
+            dispatch, purpose == Purpose.REPAIR, byteCount, environment.getNanoTime());
+    if (purpose != Purpose.TRAINING_ROWS) {
+      addWaitingDispatch(waiting);
+    }
+    if (dispatch.trainer() == Trainer.TRAINER_PROCESSORS) {
+      waiting.versions = List.of();
+    }
+    compute(
+        byteCount,
+        () -> {
+          List<LoadedBatch> batches = encoder.loadBatches(dispatch, payloads);
+          if (purpose != Purpose.SECOND_TRAINER) {
+            encoder.sendManifests(dispatch, batches);
+          }
+          return new Content(
+              batches,
+              dispatch.trainer() == Trainer.TRAINER_HOLDER
+                  ? DispatchEncoder.createTrainingRun(dispatch, batches)
+                  : null);
+        },
+        content -> {
+          waiting.content = content;
+          advanceDispatch(waiting);
+        });
+  }
+
+  /** Takes the answer of the first sink. */
+  void handleVersions(ModelVersions versions) {
+    for (WaitingDispatch waiting : List.copyOf(waitingDispatches)) {
+      if (waiting.dispatch.id() == versions.getDispatchId() && waiting.versions == null) {
+        waiting.versions = versions.getVersionsList();
+        advanceDispatch(waiting);
       }
     }
   }
 
-  /** Makes the sink use another holder at once. */
-  private void reportMissingBatches(String sinkId, Dispatch dispatch) {
-    Manifests.Builder manifests = Manifests.newBuilder().setDispatchId(dispatch.getDispatchId());
-    dispatch.getBatchesList().forEach(batch -> manifests.addMissingBatches(batch.getBatch()));
-    environment.getNetwork().send(sinkId, NodeMessage.newBuilder().setManifests(manifests).build());
+  void handleHandoff(Handoff handoff) {
+    trainer.addModel(handoff);
+    advanceDispatchesAt(handoff.getBatch());
+  }
+
+  /** The faster sink has every result below {@code scoredBatch}. */
+  void poll(BatchOrder order, long scoredBatch, long nowNanos) {
+    long checkpointBatch = order.getCheckpoint().getNextBatch();
+    waitingDispatches.removeIf(
+        waiting ->
+            waiting.dispatch.getEndBatch() <= (waiting.isRequested ? checkpointBatch : scoredBatch)
+                || nowNanos - waiting.startNanos > PIECE_TIMEOUT_NANOS);
+    trainer.poll(order);
+  }
+
+  /** Replaces the dispatches that {@code added} repeats, and evicts those that are needed last. */
+  private void addWaitingDispatch(WaitingDispatch added) {
+    if (!added.dispatch.processorIds().isEmpty()) {
+      waitingDispatches.removeIf(
+          waiting ->
+              waiting.content != null
+                  && !waiting.isTraining
+                  && waiting.dispatch.getFirstBatch() >= added.dispatch.getFirstBatch()
+                  && waiting.dispatch.getEndBatch() <= added.dispatch.getEndBatch());
+    }
+    waitingDispatches.add(added);
+    waitingDispatches.sort(Comparator.comparingLong(waiting -> waiting.dispatch.getFirstBatch()));
+    long byteCount = waitingDispatches.stream().mapToLong(waiting -> waiting.byteCount).sum();
+    while (byteCount > environment.getMaxQueueBytes() && waitingDispatches.size() > 1) {
+      byteCount -= waitingDispatches.removeLast().byteCount;
+    }
+  }
+
+  private void advanceDispatchesAt(long firstBatch) {
+    List.copyOf(waitingDispatches).stream()
+        .filter(waiting -> waiting.dispatch.getFirstBatch() == firstBatch)
+        .forEach(this::advanceDispatch);
+  }
+
+  private void advanceDispatch(WaitingDispatch waiting) {
+    Content content = waiting.content;
+    List<ModelVersion> versions = waiting.versions;
+    if (content == null || !waitingDispatches.contains(waiting)) {
+      return;
+    }
+    if (versions != null) {
+      waitingDispatches.remove(waiting);
+      if (!waiting.dispatch.processorIds().isEmpty()) {
+        compute(
+            waiting.byteCount,
+            () -> {
+              encoder.sendPieces(waiting.dispatch, content.batches(), versions);
+              return versions;
+            },
+            _ -> {});
+      }
+    } else if (content.trainingRun() != null && !waiting.isTraining) {
+      waiting.isTraining =
+          trainer.tryTrainRun(
+              content.trainingRun(),
+              trainedVersions -> {
+                // The chain is serial, so the next run's training goes before these pieces.
+                advanceDispatchesAt(waiting.dispatch.getEndBatch());
+                waiting.versions = trainedVersions;
+                advanceDispatch(waiting);
+              });
+    }
+  }
+
+  private <T> void compute(long byteCount, Supplier<T> task, Consumer<T> completion) {
+    computingBytes += byteCount;
+    environment.compute(
+        task,
+        result -> {
+          computingBytes -= byteCount;
+          completion.accept(result);
+        });
   }
 }

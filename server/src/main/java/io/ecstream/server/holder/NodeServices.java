@@ -1,20 +1,16 @@
 package io.ecstream.server.holder;
 
 import io.ecstream.config.ClusterConfig;
-import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.storage.NodeStorage;
-import io.ecstream.server.training.HandoffTrainer;
 import io.ecstream.server.wire.NodeMessage;
-import io.ecstream.server.wire.RelayHeartbeat;
-import java.util.Optional;
 
 /**
- * The components that every source and sink runs: metadata replica, payload holder, handoff trainer
- * and failure detectors.
+ * The components that every source and sink runs: metadata replica, payload holder, dispatches and
+ * failure detectors.
  */
 public final class NodeServices {
 
@@ -22,8 +18,11 @@ public final class NodeServices {
   private final NodeStorage storage;
   private final MetadataReplica replica;
   private final PayloadHolder holder;
-  private final HandoffTrainer trainer;
-  private final PeerMonitor peers;
+  private final SinkReports sinkReports = new SinkReports();
+  private final Dispatcher dispatcher;
+  private final DispatchLoader loader;
+  private final DispatchPlanner planner;
+
   private final NodeLiveness liveness;
   private final HolderReplacer replacer;
 
@@ -31,14 +30,17 @@ public final class NodeServices {
     this.environment = environment;
     this.storage = storage;
     replica = new MetadataReplica(environment, config, storage.historyLog());
-    trainer =
-        new HandoffTrainer(
+    holder = new PayloadHolder(environment, replica, storage.payloadLog());
+    dispatcher = new Dispatcher(environment, config, replica.getJobs());
+    loader = new DispatchLoader(environment, config, replica, holder.getStore(), dispatcher);
+    planner =
+        new DispatchPlanner(
             environment.getNodeId(),
             environment.getNetwork(),
-            environment.getMaxQueueBytes(),
-            this::findPreferredHolder);
-    holder = new PayloadHolder(environment, replica, storage.payloadLog(), trainer);
-    peers = new PeerMonitor(environment.getNetwork());
+            config,
+            replica,
+            sinkReports,
+            loader);
     liveness = new NodeLiveness(environment.getNetwork());
     liveness.replaceNodes(
         CopyPlacement.listPeers(config, environment.getNodeId()), environment.getNanoTime());
@@ -55,11 +57,16 @@ public final class NodeServices {
 
   /** Returns whether labelled rows wait here for their model. */
   public boolean isUpdateChainBehind() {
-    return trainer.hasWaitingRows();
+    return dispatcher.isUpdateChainBehind(environment.getNanoTime());
   }
 
-  public PeerMonitor getPeers() {
-    return peers;
+  public SinkReports getSinkReports() {
+    return sinkReports;
+  }
+
+  /** Sends later dispatches to the processors of {@code config}, which must have the same code. */
+  public void replaceProcessors(ClusterConfig config) {
+    loader.replaceProcessors(config);
   }
 
   /** Returns the liveness of the other sources and sinks. */
@@ -69,7 +76,7 @@ public final class NodeServices {
 
   /** Takes every message that the role receives, and ignores the kinds that the role handles. */
   public void handleMessage(String senderId, NodeMessage message) {
-    peers.recordMessage(senderId);
+
     liveness.recordMessage(senderId, environment.getNanoTime());
     switch (message.getKindCase()) {
       case COMMIT_ANNOUNCEMENT ->
@@ -78,9 +85,13 @@ public final class NodeServices {
       case METADATA_SNAPSHOT -> replica.handleSnapshot(message.getMetadataSnapshot());
       case STORE_RECORD -> holder.handleStoreRecord(senderId, message.getStoreRecord());
       case FETCH_RECORD -> holder.handleFetchRecord(senderId, message.getFetchRecord().getId());
-      case DISPATCH -> holder.handleDispatch(senderId, message.getDispatch());
-      case HANDOFF -> trainer.handleHandoff(message.getHandoff());
-      case RELAY_HEARTBEAT -> relayHeartbeat(message.getRelayHeartbeat());
+      case SINK_PROGRESS ->
+          sinkReports.recordProgress(
+              senderId, message.getSinkProgress(), environment.getNanoTime());
+      case DISPATCH_REQUEST ->
+          planner.handleRequest(message.getDispatchRequest(), environment.getNanoTime());
+      case MODEL_VERSIONS -> dispatcher.handleVersions(message.getModelVersions());
+      case HANDOFF -> dispatcher.handleHandoff(message.getHandoff());
       case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
       default -> {}
     }
@@ -92,26 +103,13 @@ public final class NodeServices {
     if (storage.payloadLog().isWritable()) {
       replacer.poll(nowNanos);
     }
-    trainer.releaseRuns(replica.getState().getOrder().getCheckpoint().getNextBatch());
+    planner.poll();
+    dispatcher.poll(
+        replica.getState().getOrder(), sinkReports.getFastest().getNextBatch(), nowNanos);
 
     replica.poll(nowNanos);
     holder.poll(nowNanos);
-    peers.poll(nowNanos);
+
     storage.poll();
-  }
-
-  private void relayHeartbeat(RelayHeartbeat relay) {
-    environment
-        .getNetwork()
-        .send(
-            relay.getSinkId(),
-            NodeMessage.newBuilder().setDriverHeartbeat(relay.getHeartbeat()).build());
-  }
-
-  private Optional<String> findPreferredHolder(long batch) {
-    BatchOrder order = replica.getState().getOrder();
-    return batch >= order.getCheckpoint().getNextBatch() && batch < order.getNextBatch()
-        ? order.getBatch(batch).getRecord().getHolderIdsList().stream().findFirst()
-        : Optional.empty();
   }
 }

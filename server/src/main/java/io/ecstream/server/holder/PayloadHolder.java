@@ -8,8 +8,6 @@ import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.storage.RecordLog;
-import io.ecstream.server.training.HandoffTrainer;
-import io.ecstream.server.wire.Dispatch;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
@@ -36,7 +34,6 @@ public final class PayloadHolder {
   private final MetadataReplica replica;
   private final PayloadStore store;
   private final PayloadRepair repair;
-  private final Dispatcher dispatcher;
 
   /** Records here that have no entry in the order, as far as the replica knows. */
   private final Set<RecordId> unorderedIds;
@@ -48,14 +45,12 @@ public final class PayloadHolder {
   private long nextBatch;
   private long holderAdditionCount;
 
-  public PayloadHolder(
-      Environment environment, MetadataReplica replica, RecordLog log, HandoffTrainer trainer) {
+  public PayloadHolder(Environment environment, MetadataReplica replica, RecordLog log) {
 
     this.environment = environment;
     this.replica = replica;
     repair = new PayloadRepair(environment);
     store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleStoreChange);
-    dispatcher = new Dispatcher(environment, replica, store, trainer);
 
     unorderedIds = new LinkedHashSet<>(store.getRecordIds());
   }
@@ -107,8 +102,8 @@ public final class PayloadHolder {
                         NodeMessage.newBuilder().setStoreRecord(record.setPayload(payload)))));
   }
 
-  public void handleDispatch(String sinkId, Dispatch dispatch) {
-    dispatcher.handleDispatch(sinkId, dispatch);
+  PayloadStore getStore() {
+    return store;
   }
 
   public void poll(long nowNanos) {

@@ -1,5 +1,6 @@
 /**
  * The payload records of a source or sink. {@code PayloadHolder} stores and repairs them, and
- * {@code DispatchEncoder} sends their coded pieces to the {@code processor} role.
+ * {@code DispatchPlanner}, {@code DispatchLoader} and {@code Dispatcher} send their coded pieces to
+ * the {@code processor} role.
  */
 package io.ecstream.server.holder;

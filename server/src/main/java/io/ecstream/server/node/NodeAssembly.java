@@ -64,8 +64,7 @@ final class NodeAssembly {
     startApi(List.of(new IngestService(environment, source)));
     preparation.join();
     process.startRole(new ObservedSource(environment, config, source));
-    // A source only needs the connections: each dispatch names its processors.
-    process.watchProcessors(configFile, _ -> {});
+    process.watchProcessors(configFile, source::replaceProcessors);
   }
 
   private void startProcessor() {

@@ -15,7 +15,6 @@ import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.transport.InMemoryConnection;
 import io.ecstream.server.wire.ModelVersion;
-import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.Piece;
@@ -50,8 +49,8 @@ final class ProcessorWarmUp implements Network {
     PackedRows rows = createRows(config.job());
     ByteString rowParameters = ByteString.copyFrom(new Learner(config.job()).getRowParameters());
     for (int round = 0; round < ROUND_COUNT; round++) {
-      warmUp.send(NODE_ID, createPieces(round, rows, rowParameters));
-      warmUp.send(NODE_ID, createModelVersions(round, featureCount));
+      warmUp.send(NODE_ID, createPieces(round, rows, rowParameters, featureCount));
+
       warmUp.connection.deliverMessages();
       warmUp.role.poll();
     }
@@ -84,26 +83,19 @@ final class ProcessorWarmUp implements Network {
     return new Rows(features, false, encodeZeros(rowCount), ByteString.EMPTY).packRows();
   }
 
-  private static NodeMessage createPieces(int batch, PackedRows rows, ByteString rowParameters) {
+  private static NodeMessage createPieces(
+      int batch, PackedRows rows, ByteString rowParameters, int featureCount) {
     return NodeMessage.newBuilder()
         .setPieces(
             Pieces.newBuilder()
-                .setSinkId(NODE_ID)
-                .setRowParameters(rowParameters)
-                .setDispatchId(batch)
-                .addPieces(Piece.newBuilder().setBatch(batch).setRows(rows)))
-        .build();
-  }
-
-  private static NodeMessage createModelVersions(int batch, int featureCount) {
-    return NodeMessage.newBuilder()
-        .setModelVersions(
-            ModelVersions.newBuilder()
-                .setDispatchId(batch)
+                .addSinkIds(NODE_ID)
                 .addVersions(
                     ModelVersion.newBuilder()
                         .addBatches(batch)
-                        .setCoefficients(encodeZeros(featureCount + 1))))
+                        .setCoefficients(encodeZeros(featureCount + 1)))
+                .setRowParameters(rowParameters)
+                .setDispatchId(batch)
+                .addPieces(Piece.newBuilder().setBatch(batch).setRows(rows)))
         .build();
   }
 

@@ -4,7 +4,6 @@ import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROCESSOR_POLL_INTERVAL_NANOS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.coding.PieceProducts;
 import io.ecstream.core.model.Learner;
@@ -25,23 +24,24 @@ import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Multiplies coded pieces by model versions. Pieces come from a holder and versions from a sink, in
- * either order; whichever is first waits for the other. Nothing here needs to survive: a piece that
- * is lost or evicted is an erasure.
+ * Multiplies coded pieces by model versions. A holder sends both in one message, except under the
+ * {@code coded} plan. Then each version follows from both sinks, and whichever of a piece and its
+ * version is first waits for the other. Replies go to both sinks. Nothing here needs to survive: a
+ * piece that is lost or evicted is an erasure.
  */
 public final class ProcessorRole implements Role {
   /** The bound on the pieces and versions that wait. */
   private static final int MAX_WAITING_BYTES = 24 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
-
-  private record DispatchKey(String sinkId, long dispatchId) {}
 
   /** A message of pieces, which is retained until all of them are answered. */
   private static final class WaitingPieces {
@@ -58,6 +58,10 @@ public final class ProcessorRole implements Role {
     final long startNanos;
     final Map<Long, double[]> coefficientsByBatch = new HashMap<>();
     final List<WaitingPieces> pieces = new ArrayList<>();
+
+    /** The micro-batches whose version has come, so that the other sink's copy is ignored. */
+    final Set<Long> versionedBatches = new HashSet<>();
+
     long chargedBytes;
 
     WaitingDispatch(long startNanos) {
@@ -67,7 +71,7 @@ public final class ProcessorRole implements Role {
 
   private final Environment environment;
   private final LearnerCache learners = new LearnerCache();
-  private final LinkedHashMap<DispatchKey, WaitingDispatch> dispatches = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, WaitingDispatch> dispatches = new LinkedHashMap<>();
   private final Counter pieceCounter;
   private long waitingBytes;
 
@@ -81,7 +85,7 @@ public final class ProcessorRole implements Role {
   public void handleMessage(String senderId, NodeMessage message) {
     switch (message.getKindCase()) {
       case PIECES -> handlePieces(message.getPieces());
-      case MODEL_VERSIONS -> handleModelVersions(senderId, message.getModelVersions());
+      case MODEL_VERSIONS -> handleModelVersions(message.getModelVersions());
       case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
       default -> {}
     }
@@ -99,53 +103,58 @@ public final class ProcessorRole implements Role {
   }
 
   private void handlePieces(Pieces pieces) {
-    DispatchKey key = new DispatchKey(pieces.getSinkId(), pieces.getDispatchId());
-    WaitingDispatch dispatch = getDispatch(key);
-    chargeBytes(dispatch, computeChargedBytes(pieces));
+    if (pieces.getVersionsCount() > 0) {
+      Map<Long, double[]> coefficientsByBatch = new HashMap<>();
+      for (ModelVersion version : pieces.getVersionsList()) {
+        double[] coefficients = decodeCoefficients(version);
+        version.getBatchesList().forEach(batch -> coefficientsByBatch.put(batch, coefficients));
+      }
+      sendReplies(pieces, coefficientsByBatch);
+      return;
+    }
+    WaitingDispatch dispatch = getDispatch(pieces.getDispatchId());
     dispatch.pieces.add(new WaitingPieces(pieces));
-    answerReadyPieces(key, dispatch);
+    answerReadyPieces(dispatch);
   }
 
-  private void handleModelVersions(String sinkId, ModelVersions versions) {
-    DispatchKey key = new DispatchKey(sinkId, versions.getDispatchId());
-    WaitingDispatch dispatch = getDispatch(key);
-    chargeBytes(dispatch, computeChargedBytes(versions));
+  private void handleModelVersions(ModelVersions versions) {
+    WaitingDispatch dispatch = getDispatch(versions.getDispatchId());
     for (ModelVersion version : versions.getVersionsList()) {
-      double[] coefficients =
-          LittleEndian.decodeDoubles(version.getCoefficients().asReadOnlyByteBuffer());
+      double[] coefficients = decodeCoefficients(version);
       for (long batch : version.getBatchesList()) {
-        dispatch.coefficientsByBatch.put(batch, coefficients);
+        if (dispatch.versionedBatches.add(batch)) {
+          dispatch.coefficientsByBatch.put(batch, coefficients);
+        }
       }
     }
-    answerReadyPieces(key, dispatch);
+    answerReadyPieces(dispatch);
   }
 
-  private WaitingDispatch getDispatch(DispatchKey key) {
-    return dispatches.computeIfAbsent(key, _ -> new WaitingDispatch(environment.getNanoTime()));
+  private static double[] decodeCoefficients(ModelVersion version) {
+    return LittleEndian.decodeDoubles(version.getCoefficients().asReadOnlyByteBuffer());
   }
 
-  private static int computeChargedBytes(MessageLite message) {
-    return message.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
+  private WaitingDispatch getDispatch(long dispatchId) {
+    return dispatches.computeIfAbsent(
+        dispatchId, _ -> new WaitingDispatch(environment.getNanoTime()));
   }
 
-  private void chargeBytes(WaitingDispatch dispatch, long byteCount) {
-    dispatch.chargedBytes += byteCount;
-    waitingBytes += byteCount;
-  }
-
-  private void answerReadyPieces(DispatchKey key, WaitingDispatch dispatch) {
+  private void answerReadyPieces(WaitingDispatch dispatch) {
+    long byteCount = ENTRY_OVERHEAD_BYTES * (1L + dispatch.versionedBatches.size());
     for (Iterator<WaitingPieces> iterator = dispatch.pieces.iterator(); iterator.hasNext(); ) {
       WaitingPieces pieces = iterator.next();
       pieces.answeredCount += sendReplies(pieces.message, dispatch.coefficientsByBatch);
       if (pieces.answeredCount == pieces.message.getPiecesCount()) {
         iterator.remove();
-        chargeBytes(dispatch, -computeChargedBytes(pieces.message));
+      } else {
+        byteCount += pieces.message.getSerializedSize();
       }
     }
-    if (dispatch.pieces.isEmpty() && dispatch.coefficientsByBatch.isEmpty()) {
-      dispatches.remove(key);
-      waitingBytes -= dispatch.chargedBytes;
+    for (double[] coefficients : dispatch.coefficientsByBatch.values()) {
+      byteCount += (long) coefficients.length * Double.BYTES;
     }
+    waitingBytes += byteCount - dispatch.chargedBytes;
+    dispatch.chargedBytes = byteCount;
     evictDispatches();
   }
 
@@ -154,6 +163,7 @@ public final class ProcessorRole implements Role {
     PieceReplies.Builder replies =
         PieceReplies.newBuilder()
             .setDispatchId(pieces.getDispatchId())
+            .setDataPieceCount(pieces.getDataPieceCount())
             .setPieceIndex(pieces.getPieceIndex());
     for (Piece piece : pieces.getPiecesList()) {
       double[] coefficients = coefficientsByBatch.remove(piece.getBatch());
@@ -162,9 +172,8 @@ public final class ProcessorRole implements Role {
       }
     }
     if (replies.getRepliesCount() > 0) {
-      environment
-          .getNetwork()
-          .send(pieces.getSinkId(), NodeMessage.newBuilder().setPieceReplies(replies).build());
+      NodeMessage message = NodeMessage.newBuilder().setPieceReplies(replies).build();
+      pieces.getSinkIdsList().forEach(sinkId -> environment.getNetwork().send(sinkId, message));
       pieceCounter.increment(replies.getRepliesCount());
     }
     return replies.getRepliesCount();

@@ -11,6 +11,7 @@ import io.ecstream.server.wire.Ping;
 import io.ecstream.server.wire.Pong;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -68,6 +69,11 @@ public final class PeerMonitor {
             || clock.getRunningNanos(nowNanos) - inactivity.startNanos() < REPLY_TIMEOUT_NANOS)
         && (penaltyEnd == null || nowNanos - penaltyEnd >= 0)
         && isConnected(peerId);
+  }
+
+  /** Returns the peers that owe a reply and are not available. */
+  public List<String> listSuspectedIds(long nowNanos) {
+    return inactivities.keySet().stream().filter(id -> !isAvailable(id, nowNanos)).toList();
   }
 
   public boolean isConnected(String peerId) {

@@ -105,31 +105,19 @@ public final class Timeouts {
   /** A processor keeps a piece without its model, or the reverse, for this long. */
   public static final long PIECE_TIMEOUT_NANOS = MILLISECONDS.toNanos(5000);
 
-  // Choice of the driving sink
+  /** A holder serves the other sink's request for the same attempt once within this time. */
+  public static final long REQUEST_DEDUPLICATION_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
-  public static final long DRIVER_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-  public static final long MIN_HEARTBEAT_TIMEOUT_NANOS = MILLISECONDS.toNanos(70);
-  public static final long DISCONNECTED_DRIVER_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
-  public static final long MAX_HEARTBEAT_AGE_NANOS = MILLISECONDS.toNanos(250);
+  /** Labelled rows that wait longer for their model show that the update chain is behind. */
+  public static final long CHAIN_WAIT_TIMEOUT_NANOS = 2 * RUN_INTERVAL_NANOS;
+
+  public static final long SINK_PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
+  /** Without a report of a sink, until its last one no longer counts. */
+  public static final long SINK_PROGRESS_TIMEOUT_NANOS = 5 * SINK_PROGRESS_INTERVAL_NANOS;
 
   /** Without a result for a committed micro-batch, until a sink reports itself unhealthy. */
   public static final long SINK_STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
-
-  /** Without progress of either sink, until a standby may drive. */
-  public static final long PROGRESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
-
-  /** Without a delivered result, until the driver hands over, even during its backoff. */
-  public static final long DELIVERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
-
-  public static final long MAX_DRIVER_LAG_NANOS = MILLISECONDS.toNanos(200);
-
-  /** Before a handover, for the results of the work in flight, which the peer would repeat. */
-  public static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
-
-  /** No handover to a peer that is further behind, because it first repeats that much work. */
-  public static final long MAX_PEER_DEFICIT_NANOS = MILLISECONDS.toNanos(600);
-
-  public static final long COMMIT_TIME_RETENTION_NANOS = MILLISECONDS.toNanos(2000);
 
   // Results
 

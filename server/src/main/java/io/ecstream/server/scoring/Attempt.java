@@ -1,37 +1,72 @@
 package io.ecstream.server.scoring;
 
 import io.ecstream.core.plan.Plan;
+import io.ecstream.server.wire.Manifests;
+import java.util.ArrayList;
 import java.util.List;
 
-/** One dispatch of a run of micro-batches: piece i of each goes to {@code processorIds[i]}. */
+/**
+ * Consecutive micro-batches that a holder is expected to dispatch, or whose dispatch its manifests
+ * have announced. Piece i of each then goes to {@code processorIds[i]}.
+ */
 final class Attempt {
-  final long dispatchId;
   final String holderId;
+
+  /** 0, as {@code processorIds} is empty, while the dispatch is only expected. */
+  final long dispatchId;
+
   final List<String> processorIds;
-  final List<BatchTask> tasks;
+
+  /** The tasks that were in the window. The others are added when the window reaches them. */
+  final List<BatchTask> tasks = new ArrayList<>();
+
+  final long endBatch;
+
+  /** Whether the processors await each model version from the sinks. */
+  final boolean isCoded;
 
   /** Changes from coded to lookahead if a partial gradient is lost. */
   Plan plan;
 
-  /** When the first task was first dispatched, by this attempt or an earlier one. */
-  final long firstStartNanos;
+  /** The number of leading tasks whose scoring models have been sent. */
+  int versionedCount;
 
-  boolean hasManifests;
   boolean hasReplies;
 
-  Attempt(
-      long dispatchId,
-      String holderId,
-      List<String> processorIds,
-      List<BatchTask> tasks,
-      Plan plan,
-      long firstStartNanos) {
-    this.firstStartNanos = firstStartNanos;
-    this.dispatchId = dispatchId;
+  private Attempt(
+      String holderId, long dispatchId, List<String> processorIds, long endBatch, Plan plan) {
     this.holderId = holderId;
+    this.dispatchId = dispatchId;
     this.processorIds = processorIds;
-    this.tasks = tasks;
+    this.endBatch = endBatch;
     this.plan = plan;
+    isCoded = plan == Plan.CODED;
+  }
+
+  static Attempt expectDispatch(String holderId, List<BatchTask> tasks, Plan plan) {
+    Attempt attempt =
+        new Attempt(holderId, 0, List.of(), tasks.getLast().entry.getBatch() + 1, plan);
+    attempt.tasks.addAll(tasks);
+    return attempt;
+  }
+
+  static Attempt fromManifests(String holderId, Manifests manifests) {
+    Plan plan =
+        switch (manifests.getTrainer()) {
+          case TRAINER_PROCESSORS -> Plan.CODED;
+          case TRAINER_HOLDER -> Plan.HANDOFF;
+          default -> Plan.LOOKAHEAD;
+        };
+    return new Attempt(
+        holderId,
+        manifests.getDispatchId(),
+        manifests.getProcessorIdsList(),
+        manifests.getManifestsList().getLast().getBatch() + 1,
+        plan);
+  }
+
+  boolean hasManifests() {
+    return dispatchId != 0;
   }
 
   /** Returns the tasks that still depend on this attempt. */
@@ -39,7 +74,7 @@ final class Attempt {
     return tasks.stream().filter(task -> task.findAttempt() == this && task.lacksInput()).toList();
   }
 
-  /** Returns whether the holder has yet to send the model that follows {@code task}. */
+  /** Returns whether a holder has yet to send the model that follows {@code task}. */
   boolean lacksTrainedModel(BatchTask task) {
     return plan == Plan.HANDOFF && task.lacksGradient();
   }

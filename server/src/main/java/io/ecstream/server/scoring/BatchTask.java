@@ -7,7 +7,6 @@ import io.ecstream.core.model.Model;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.runtime.StageTimers;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.OrderedBatch;
@@ -39,11 +38,7 @@ final class BatchTask {
 
   final OrderedBatch entry;
 
-  /**
-   * The largest of payload, unpacked results and unpacked features, which bounds the manifest and
-   * the data pieces. The features count in whole stripes of k rows, because each processor is sent
-   * the model, which is as large as a row.
-   */
+  /** See {@code BatchMemory}. */
   final long memoryBytes;
 
   private final long commitNanos;
@@ -58,6 +53,8 @@ final class BatchTask {
   private long dispatchNanos;
   private long decodeStartNanos;
   private boolean isModelSent;
+  private boolean isHandoffSent;
+  private boolean isDiscarded;
   private OptionalLong firstModelSentNanos = OptionalLong.empty();
   private @Nullable PackedEvents events;
   private @Nullable ResultBatch results;
@@ -66,14 +63,10 @@ final class BatchTask {
   private @Nullable Model scoringModel;
   private @Nullable Model nextModel;
 
-  BatchTask(OrderedBatch entry, int featureCount, ErasureCode code, long commitNanos) {
+  BatchTask(OrderedBatch entry, long memoryBytes, ErasureCode code, long commitNanos) {
     this.entry = entry;
     this.commitNanos = commitNanos;
-    long stripeCount = Math.ceilDiv(entry.getEventCount(), code.getDataPieceCount());
-    memoryBytes =
-        Math.max(
-            Math.max(BatchOrder.estimatePayloadBytes(entry), entry.getResultBytes()),
-            stripeCount * code.getDataPieceCount() * featureCount * Double.BYTES);
+    this.memoryBytes = memoryBytes;
     holderIds = entry.getRecord().getHolderIdsList();
     replies = new PieceReply[code.getPieceCount()];
     stage = entry.hasRecord() ? Stage.UNDISPATCHED : Stage.DECODED;
@@ -186,7 +179,28 @@ final class BatchTask {
 
   /** Returns whether a holder or a processor still has to send something. */
   boolean lacksInput() {
-    return stage.compareTo(Stage.DECODING) < 0 || lacksGradient();
+    return !isDiscarded && (stage.compareTo(Stage.DECODING) < 0 || lacksGradient());
+  }
+
+  /** Records that the results have come from the other sink. */
+  void discard() {
+    isDiscarded = true;
+  }
+
+  boolean isDiscarded() {
+    return isDiscarded;
+  }
+
+  /** Returns false if the holders have been sent the scoring model since the last request. */
+  boolean tryMarkHandoffSent() {
+    boolean wasSent = isHandoffSent;
+    isHandoffSent = true;
+    return !wasSent;
+  }
+
+  /** Returns the time since the first attempt started. */
+  long getAgeNanos(long nowNanos) {
+    return nowNanos - dispatchNanos;
   }
 
   boolean isFinished() {
@@ -198,13 +212,24 @@ final class BatchTask {
       enterStage(Stage.UNDISPATCHED, Stage.DISPATCHED);
       dispatchNanos = nowNanos;
     } else if (getAttempt().plan != Plan.CODED
-        || !getAttempt().hasManifests
+        || !getAttempt().hasManifests()
         || scoringModel != null) {
       failedAttemptCount++;
     }
     attempt = newAttempt;
     waitStartNanos = nowNanos;
     isModelSent = false;
+    isHandoffSent = false;
+  }
+
+  /** Follows the dispatch that manifests have announced, whichever sink has requested it. */
+  void joinAttempt(Attempt announced, long nowNanos) {
+    if (attempt == null) {
+      startAttempt(announced, nowNanos);
+    }
+    attempt = announced;
+    isModelSent = false;
+    announced.tasks.add(this);
   }
 
   void recordModelSent(long nowNanos) {

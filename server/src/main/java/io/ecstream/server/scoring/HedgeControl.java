@@ -33,7 +33,6 @@ final class HedgeControl {
   private static final int MIN_WAIT_ROUND_TRIPS = 3;
   private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
   private static final int MAX_MIN_WAIT_SHIFT = 5;
-  private static final int HANDOVER_WAIT_DELAYS = 5;
 
   private final PeerMonitor peers;
   private final AttemptSender sender;
@@ -46,7 +45,6 @@ final class HedgeControl {
   private double budgetBatches = MAX_BUDGET_BATCHES;
   private long lastProgressNanos;
   private long lastCheckNanos;
-  private boolean followsHandover;
 
   HedgeControl(
       ClusterConfig config,
@@ -74,24 +72,16 @@ final class HedgeControl {
     return window.getBatchLimit();
   }
 
-  /**
-   * Delays hedges until the first round trip is measured. The replies to the previous driver may
-   * still fill the links, and hedges would only queue behind them (journal/fairness.md).
-   */
-  void recordHandover() {
-    followsHandover = true;
-  }
-
   /** Call before the manifest is stored in {@code task}. */
-  void recordManifest(BatchTask task, long nowNanos) {
+  void recordManifest(BatchTask task, String holderId, long nowNanos) {
     if (task.findEvents() == null) {
-      latency.recordManifest(task, nowNanos);
+      latency.recordManifest(task, holderId, nowNanos);
     }
   }
 
   void recordDecodable(BatchTask task, long nowNanos) {
     latency.recordDecodable(task, nowNanos);
-    followsHandover = false;
+
     deliveryNanosByHolder.put(task.getAttempt().holderId, nowNanos);
     expectMissingReplies(task, nowNanos);
   }
@@ -99,6 +89,11 @@ final class HedgeControl {
   void recordFinishedBatch(long nowNanos) {
     budgetBatches = Math.min(MAX_BUDGET_BATCHES, budgetBatches + BUDGET_PER_BATCH);
     window.recordFinishedBatch(latency.getLatencyNanos(nowNanos));
+    lastProgressNanos = nowNanos;
+  }
+
+  /** Notes progress that the other sink has made for this one. */
+  void recordSkip(long nowNanos) {
     lastProgressNanos = nowNanos;
   }
 
@@ -134,7 +129,7 @@ final class HedgeControl {
       boolean isOverdue =
           isOutputStopped
               && task.getWaitNanos(nowNanos) >= backoffNanos
-              && (isOldest || task.isModelSent() || !attempt.hasManifests);
+              && (isOldest || task.isModelSent() || !attempt.hasManifests());
       checkTask(task, attempt, isOldest, isOverdue, nowNanos);
       if (isOldest && isOverdue && task.findAttempt() != attempt) {
         hedgeFollowingTasks(tasks, backoffNanos, nowNanos);
@@ -157,9 +152,7 @@ final class HedgeControl {
    */
   private long computeMinWaitNanos(BatchTask task, long nowNanos) {
     long congestionNanos =
-        followsHandover
-            ? HANDOVER_WAIT_DELAYS * maxDelayNanos
-            : (long) (MIN_WAIT_ROUND_TRIPS * latency.getLatencyNanos(nowNanos)) - maxDelayNanos;
+        (long) (MIN_WAIT_ROUND_TRIPS * latency.getLatencyNanos(nowNanos)) - maxDelayNanos;
     int shift =
         Math.min(task.getFailedAttemptCount() + 1 - IMMEDIATE_ATTEMPT_COUNT, MAX_MIN_WAIT_SHIFT);
     return Math.clamp(
@@ -176,7 +169,7 @@ final class HedgeControl {
         sender.fetchTrainingRows(attempt);
         return;
       }
-      if (task.isModelSent() && attempt.hasManifests) {
+      if (task.isModelSent() && attempt.hasManifests()) {
         expectMissingReplies(task, nowNanos);
       }
     }
@@ -187,9 +180,9 @@ final class HedgeControl {
     }
     if (isOldest
         && isOverdue
-        && (!attempt.hasManifests || task.getReplyCount() == 0 || attempt.lacksTrainedModel(task))
+        && (!attempt.hasManifests() || task.getReplyCount() == 0 || attempt.lacksTrainedModel(task))
         && !isHolderDelivering(attempt.holderId, nowNanos)) {
-      penalizeHolder(attempt, nowNanos);
+      penalizeHolder(attempt.holderId, nowNanos);
     }
     if ((isOverdue || isAttemptUnrecoverable(task, attempt, nowNanos))
         && (isOldest || budgetBatches >= 1)) {
@@ -198,7 +191,7 @@ final class HedgeControl {
   }
 
   private void hedgeTasks(List<BatchTask> tasks, long nowNanos) {
-    int hedgedCount = sender.dispatchTasks(tasks, nowNanos);
+    int hedgedCount = sender.tryStartAttempts(tasks, nowNanos) ? tasks.size() : 0;
     budgetBatches = Math.max(MIN_BUDGET_BATCHES, budgetBatches - hedgedCount);
     window.recordHedges(hedgedCount);
     metrics.hedgedBatches().increment(hedgedCount);
@@ -233,13 +226,13 @@ final class HedgeControl {
     return deliveryNanos != null && nowNanos - deliveryNanos < computeDelayNanos();
   }
 
-  void penalizeHolder(Attempt attempt, long nowNanos) {
-    peers.expectReply(attempt.holderId, nowNanos);
-    peers.penalizePeer(attempt.holderId, nowNanos + HOLDER_BACKOFF_NANOS);
+  void penalizeHolder(String holderId, long nowNanos) {
+    peers.expectReply(holderId, nowNanos);
+    peers.penalizePeer(holderId, nowNanos + HOLDER_BACKOFF_NANOS);
   }
 
   private boolean isAttemptUnrecoverable(BatchTask task, Attempt attempt, long nowNanos) {
-    if (!attempt.hasManifests
+    if (!attempt.hasManifests()
         || !attempt.hasReplies
         || task.findEvents() == null
         || attempt.lacksTrainedModel(task)) {
@@ -254,6 +247,7 @@ final class HedgeControl {
   /** Returns whether the pieces have been delivered and failures have used up all the parity. */
   private boolean needsEveryAvailableProcessor(BatchTask task, long nowNanos) {
     return task.getReplyCount() > 0
+        && task.findAttempt() != null
         && countPossibleReplies(task, task.getAttempt(), nowNanos) == dataPieceCount;
   }
 
@@ -261,6 +255,7 @@ final class HedgeControl {
     int possibleReplyCount = 0;
     for (int index = 0; index < task.getPieceCount(); index++) {
       if (task.findReply(index) != null
+          || !attempt.hasManifests()
           || peers.isAvailable(attempt.processorIds.get(index), nowNanos)) {
         possibleReplyCount++;
       }
@@ -269,7 +264,7 @@ final class HedgeControl {
   }
 
   private void expectMissingReplies(BatchTask task, long nowNanos) {
-    for (int index = 0; index < task.getPieceCount(); index++) {
+    for (int index = 0; index < task.getAttempt().processorIds.size(); index++) {
       if (task.findReply(index) == null) {
         peers.expectReply(task.getAttempt().processorIds.get(index), nowNanos);
       }

@@ -36,11 +36,15 @@ final class LatencyEstimator {
     return Math.max(manifestLatencyNanos + roundTripNanos, getPeakNanos(nowNanos));
   }
 
-  void recordManifest(BatchTask task, long nowNanos) {
-    Attempt attempt = task.getAttempt();
+  void recordManifest(BatchTask task, String holderId, long nowNanos) {
+    Attempt attempt = task.findAttempt();
     // If an earlier attempt has answered, the time since the hedge would hide the congestion.
     long waitNanos =
-        attempt.hasManifests ? task.getWaitNanos(nowNanos) : nowNanos - attempt.firstStartNanos;
+        attempt == null
+            ? 0
+            : attempt.holderId.equals(holderId)
+                ? task.getWaitNanos(nowNanos)
+                : task.getAgeNanos(nowNanos);
     manifestLatencyNanos = addSample(manifestLatencyNanos, waitNanos, nowNanos);
   }
 

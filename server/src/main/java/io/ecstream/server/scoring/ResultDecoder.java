@@ -47,9 +47,11 @@ final class ResultDecoder {
     queuedTasks.add(task);
   }
 
+  /** A task waits for its scoring model, since its replies can precede this sink's update chain. */
   void startWorkers() {
-    for (List<BatchTask> tasks :
-        Lists.partition(List.copyOf(queuedTasks), BATCHES_PER_WORKER_TASK)) {
+    List<BatchTask> readyTasks =
+        queuedTasks.stream().filter(task -> task.findScoringModel() != null).toList();
+    for (List<BatchTask> tasks : Lists.partition(readyTasks, BATCHES_PER_WORKER_TASK)) {
       List<Input> inputs = tasks.stream().map(this::collectInput).toList();
       environment.compute(
           () -> inputs.stream().map(this::decodeResults).toList(),
@@ -59,7 +61,7 @@ final class ResultDecoder {
             }
           });
     }
-    queuedTasks.clear();
+    queuedTasks.removeIf(task -> task.findScoringModel() != null || task.isDiscarded());
   }
 
   private Input collectInput(BatchTask task) {

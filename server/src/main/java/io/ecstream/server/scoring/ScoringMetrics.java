@@ -3,7 +3,7 @@ package io.ecstream.server.scoring;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 
-/** The counters of the work that this sink drives. */
+/** The counters of this sink's scoring. Both sinks score every micro-batch. */
 public record ScoringMetrics(
     Counter dispatchedBatches,
     Counter hedgedBatches,

@@ -1,6 +1,8 @@
 package io.ecstream.server.scoring;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.core.coding.ErasureCode;
 import io.ecstream.core.model.Learner;
 import io.ecstream.core.plan.Plan;
@@ -8,6 +10,7 @@ import io.ecstream.core.plan.PlanSelector;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.payload.BatchMemory;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.StageTimers;
@@ -19,18 +22,21 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PieceReplies;
 import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.ResultShipment;
+import io.ecstream.server.wire.SinkProgress;
 import io.ecstream.server.wire.TrainedModels;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the committed order into results, from a checkpoint on. A bounded window of micro-batches
- * is in flight, each with its own model version; results leave in order. The pipeline holds nothing
- * that cannot be recomputed, so its owner may discard it at any time.
+ * is in flight, each with its own model version; results leave in order. Both sinks run one, on the
+ * same messages. It holds nothing that cannot be recomputed, so its owner may discard it at any
+ * time.
  */
 public final class ScoringPipeline {
   private static final int MAX_WINDOW_BATCHES = 1024;
@@ -47,14 +53,16 @@ public final class ScoringPipeline {
   private final Environment environment;
   private final ErasureCode code;
   private final JobCatalog jobs;
-  private final CheckpointTracker checkpoints;
+  private final BatchMemory memory;
+  private final EarlyInputs earlyInputs;
+  private final ModelSender models;
   private final ScoringMetrics metrics;
   private final PlanSelector planSelector;
   private final AttemptSender sender;
   private final HedgeControl hedgeControl;
   private final UpdateChain chain;
   private final ResultDecoder decoder;
-  private final ProcessorPool pool;
+
   private final int maxWindowBatches;
   private final LinkedHashMap<Long, BatchTask> window = new LinkedHashMap<>();
   private final List<BatchTask> undispatchedTasks = new ArrayList<>();
@@ -64,6 +72,8 @@ public final class ScoringPipeline {
   /** When this sink learned of each commit beyond the window, by the end of the order after it. */
   private final TreeMap<Long, Long> commitNanosByEndBatch = new TreeMap<>();
 
+  private CheckpointTracker checkpoints;
+  private long maxWindowBytes;
   private long nextBatch;
   private long windowBytes;
   private long holderAdditionCount;
@@ -82,45 +92,72 @@ public final class ScoringPipeline {
     int dataPieceCount = config.dataPieceCount();
     code = ErasureCode.of(dataPieceCount, config.parityPieceCount());
     metrics = ScoringMetrics.register(environment.getMeterRegistry());
-    planSelector = new PlanSelector(config.settings().plan(), environment.getNanoTime());
+    planSelector =
+        new PlanSelector(
+            config.settings().plan(),
+            config.getNodeIds(NodeRole.SOURCE).size(),
+            environment.getNanoTime());
     decoder = new ResultDecoder(environment, code, learner, metrics);
-    pool = new ProcessorPool(config, peers, environment.getNanoTime());
-    sender = new AttemptSender(environment, peers, pool, dataPieceCount, this::selectPlan);
+    memory = new BatchMemory(jobs, dataPieceCount);
+    earlyInputs = new EarlyInputs(environment.getMaxQueueBytes() / 4);
+    models = new ModelSender(environment.getNetwork());
+    sender = new AttemptSender(environment.getNetwork(), config, peers, models, this::selectPlan);
     hedgeControl = new HedgeControl(config, peers, sender, metrics, environment.getNanoTime());
     chain =
         new UpdateChain(
-            jobs::getLearner,
-            ModelCodec.readModel(start, learner),
-            dataPieceCount,
-            metrics,
-            sender::handleScoringModel);
+            jobs::getLearner, ModelCodec.readModel(start, learner), dataPieceCount, metrics);
 
     maxWindowBatches =
         config.settings().plan() == Plan.CODED ? MAX_CODED_WINDOW_BATCHES : MAX_WINDOW_BATCHES;
     nextBatch = start.getNextBatch();
     stages = new StageTimers(environment.getMeterRegistry());
+    replaceProcessors(config);
   }
 
-  /** Sends later dispatches to the processors of {@code config}; those in flight continue. */
   public void replaceProcessors(ClusterConfig config) {
-    pool.replaceProcessors(config, environment.getNanoTime());
+    sender.replaceProcessors(config);
+    maxWindowBytes =
+        Math.min(
+            Math.max(MIN_WINDOW_LIMIT_BYTES, environment.getMaxQueueBytes() / 2),
+            WINDOW_BYTES_PER_PROCESSOR
+                * config.getProcessorGroups().size()
+                * code.getDataPieceCount());
   }
 
-  /** Notes that this pipeline replaces that of a running sink, which was too slow. */
-  public void recordHandover() {
-    hedgeControl.recordHandover();
+  /** Returns the window and the plan with which holders are to dispatch. */
+  public SinkProgress.Builder describeWindow(long nowNanos) {
+    return SinkProgress.newBuilder()
+        .setWindowBatches(getBatchLimit())
+        .setWindowBytes(maxWindowBytes)
+        .setTrainer(AttemptSender.getTrainer(selectPlan(nowNanos)));
   }
 
-  public long getWindowEndBatch() {
-    return nextBatch;
+  /** Returns whether {@code order} extends beyond the window. */
+  public boolean isWindowFull(BatchOrder order) {
+    return order.getNextBatch() > nextBatch || window.size() > getBatchLimit();
   }
 
-  /** Takes a message from a holder or a processor. */
-  public void handleMessage(NodeMessage message) {
+  /** Continues from a later {@code checkpoint}, with the input that has arrived beyond it. */
+  public void skipToCheckpoint(Checkpoint checkpoint, long nowNanos) {
+    long batch = checkpoint.getNextBatch();
+    chain.skipToBatch(batch, ModelCodec.readModel(checkpoint, jobs.getLearner(0)), nextBatch);
+    while (!window.isEmpty() && window.firstEntry().getKey() < batch) {
+      BatchTask task = window.pollFirstEntry().getValue();
+      windowBytes -= task.memoryBytes;
+      task.discard();
+    }
+    nextBatch = Math.max(nextBatch, batch);
+    commitNanosByEndBatch.headMap(nextBatch, true).clear();
+    checkpoints = new CheckpointTracker(environment, checkpoint);
+    hedgeControl.recordSkip(nowNanos);
+  }
+
+  /** Takes a message from a holder. */
+  public void handleMessage(String senderId, NodeMessage message) {
     switch (message.getKindCase()) {
-      case MANIFESTS -> handleManifests(message.getManifests());
+      case MANIFESTS -> handleManifests(senderId, message.getManifests());
       case TRAINED_MODELS -> handleTrainedModels(message.getTrainedModels());
-      case PIECE_REPLIES -> handleReplies(message.getPieceReplies());
+
       default -> throw new IllegalArgumentException("unexpected message " + message.getKindCase());
     }
   }
@@ -130,9 +167,10 @@ public final class ScoringPipeline {
    *
    * @param order must not have released anything that this pipeline has not returned
    * @param hasCapacity false while the owner accepts no further results
+   * @param mayRequest false while the other sink is ahead, and so supplies what is missing here
    */
-  public Optional<ResultShipment> poll(BatchOrder order, boolean hasCapacity, long nowNanos) {
-    decoder.startWorkers();
+  public Optional<ResultShipment> poll(
+      BatchOrder order, boolean hasCapacity, boolean mayRequest, long nowNanos) {
     updateHolders(order);
     if (nextBatch < order.getNextBatch()) {
       commitNanosByEndBatch.putIfAbsent(order.getNextBatch(), nowNanos);
@@ -140,57 +178,85 @@ public final class ScoringPipeline {
     if (hasCapacity) {
       createTasks(order, nowNanos);
     }
-    dispatchNewTasks(nowNanos);
     chain.advanceChain();
+    decoder.startWorkers();
     Optional<ResultShipment> finished = takeFinishedResults(order, nowNanos);
-    hedgeControl.checkTasks(window.sequencedValues(), nowNanos);
-    BatchTask blockedTask = chain.findBlockedTask();
-    if (blockedTask != null) {
-      sender.sendHandoff(blockedTask);
+    undispatchedTasks.removeIf(task -> task.findAttempt() != null || task.isDiscarded());
+    if (mayRequest) {
+      startAttempts(nowNanos);
+      hedgeControl.checkTasks(window.sequencedValues(), nowNanos);
     }
-    sender.sendModels(environment.getNanoTime());
+    models.poll(environment.getNanoTime());
     return finished;
   }
 
-  private void handleManifests(Manifests manifests) {
+  private void handleManifests(String holderId, Manifests manifests) {
+    if (manifests.getMissingBatchesList().stream()
+        .anyMatch(batch -> batch >= nextBatch || window.containsKey(batch))) {
+      hedgeControl.penalizeHolder(holderId, environment.getNanoTime());
+    }
+    Attempt attempt =
+        manifests.getProcessorIdsCount() == code.getPieceCount()
+            ? Attempt.fromManifests(holderId, manifests)
+            : null;
     for (Manifest manifest : manifests.getManifestsList()) {
-      BatchTask task = findTask(manifests.getDispatchId(), manifest.getBatch());
-      if (task != null) {
-        task.getAttempt().hasManifests |= task.getAttempt().dispatchId == manifests.getDispatchId();
-        hedgeControl.recordManifest(task, environment.getNanoTime());
-        task.addManifest(manifest);
-        queueIfDecodable(task);
-      }
-    }
-    for (long batch : manifests.getMissingBatchesList()) {
-      BatchTask task = findTask(manifests.getDispatchId(), batch);
-      if (task != null && task.getAttempt().dispatchId == manifests.getDispatchId()) {
-        hedgeControl.penalizeHolder(task.getAttempt(), environment.getNanoTime());
-      }
+      deliverInput(
+          manifest.getBatch(),
+          manifest.getSerializedSize(),
+          task -> addManifest(task, manifest, attempt));
     }
   }
 
-  private void handleTrainedModels(TrainedModels models) {
-    for (int index = 0; index < models.getNextModelsCount(); index++) {
-      BatchTask task = findTask(models.getDispatchId(), models.getFirstBatch() + index);
-      if (task != null) {
-        task.addTrainedModel(models.getNextModels(index));
+  private void addManifest(BatchTask task, Manifest manifest, @Nullable Attempt attempt) {
+    if (attempt != null) {
+      hedgeControl.recordManifest(task, attempt.holderId, environment.getNanoTime());
+      task.joinAttempt(attempt, environment.getNanoTime());
+      if (attempt.tasks.size() == 1) {
+        models.addAttempt(attempt);
       }
+    }
+    task.addManifest(manifest);
+    queueIfDecodable(task);
+  }
+
+  private void handleTrainedModels(TrainedModels trained) {
+    for (int index = 0; index < trained.getNextModelsCount(); index++) {
+      ByteString model = trained.getNextModels(index);
+      deliverInput(
+          trained.getFirstBatch() + index, model.size(), task -> task.addTrainedModel(model));
     }
   }
 
-  private void handleReplies(PieceReplies replies) {
+  /** Returns whether a reply was new to a micro-batch of the window. */
+  public boolean handleReplies(PieceReplies replies) {
+    if (replies.getDataPieceCount() != code.getDataPieceCount()
+        || replies.getPieceIndex() >= code.getPieceCount()) {
+      return false;
+    }
+    boolean[] hasNewReply = {false};
     for (PieceReply reply : replies.getRepliesList()) {
-      BatchTask task = findTask(replies.getDispatchId(), reply.getBatch());
-      if (task != null && task.addReply(replies.getPieceIndex(), reply)) {
-        task.getAttempt().hasReplies |= task.getAttempt().dispatchId == replies.getDispatchId();
-        queueIfDecodable(task);
-      }
+      deliverInput(
+          reply.getBatch(),
+          reply.getProducts().size() + reply.getGradient().size(),
+          task -> {
+            Attempt attempt = task.findAttempt();
+            if (task.addReply(replies.getPieceIndex(), reply) && attempt != null) {
+              attempt.hasReplies |= attempt.dispatchId == replies.getDispatchId();
+              queueIfDecodable(task);
+              hasNewReply[0] = true;
+            }
+          });
     }
+    return hasNewReply[0];
   }
 
-  private @Nullable BatchTask findTask(long dispatchId, long batch) {
-    return sender.hasIssued(dispatchId) ? window.get(batch) : null;
+  private void deliverInput(long batch, int byteCount, Consumer<BatchTask> handler) {
+    BatchTask task = window.get(batch);
+    if (task != null) {
+      handler.accept(task);
+    } else if (batch >= nextBatch) {
+      earlyInputs.addInput(batch, byteCount, handler);
+    }
   }
 
   private void updateHolders(BatchOrder order) {
@@ -202,17 +268,18 @@ public final class ScoringPipeline {
   }
 
   private void createTasks(BatchOrder order, long nowNanos) {
-    long maxWindowBytes =
-        Math.min(
-            Math.max(MIN_WINDOW_LIMIT_BYTES, environment.getMaxQueueBytes() / 2),
-            WINDOW_BYTES_PER_PROCESSOR * pool.getGroupCount() * code.getDataPieceCount());
+
     while (nextBatch < order.getNextBatch()
-        && window.size() < Math.min(maxWindowBatches, hedgeControl.getBatchLimit())
+        && window.size() < maxWindowBatches
         && windowBytes < maxWindowBytes) {
       OrderedBatch entry = order.getBatch(nextBatch);
-      int featureCount = jobs.getLearner(entry.getJobEpoch()).getFeatureCount();
+
       BatchTask task =
-          new BatchTask(entry, featureCount, code, commitNanosByEndBatch.firstEntry().getValue());
+          new BatchTask(
+              entry,
+              memory.computeBytes(entry),
+              code,
+              commitNanosByEndBatch.firstEntry().getValue());
       window.put(nextBatch++, task);
       commitNanosByEndBatch.remove(nextBatch);
       windowBytes += task.memoryBytes;
@@ -225,7 +292,9 @@ public final class ScoringPipeline {
       }
       if (task.entry.hasRecord()) {
         undispatchedTasks.add(task);
+        metrics.dispatchedBatches().increment();
       }
+      earlyInputs.applyInputs(task);
     }
   }
 
@@ -234,16 +303,24 @@ public final class ScoringPipeline {
         chain.getPendingUpdateCount(), hedgeControl.getRoundTripNanos(), nowNanos);
   }
 
-  private void dispatchNewTasks(long nowNanos) {
-    int dispatchedCount = sender.dispatchTasks(undispatchedTasks, nowNanos);
-    undispatchedTasks.subList(0, dispatchedCount).clear();
-    metrics.dispatchedBatches().increment(dispatchedCount);
+  private int getBatchLimit() {
+    return Math.min(maxWindowBatches, hedgeControl.getBatchLimit());
+  }
+
+  /** A task beyond the reported window is not expected yet, but takes what arrives for it. */
+  private void startAttempts(long nowNanos) {
+    long endBatch = nextBatch - window.size() + getBatchLimit();
+    List<BatchTask> tasks =
+        undispatchedTasks.stream().takeWhile(task -> task.entry.getBatch() < endBatch).toList();
+    if (!tasks.isEmpty()) {
+      var _ = sender.tryStartAttempts(tasks, nowNanos);
+    }
   }
 
   private void queueIfDecodable(BatchTask task) {
     if (task.isDecodable(code.getDataPieceCount())) {
       long nowNanos = environment.getNanoTime();
-      if (task.getAttemptCount() == 1) {
+      if (task.getAttemptCount() == 1 && task.isModelSent()) {
         planSelector.recordRoundTrip(task.getWaitNanos(nowNanos), nowNanos);
       }
       hedgeControl.recordDecodable(task, nowNanos);

@@ -13,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,6 @@ final class UpdateChain {
   private final LongFunction<Learner> learnersByEpoch;
   private final int dataPieceCount;
   private final ScoringMetrics metrics;
-  private final Consumer<BatchTask> scoringModelListener;
 
   /** The tasks without a next model. Only the first can have its scoring model. */
   private final Deque<BatchTask> tasks = new ArrayDeque<>();
@@ -37,22 +35,25 @@ final class UpdateChain {
       LongFunction<Learner> learnersByEpoch,
       Model model,
       int dataPieceCount,
-      ScoringMetrics metrics,
-      Consumer<BatchTask> scoringModelListener) {
+      ScoringMetrics metrics) {
     this.learnersByEpoch = learnersByEpoch;
     this.model = model;
     this.dataPieceCount = dataPieceCount;
     this.metrics = metrics;
-    this.scoringModelListener = scoringModelListener;
   }
 
   int getPendingUpdateCount() {
     return pendingUpdateCount;
   }
 
-  /** Returns the task whose update {@link #advanceChain} could not make, if any. */
-  @Nullable BatchTask findBlockedTask() {
-    return tasks.peekFirst();
+  /** Continues with {@code scoringModel} at {@code batch}, unless the chain is past that. */
+  void skipToBatch(long batch, Model scoringModel, long endBatch) {
+    if ((tasks.isEmpty() ? endBatch : tasks.getFirst().entry.getBatch()) < batch) {
+      model = scoringModel;
+    }
+    while (!tasks.isEmpty() && tasks.getFirst().entry.getBatch() < batch) {
+      pendingUpdateCount -= tasks.removeFirst().isUpdate() ? 1 : 0;
+    }
   }
 
   void submitTask(BatchTask task) {
@@ -64,10 +65,7 @@ final class UpdateChain {
   void advanceChain() {
     while (!tasks.isEmpty()) {
       BatchTask task = tasks.getFirst();
-      if (task.findScoringModel() == null) {
-        task.setScoringModel(model);
-        scoringModelListener.accept(task);
-      }
+      task.setScoringModel(model);
       if (task.isUpdate()) {
         Model nextModel = tryComputeUpdate(task);
         if (nextModel == null) {

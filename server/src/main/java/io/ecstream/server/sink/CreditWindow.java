@@ -27,9 +27,9 @@ final class CreditWindow {
   private static final int MEMORY_TARGETS = 10;
 
   /** The window of an idle cluster is the larger of these. */
-  private static final int MIN_BATCH_COUNT = 16;
+  private static final int MIN_BATCH_COUNT = 8;
 
-  private static final int MIN_EVENT_COUNT = 256;
+  private static final int MIN_EVENT_COUNT = 160;
 
   private static final double FULL_FRACTION = 0.6;
   private static final double DRAINED_FRACTION = 0.25;
@@ -75,6 +75,11 @@ final class CreditWindow {
   /** Returns the offset up to which sources may fill the order. */
   long getCreditEndOffset() {
     return isSuspended ? Long.MAX_VALUE : scoredOffset + (long) limitCount;
+  }
+
+  /** Notes a processor's reply. On a saturated link, many arrive before the next result does. */
+  void recordReply(long nowNanos) {
+    progressNanos = nowNanos;
   }
 
   /** The order ends at {@code newEndOffset}, and the results at {@code newScoredOffset}. */

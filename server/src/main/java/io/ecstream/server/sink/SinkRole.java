@@ -24,18 +24,18 @@ import io.ecstream.server.wire.NodeMessage;
 import java.util.function.ObjLongConsumer;
 
 /**
- * Produces and serves results. {@link ScoringDriver} fills the {@link ResultStore}, {@link
+ * Produces and serves results. {@link ResultProducer} fills the {@link ResultStore}, {@link
  * ResultServer} sends from it, and {@link CheckpointReporter} lets the cluster release payload.
  */
 public final class SinkRole implements Role {
 
   private final Environment environment;
-  private final String peerId;
+
   private final JobCatalog jobs;
   private final NodeServices services;
   private final ResultStore store;
   private final ResultServer resultServer;
-  private final ScoringDriver driver;
+  private final ResultProducer producer;
   private final CheckpointReporter reporter;
   private final SinkRequests requests;
   private final SubscriberRequests subscriberRequests;
@@ -44,7 +44,7 @@ public final class SinkRole implements Role {
 
   public SinkRole(Environment environment, ClusterConfig config, NodeStorage storage) {
     this.environment = environment;
-    peerId =
+    String peerId =
         config.getNodeIds(NodeRole.SINK).stream()
             .filter(sinkId -> !sinkId.equals(environment.getNodeId()))
             .findFirst()
@@ -58,7 +58,7 @@ public final class SinkRole implements Role {
     resultServer =
         new ResultServer(
             environment, services.getReplica(), store, peerId, config.getNodeIds(NodeRole.SOURCE));
-    driver = new ScoringDriver(environment, config, services, store, peerId);
+    producer = new ResultProducer(environment, config, services, store, peerId);
     reporter = new CheckpointReporter(environment.getNodeId(), services.getReplica());
     requests = new SinkRequests(environment, services.getReplica());
     subscriberRequests = new SubscriberRequests(services.getReplica(), resultServer);
@@ -88,24 +88,15 @@ public final class SinkRole implements Role {
 
   /** Returns the state after the latest result. */
   public Checkpoint getCheckpoint() {
-    return driver.getCheckpoint();
+    return producer.getCheckpoint();
   }
 
   public long getModelVersion() {
-    return ModelCodec.readModel(driver.getCheckpoint(), jobs.getLearner(0)).getVersion();
+    return ModelCodec.readModel(producer.getCheckpoint(), jobs.getLearner(0)).getVersion();
   }
 
   public boolean isSessionOpen() {
     return services.getReplica().isSessionOpen();
-  }
-
-  /** Returns the id of the other sink. */
-  public String getPeerId() {
-    return peerId;
-  }
-
-  public boolean isDriving() {
-    return driver.isDriving();
   }
 
   /** {@code listener} receives each computed or received micro-batch, and the time in ns. */
@@ -115,7 +106,8 @@ public final class SinkRole implements Role {
 
   /** Sends later dispatches to the processors of {@code config}, which must have the same code. */
   public void replaceProcessors(ClusterConfig config) {
-    driver.replaceProcessors(config);
+    producer.replaceProcessors(config);
+    services.replaceProcessors(config);
   }
 
   @Override
@@ -127,14 +119,8 @@ public final class SinkRole implements Role {
       return;
     }
     long nowNanos = environment.getNanoTime();
-    switch (message.getKindCase()) {
-      case MANIFESTS, TRAINED_MODELS, PIECE_REPLIES -> driver.handleProcessingMessage(message);
-      case RESULT_SHIPMENT -> driver.handleShipment(message.getResultShipment(), nowNanos);
-      case DRIVER_HEARTBEAT -> driver.handleHeartbeat(message.getDriverHeartbeat(), nowNanos);
-      case FETCH_RESULTS, FETCHED_RESULTS ->
-          resultServer.handleMessage(senderId, message, nowNanos);
-      default -> {}
-    }
+    producer.handleMessage(senderId, message, nowNanos);
+    resultServer.handleMessage(senderId, message, nowNanos);
   }
 
   @Override
@@ -143,15 +129,15 @@ public final class SinkRole implements Role {
     MetadataState state = services.getReplica().getState();
     if (services.getReplica().isSessionOpen()) {
       store.poll(state.getSubscriptions().getRetainedOffset(), nowNanos);
-      driver.poll(state.getOrder(), nowNanos);
-      Checkpoint checkpoint = driver.getCheckpoint();
+      producer.poll(state.getOrder(), nowNanos);
+      Checkpoint checkpoint = producer.getCheckpoint();
       resultServer.pollFeeds(canProduceResults(), checkpoint.getNextOffset(), nowNanos);
       historyRequests.poll(checkpoint);
-      resultServer.repairGaps(driver.getComputedOffset(), nowNanos);
+      resultServer.repairGaps(producer.getComputedOffset(), nowNanos);
       reporter.poll(checkpoint, store, nowNanos);
     }
     services.poll(nowNanos);
-    return driver.getCheckpoint().getNextBatch() < state.getOrder().getNextBatch()
+    return producer.getCheckpoint().getNextBatch() < state.getOrder().getNextBatch()
         ? BUSY_POLL_INTERVAL_NANOS
         : IDLE_POLL_INTERVAL_NANOS;
   }
@@ -167,6 +153,6 @@ public final class SinkRole implements Role {
   }
 
   private boolean canProduceResults() {
-    return services.getReplica().isConnected() && !driver.isStalled(environment.getNanoTime());
+    return services.getReplica().isConnected() && !producer.isStalled(environment.getNanoTime());
   }
 }

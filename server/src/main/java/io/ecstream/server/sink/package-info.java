@@ -1,5 +1,5 @@
 /**
- * The sink role: drives or follows the {@code scoring} pipeline, passes its output to the {@code
- * results} package, and proposes checkpoints.
+ * The sink role: runs the {@code scoring} pipeline, passes its output to the {@code results}
+ * package, and proposes checkpoints.
  */
 package io.ecstream.server.sink;

@@ -64,8 +64,8 @@ public final class ProduceCall {
     closeIfFinished();
   }
 
-  boolean isBusy() {
-    return unansweredCount > 0;
+  int getUnansweredCount() {
+    return unansweredCount;
   }
 
   void sendHeartbeat(ProduceResponse heartbeat) {
@@ -73,7 +73,7 @@ public final class ProduceCall {
       // Another call's throttling must not keep a producer on a link that delivers nothing.
       responses.send(
           heartbeat.toBuilder()
-              .setIsThrottled(heartbeat.getIsThrottled() && isBusy())
+              .setIsThrottled(heartbeat.getIsThrottled() && unansweredCount > 0)
               .setReceivedRequestCount(receivedCount)
               .build());
     }

@@ -74,7 +74,7 @@ final class RunBuilder {
         request = queue.findFirst()) {
       int payloadBytes = request.prepared().getPayloadBytes();
       if (!tryDiscard.test(request)) {
-        if (!credit.tryTakeEvents(request.getRange().getEventCount())) {
+        if (!credit.tryTakeEvents(request.getRange().getEventCount(), request.isSparse())) {
           wasThrottled = true;
           break;
         }

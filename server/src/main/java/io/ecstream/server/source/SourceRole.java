@@ -67,7 +67,7 @@ public final class SourceRole implements Role {
     resultBackup = new ResultBackup(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());
     jobDescriber = new JobDescriber(replica);
-    credit = new CreditBalance(environment.getNanoTime());
+    credit = new CreditBalance(config.job().getBatchEventLimit(), environment.getNanoTime());
     runs = new RunBuilder(sourceCount, credit, this::tryDiscardRequest, environment.getNanoTime());
     committer = new RunCommitter(environment, config, replica, replicator);
   }
@@ -78,6 +78,11 @@ public final class SourceRole implements Role {
 
   public MetadataReplica getReplica() {
     return replica;
+  }
+
+  /** Sends later dispatches to the processors of {@code config}, which must have the same code. */
+  public void replaceProcessors(ClusterConfig config) {
+    services.replaceProcessors(config);
   }
 
   public RequestPreparer getPreparer() {
@@ -133,14 +138,21 @@ public final class SourceRole implements Role {
     }
     shares.addUncommittedBytes(range.getProducerId(), chargedBytes);
     listener.handleAdmission(request.segment());
-    runs.addRequest(new PendingRequest(call, request, chargedBytes, environment.getNanoTime()));
+    runs.addRequest(
+        new PendingRequest(
+            call,
+            request,
+            chargedBytes,
+            environment.getNanoTime(),
+            call.getUnansweredCount() == 1));
   }
 
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
     services.handleMessage(senderId, message);
-    if (message.hasScoringCredit()) {
-      credit.recordCredit(message.getScoringCredit().getEndOffset(), environment.getNanoTime());
+    if (message.hasSinkProgress()) {
+      credit.recordCredit(
+          services.getSinkReports().getFastest().getCreditEndOffset(), environment.getNanoTime());
     }
     resultBackup.handleMessage(senderId, message);
     if (message.hasStoreOutcome()) {
@@ -213,7 +225,7 @@ public final class SourceRole implements Role {
   /** The busy calls share twice the bound on uncommitted bytes, so that the next runs are here. */
   private void sendHeartbeats() {
     calls.removeIf(ProduceCall::isClosed);
-    long busyCount = calls.stream().filter(ProduceCall::isBusy).count();
+    long busyCount = calls.stream().filter(call -> call.getUnansweredCount() > 0).count();
     ProduceResponse heartbeat =
         ProduceResponse.newBuilder()
             .setIsHealthy(isHealthy())

@@ -19,7 +19,6 @@ public record ClusterStatus(
     String sinkId,
     long uptimeMs,
     boolean isHealthy,
-    boolean isDriving,
     boolean hasLostResults,
     int dataPieceCount,
     int parityPieceCount,

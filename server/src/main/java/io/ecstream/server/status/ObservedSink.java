@@ -14,7 +14,6 @@ import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.RecordAdmission;
-import io.ecstream.server.wire.ScoringRates;
 import io.ecstream.server.wire.SourceReport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -83,9 +82,7 @@ public final class ObservedSink implements Role {
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
     liveness.recordMessage(senderId, lastPollNanos);
-    if (message.hasScoringRates()) {
-      history.recordPeerRates(message.getScoringRates());
-    } else if (message.hasSourceReport()) {
+    if (message.hasSourceReport()) {
       recordSourceReport(senderId, message.getSourceReport());
     }
     sink.handleMessage(senderId, message);
@@ -151,16 +148,14 @@ public final class ObservedSink implements Role {
     List<ClusterStatus.Source> sources = sourceReports.listSources(nowNanos);
     if (sampleInterval.tryRestart(nowNanos)) {
       subscriptions.replaceSubscriptions(sink.getMetadata().getSubscriptions().listSubscriptions());
-      ScoringRates ownRates =
-          history.addSample(
-              getUptimeMs(nowNanos),
-              sources,
-              eventLatency.finishPeriod(),
-              computePendingAgeMs(sources, nowNanos),
-              sink.getMetadata().getBacklogBytes(),
-              quality.computeQuality(nowNanos));
-      NodeMessage report = NodeMessage.newBuilder().setScoringRates(ownRates).build();
-      environment.getNetwork().send(sink.getPeerId(), report);
+
+      history.addSample(
+          getUptimeMs(nowNanos),
+          sources,
+          eventLatency.finishPeriod(),
+          computePendingAgeMs(sources, nowNanos),
+          sink.getMetadata().getBacklogBytes(),
+          quality.computeQuality(nowNanos));
     }
     status = createStatus(sources, nowNanos);
   }
@@ -172,7 +167,6 @@ public final class ObservedSink implements Role {
         environment.getNodeId(),
         getUptimeMs(nowNanos),
         sink.isHealthy(),
-        sink.isDriving(),
         sink.hasLostResults(),
         config.dataPieceCount(),
         config.parityPieceCount(),

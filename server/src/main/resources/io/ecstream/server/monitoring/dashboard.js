@@ -23,7 +23,7 @@ function renderIdentity(status) {
     .filter((node) => node.role === "sink" && node.id !== status.sink_id && node.http_address !== null)
     .flatMap((node) => [" · ", createElement("a", { href: `//${node.http_address}/` }, `Open ${node.id}`)]);
   replaceContent("identity",
-    `${status.sink_id}, ${status.is_driving ? "driving" : "standby"} · ` +
+    `${status.sink_id} · ` +
     `code ${status.data_piece_count}+${status.parity_piece_count} · cluster ${status.cluster_id}`, ...links);
 }
 

@@ -245,7 +245,7 @@ class ApiMemoryTest {
     ClusterConfig config =
         SocketFixtures.createConfig(
             null,
-            Stream.of("controller-0", "source-0", "source-1", "sink-0", "processor-0")
+            Stream.of("controller-0", "source-0", "source-1", "sink-0")
                 .map(nodeId -> SocketFixtures.createNode(nodeId, "127.0.0.1:1"))
                 .toArray(NodeConfig[]::new));
     Environment environment = createEnvironment();

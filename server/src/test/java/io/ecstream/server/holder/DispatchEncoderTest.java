@@ -16,12 +16,13 @@ import io.ecstream.server.runtime.RecordingNetwork;
 import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.simulation.SimulatedProcess;
-import io.ecstream.server.wire.Dispatch;
 import io.ecstream.server.wire.ModelVersion;
 import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.Trainer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -93,19 +94,26 @@ class DispatchEncoderTest {
     ByteString payload =
         PayloadFormat.writePayload(
             List.of(new PayloadFormat.Segment(EventPacker.packEvents(events), 0)));
-    Dispatch.Builder dispatch = Dispatch.newBuilder().setDataPieceCount(8);
-    IntStream.range(0, 9).forEach(index -> dispatch.addProcessorIds("processor-" + index));
-
-    for (long batch : BATCHES) {
-      dispatch.addBatchesBuilder().setBatch(batch).setEventCount(EVENT_COUNT);
-    }
     JobCatalog jobs = new JobCatalog(job, MetadataState::new);
-    new DispatchEncoder(network, jobs, _ -> {})
-        .sendDispatch(
-            "sink-0",
-            dispatch.build(),
+    Dispatch dispatch =
+        new Dispatch(
+            0,
+            BATCHES.stream()
+                .map(
+                    batch ->
+                        OrderedBatch.newBuilder()
+                            .setBatch(batch)
+                            .setEventCount(EVENT_COUNT)
+                            .build())
+                .toList(),
             jobs.getLearner(0),
-            Map.of(RecordId.getDefaultInstance(), payload));
+            Trainer.TRAINER_PROCESSORS,
+            IntStream.range(0, 9).mapToObj(index -> "processor-" + index).toList());
+    DispatchEncoder encoder = new DispatchEncoder(network, jobs, List.of("sink-0"), 8);
+    encoder.sendPieces(
+        dispatch,
+        encoder.loadBatches(dispatch, Map.of(RecordId.getDefaultInstance(), payload)),
+        List.of());
     return network.takeMessages(PARITY_PROCESSOR_ID);
   }
 

@@ -1,30 +1,23 @@
 package io.ecstream.server.runtime;
 
 import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
-import static io.ecstream.server.runtime.Timeouts.COMMIT_TIME_RETENTION_NANOS;
 import static io.ecstream.server.runtime.Timeouts.CONTROLLER_TIMEOUT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.DELIVERY_TIMEOUT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.DRIVER_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FIRST_PING_DELAY_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FOLLOWER_STALL_CHECK_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FOLLOWER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.FOLLOW_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.HEDGE_CHECK_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.HOLDER_BACKOFF_NANOS;
 import static io.ecstream.server.runtime.Timeouts.IDLE_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LIVENESS_PING_DELAY_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LIVENESS_SCAN_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LOST_RESULT_RETRY_INTERVAL_NANOS;
-import static io.ecstream.server.runtime.Timeouts.MAX_DRIVER_LAG_NANOS;
-import static io.ecstream.server.runtime.Timeouts.MAX_HEARTBEAT_AGE_NANOS;
-import static io.ecstream.server.runtime.Timeouts.MAX_PEER_DEFICIT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.MIN_HEARTBEAT_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PAUSE_THRESHOLD_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PEER_SCAN_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PING_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROGRESS_REPORT_INTERVAL_NANOS;
-import static io.ecstream.server.runtime.Timeouts.PROGRESS_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROPOSAL_RETRY_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.REPLICATION_STALL_TIMEOUT_NANOS;
@@ -33,7 +26,8 @@ import static io.ecstream.server.runtime.Timeouts.REPLY_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.RESULT_LOSS_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.RESULT_SYNC_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
-import static io.ecstream.server.runtime.Timeouts.SINK_STALL_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SINK_PROGRESS_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SINK_PROGRESS_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.URGENT_PING_INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,8 +59,8 @@ final class TimeoutsTest {
     long pingIntervalNanos = NodeLiveness.SLICE_COUNT * LIVENESS_SCAN_INTERVAL_NANOS;
     assertThat(LIVENESS_TIMEOUT_NANOS)
         .isGreaterThan(LIVENESS_PING_DELAY_NANOS + 2 * pingIntervalNanos);
-    assertThat(MIN_HEARTBEAT_TIMEOUT_NANOS)
-        .isGreaterThan(2 * (DRIVER_HEARTBEAT_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS));
+    assertThat(SINK_PROGRESS_TIMEOUT_NANOS)
+        .isGreaterThan(2 * (SINK_PROGRESS_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS));
     assertThat(CONTROLLER_TIMEOUT_NANOS)
         .isGreaterThan(2 * (FOLLOW_INTERVAL_NANOS + IDLE_POLL_INTERVAL_NANOS));
     assertThat(RESULT_SYNC_TIMEOUT_NANOS)
@@ -106,28 +100,16 @@ final class TimeoutsTest {
   }
 
   @Test
-  void scoringCreditOutlastsATakeoverButNotTheFailoverLimit() {
+  void scoringCreditOutlastsAHedgeButNotTheFailoverLimit() {
     assertThat(SCORING_OUTAGE_TIMEOUT_NANOS)
-        .isStrictlyBetween(PROGRESS_TIMEOUT_NANOS, FAILOVER_LIMIT_NANOS / 2);
-  }
-
-  @Test
-  void stalledSinkReportsItselfUnhealthyBeforeATakeover() {
-    assertThat(SINK_STALL_TIMEOUT_NANOS).isLessThan(PROGRESS_TIMEOUT_NANOS);
-  }
-
-  @Test
-  void sinkRetainsCommitTimesForEveryAgeThatItCompares() {
-    assertThat(COMMIT_TIME_RETENTION_NANOS)
-        .isGreaterThan(MAX_HEARTBEAT_AGE_NANOS)
-        .isGreaterThan(MAX_DRIVER_LAG_NANOS + MAX_PEER_DEFICIT_NANOS);
+        .isStrictlyBetween(HOLDER_BACKOFF_NANOS, FAILOVER_LIMIT_NANOS / 2);
   }
 
   @Test
   void failoverTimeoutsSumToLessThanTheGuarantee() {
     assertThat(HedgePolicy.MAX_FAILURE_TIMEOUT_NANOS + REPLICATION_STALL_TIMEOUT_NANOS)
         .isLessThan(FAILOVER_LIMIT_NANOS);
-    assertThat(DELIVERY_TIMEOUT_NANOS + PROGRESS_TIMEOUT_NANOS).isLessThan(FAILOVER_LIMIT_NANOS);
+
     assertThat(PIECE_TIMEOUT_NANOS).isGreaterThan(FAILOVER_LIMIT_NANOS);
   }
 }

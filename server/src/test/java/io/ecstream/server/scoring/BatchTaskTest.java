@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.core.coding.ErasureCode;
+import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.payload.BatchMemory;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.RecordReference;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatchTaskTest {
@@ -20,20 +25,27 @@ class BatchTaskTest {
               .setEventCount(1)
               .setRecord(RecordReference.getDefaultInstance())
               .build(),
-          Job.MAX_FEATURES,
+          0,
           ErasureCode.of(8, 2),
           0);
 
   @Test
   void chargesOneWideRowForEachDataProcessor() {
-    assertThat(task.memoryBytes).isEqualTo(8 * Job.MAX_FEATURES * Double.BYTES);
+    Job job =
+        Job.withDefaults(
+            IntStream.range(0, Job.MAX_FEATURES)
+                .mapToObj(index -> new Feature("x" + index, 0, 1))
+                .toList());
+    BatchMemory memory = new BatchMemory(new JobCatalog(job, MetadataState::new), 8);
+
+    assertThat(memory.computeBytes(task.entry)).isEqualTo(8 * Job.MAX_FEATURES * Double.BYTES);
   }
 
   @Test
   void retainsOnlyTheGradientsOnceItIsDecoded() {
     PieceReply gradient = PieceReply.newBuilder().setGradient(ByteString.copyFromUtf8("g")).build();
     PieceReply reply = gradient.toBuilder().setProducts(ByteString.copyFromUtf8("p")).build();
-    task.startAttempt(new Attempt(0, "source-0", List.of(), List.of(task), Plan.CODED, 0), 0);
+    task.startAttempt(Attempt.expectDispatch("source-0", List.of(task), Plan.CODED), 0);
     task.addReply(0, reply);
     task.startDecoding(0);
 

@@ -3,11 +3,10 @@ package io.ecstream.server.scoring;
 import static io.ecstream.server.scoring.ScriptedPipeline.FIRST_HOLDER;
 import static io.ecstream.server.scoring.ScriptedPipeline.MAX_HEDGE_DELAY_MILLIS;
 import static io.ecstream.server.scoring.ScriptedPipeline.SECOND_HOLDER;
-import static io.ecstream.server.scoring.ScriptedPipeline.listBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.core.plan.Plan;
-import io.ecstream.server.wire.Dispatch;
+import io.ecstream.server.scoring.ScriptedPipeline.Dispatch;
 import io.ecstream.server.wire.Handoff;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Trainer;
@@ -23,11 +22,11 @@ class HandoffPlanTest {
   private final ScriptedPipeline sink = new ScriptedPipeline(Plan.HANDOFF);
 
   @Test
-  void sendsEachHolderItsFirstModelOnceInCaseTheHandoffBetweenHoldersIsLost() {
+  void sendsBothHoldersTheFirstModelOnceInCaseTheHandoffBetweenHoldersIsLost() {
     sink.commitBatch(FIRST_HOLDER);
     sink.commitBatch(SECOND_HOLDER);
-    Dispatch first = sink.awaitDispatch(FIRST_HOLDER, 1);
-    assertThat(sink.network.takeMessages(SECOND_HOLDER)).noneMatch(NodeMessage::hasHandoff);
+    Dispatch first = sink.dispatchCommitted();
+    assertThat(sink.network.takeMessages(SECOND_HOLDER)).containsExactly(createHandoff(0));
 
     sink.answerDispatch(first);
 
@@ -39,9 +38,10 @@ class HandoffPlanTest {
   @ValueSource(booleans = {false, true})
   void sendsRowsAndModelToTheOtherHolderIfNoTrainedModelArrives(boolean isDisconnected) {
     sink.commitBatch(FIRST_HOLDER);
-    Dispatch dispatch = sink.awaitDispatch(FIRST_HOLDER, 1);
+    Dispatch dispatch = sink.dispatchCommitted();
     sink.sendManifests(dispatch);
     sink.sendReplies(dispatch, 0, 0, 1, 2);
+
     if (isDisconnected) {
       sink.network.disconnectNode(FIRST_HOLDER);
     }
@@ -49,9 +49,9 @@ class HandoffPlanTest {
     sink.runFor(HEDGE_TIMEOUT_MILLIS);
 
     List<NodeMessage> messages = sink.network.takeMessages(SECOND_HOLDER);
-    Dispatch hedge = messages.getFirst().getDispatch();
-    assertThat(hedge.getTrainer()).isEqualTo(Trainer.TRAINER_HOLDER);
-    assertThat(messages).hasSize(2).endsWith(createHandoff(0));
+    Dispatch hedge = sink.createDispatch(SECOND_HOLDER, messages.get(1).getDispatchRequest());
+    assertThat(hedge.trainer()).isEqualTo(Trainer.TRAINER_HOLDER);
+    assertThat(messages.subList(2, messages.size())).containsOnly(createHandoff(0));
     assertThat(sink.countFinishedBatches()).isZero();
     sink.sendTrainedModel(hedge, 0);
     assertThat(sink.countFinishedBatches()).isOne();
@@ -61,7 +61,7 @@ class HandoffPlanTest {
   void appliesEachUpdateOnceIfALateHolderAndItsHedgeBothAnswer() {
     sink.commitBatch(FIRST_HOLDER);
     sink.commitBatch(FIRST_HOLDER);
-    Dispatch dispatch = sink.awaitDispatch(FIRST_HOLDER, 1);
+    Dispatch dispatch = sink.dispatchCommitted();
     Dispatch hedge = sink.awaitDispatch(SECOND_HOLDER, HEDGE_TIMEOUT_MILLIS);
 
     sink.sendTrainedModel(hedge, 1);
@@ -76,17 +76,16 @@ class HandoffPlanTest {
     for (int batch = 0; batch < 3; batch++) {
       sink.commitBatch(FIRST_HOLDER);
     }
-    Dispatch dispatch = sink.awaitDispatch(FIRST_HOLDER, 1);
+    Dispatch dispatch = sink.dispatchCommitted();
     sink.sendManifests(dispatch);
     sink.sendTrainedModel(dispatch, 0);
     sink.sendTrainedModel(dispatch, 1);
     sink.runFor(1);
     sink.sendReplies(dispatch, 1, 0, 1);
 
-    Dispatch hedge = sink.awaitDispatch(SECOND_HOLDER, HEDGE_TIMEOUT_MILLIS);
-
-    assertThat(listBatches(hedge)).containsExactly(0L, 2L);
-    sink.answerDispatch(hedge);
+    List<Dispatch> hedges = sink.awaitDispatches(SECOND_HOLDER, HEDGE_TIMEOUT_MILLIS);
+    assertThat(hedges).map(Dispatch::batches).containsExactly(List.of(0L), List.of(2L));
+    hedges.forEach(sink::answerDispatch);
     assertThat(sink.countFinishedBatches()).isEqualTo(3);
   }
 
@@ -96,11 +95,11 @@ class HandoffPlanTest {
     for (int batch = 0; batch < 3; batch++) {
       autoSink.commitBatch(FIRST_HOLDER);
     }
-    Dispatch small = autoSink.awaitDispatch(FIRST_HOLDER, 1);
+    Dispatch small = autoSink.dispatchCommitted();
     autoSink.commitBatch(SECOND_HOLDER).getRecordBuilder().setPayloadBytes(4 << 20);
-    Dispatch large = autoSink.awaitDispatch(SECOND_HOLDER, 1);
-    assertThat(small.getTrainer()).isEqualTo(Trainer.TRAINER_SINK);
-    assertThat(large.getTrainer()).isEqualTo(Trainer.TRAINER_HOLDER);
+    Dispatch large = autoSink.dispatchCommitted();
+    assertThat(small.trainer()).isEqualTo(Trainer.TRAINER_SINK);
+    assertThat(large.trainer()).isEqualTo(Trainer.TRAINER_HOLDER);
 
     autoSink.answerDispatch(small);
     assertThat(autoSink.network.takeMessages(SECOND_HOLDER)).containsExactly(createHandoff(3));

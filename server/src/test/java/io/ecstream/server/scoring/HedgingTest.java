@@ -3,11 +3,10 @@ package io.ecstream.server.scoring;
 import static io.ecstream.server.scoring.ScriptedPipeline.FIRST_HOLDER;
 import static io.ecstream.server.scoring.ScriptedPipeline.MAX_HEDGE_DELAY_MILLIS;
 import static io.ecstream.server.scoring.ScriptedPipeline.SECOND_HOLDER;
-import static io.ecstream.server.scoring.ScriptedPipeline.listBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.core.plan.Plan;
-import io.ecstream.server.wire.Dispatch;
+import io.ecstream.server.scoring.ScriptedPipeline.Dispatch;
 import io.ecstream.server.wire.Trainer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,20 +50,22 @@ class HedgingTest {
       sink.reportMissingPayload(dispatch);
     }
 
-    assertThat(listBatches(sink.awaitDispatch(SECOND_HOLDER, 1))).isEqualTo(listBatches(dispatch));
+    assertThat(sink.awaitDispatch(SECOND_HOLDER, 1).batches()).isEqualTo(dispatch.batches());
   }
 
   @Test
   void hedgesAtOnceOnlyIfMoreProcessorsFailThanTheParityCovers() {
     sink.measureShortLatency();
-    List<String> processorIds = dispatchOneBatch().getProcessorIdsList();
+    Dispatch dispatch = dispatchOneBatch();
+    sink.sendManifests(dispatch);
+    List<String> processorIds = dispatch.processorIds();
     sink.network.disconnectNode(processorIds.get(0));
     sink.runFor(2);
     assertThat(takeAllDispatches()).isEmpty();
 
     sink.network.disconnectNode(processorIds.get(1));
 
-    assertThat(sink.awaitDispatch(FIRST_HOLDER, 1).getProcessorIdsList())
+    assertThat(sink.awaitDispatch(FIRST_HOLDER, 1).processorIds())
         .doesNotContainAnyElementsOf(processorIds.subList(0, 2));
   }
 
@@ -74,7 +75,7 @@ class HedgingTest {
     sink.sendManifests(dispatch);
     sink.sendReplies(dispatch, 0, 0);
     Dispatch hedge = sink.awaitDispatch(FIRST_HOLDER, 3 * MAX_HEDGE_DELAY_MILLIS);
-    assertThat(hedge.getTrainer()).isEqualTo(Trainer.TRAINER_NONE);
+    assertThat(hedge.trainer()).isEqualTo(Trainer.TRAINER_NONE);
 
     sink.sendReplies(hedge, 0, 0);
     assertThat(sink.countFinishedBatches()).isZero();
@@ -90,7 +91,7 @@ class HedgingTest {
 
     sink.network.disconnectNode(FIRST_HOLDER);
 
-    assertThat(listBatches(sink.awaitDispatch(SECOND_HOLDER, 1))).isEqualTo(listBatches(dispatch));
+    assertThat(sink.awaitDispatch(SECOND_HOLDER, 1).batches()).isEqualTo(dispatch.batches());
   }
 
   @ParameterizedTest
@@ -99,8 +100,7 @@ class HedgingTest {
     finishSlowBatch(sampleMillis);
     Dispatch dispatch = dispatchOneBatch();
 
-    assertThat(listBatches(sink.awaitDispatch(SECOND_HOLDER, 900)))
-        .isEqualTo(listBatches(dispatch));
+    assertThat(sink.awaitDispatch(SECOND_HOLDER, 900).batches()).isEqualTo(dispatch.batches());
   }
 
   @Test
@@ -109,8 +109,8 @@ class HedgingTest {
     handoffSink.measureShortLatency();
     long firstBatch = handoffSink.commitBatch(FIRST_HOLDER).getBatch();
     handoffSink.commitBatch(SECOND_HOLDER);
-    Dispatch first = handoffSink.awaitDispatch(FIRST_HOLDER, 1);
-    Dispatch second = handoffSink.awaitDispatch(SECOND_HOLDER, 1);
+    Dispatch first = handoffSink.dispatchCommitted();
+    Dispatch second = handoffSink.dispatchWithoutPoll();
     handoffSink.sendManifests(first);
     handoffSink.sendManifests(second);
     handoffSink.sendReplies(first, firstBatch, 0, 1);
@@ -119,15 +119,15 @@ class HedgingTest {
     handoffSink.sendTrainedModel(second, firstBatch + 1);
     handoffSink.runFor(1);
     // The first attempt's replies arrive just after a hedge.
-    second.getProcessorIdsList().subList(0, 2).forEach(handoffSink.network::disconnectNode);
+    second.processorIds().subList(0, 2).forEach(handoffSink.network::disconnectNode);
     var _ = handoffSink.awaitDispatch(SECOND_HOLDER, 1);
     handoffSink.sendReplies(second, firstBatch + 1, 0, 1);
     assertThat(handoffSink.countFinishedBatches()).isEqualTo(firstBatch + 2);
 
     handoffSink.commitBatch(FIRST_HOLDER);
-    handoffSink.reportMissingPayload(handoffSink.awaitDispatch(FIRST_HOLDER, 1));
+    handoffSink.reportMissingPayload(handoffSink.dispatchCommitted());
 
-    assertThat(listBatches(handoffSink.awaitDispatch(SECOND_HOLDER, 1)))
+    assertThat(handoffSink.awaitDispatch(SECOND_HOLDER, 1).batches())
         .containsExactly(firstBatch + 2);
   }
 
@@ -137,20 +137,19 @@ class HedgingTest {
     codedSink.measureShortLatency();
     long firstBatch = codedSink.commitBatch(FIRST_HOLDER).getBatch();
     codedSink.commitBatch(SECOND_HOLDER);
-    codedSink.answerDispatch(codedSink.awaitDispatch(FIRST_HOLDER, 1));
+    codedSink.answerDispatch(codedSink.dispatchCommitted());
     // The update chain waits for the training rows that this dispatch requests.
     var _ = codedSink.awaitDispatch(FIRST_HOLDER, 3);
-    Dispatch dispatch = codedSink.awaitDispatch(SECOND_HOLDER, 1);
+    Dispatch dispatch = codedSink.dispatchWithoutPoll();
     for (int hedgeIndex = 0; hedgeIndex < 2; hedgeIndex++) {
       codedSink.sendManifests(dispatch);
-      dispatch.getProcessorIdsList().subList(0, 2).forEach(codedSink.network::disconnectNode);
+      dispatch.processorIds().subList(0, 2).forEach(codedSink.network::disconnectNode);
       dispatch = codedSink.awaitDispatch(SECOND_HOLDER, 1);
     }
 
     codedSink.reportMissingPayload(dispatch);
 
-    assertThat(listBatches(codedSink.awaitDispatch(FIRST_HOLDER, 1)))
-        .containsExactly(firstBatch + 1);
+    assertThat(codedSink.awaitDispatch(FIRST_HOLDER, 1).batches()).containsExactly(firstBatch + 1);
   }
 
   /** Text with a shared prefix packs into a small payload, but may not in a manifest. */
@@ -160,7 +159,37 @@ class HedgingTest {
       sink.commitBatch(FIRST_HOLDER).setResultBytes(12 << 20);
     }
 
-    assertThat(listBatches(sink.awaitDispatch(FIRST_HOLDER, 1))).containsExactly(0L);
+    sink.network.disconnectNode(FIRST_HOLDER);
+
+    assertThat(sink.awaitDispatch(SECOND_HOLDER, 1).batches()).containsExactly(0L);
+  }
+
+  @Test
+  void usesInputThatArrivesBeforeItsCommit() {
+    sink.commitBatch(FIRST_HOLDER);
+    Dispatch dispatch = sink.dispatchWithoutPoll();
+
+    sink.sendReplies(dispatch, 0, 0, 1);
+    sink.sendManifests(dispatch);
+
+    assertThat(sink.countFinishedBatches()).isOne();
+    assertThat(takeAllDispatches()).isEmpty();
+  }
+
+  @Test
+  void aSinkThatIsBehindRequestsNothingAndContinuesFromTheShippedState() {
+    dispatchOneBatch();
+    sink.setPeerAhead(true);
+    Dispatch received = dispatchOneBatch();
+    sink.sendManifests(received);
+    sink.sendReplies(received, 1, 0, 1);
+    sink.runFor(10 * MAX_HEDGE_DELAY_MILLIS);
+    assertThat(sink.countFinishedBatches()).isZero();
+
+    sink.skipToBatch(1);
+
+    assertThat(sink.countFinishedBatches()).isEqualTo(2);
+    assertThat(takeAllDispatches()).isEmpty();
   }
 
   @Test
@@ -175,7 +204,7 @@ class HedgingTest {
   private void finishSlowBatch(long latencyMillis) {
     sink.measureShortLatency();
     Dispatch dispatch = dispatchOneBatch();
-    long batch = listBatches(dispatch).getFirst();
+    long batch = dispatch.batches().getFirst();
     sink.sendManifests(dispatch);
     sink.sendReplies(dispatch, batch, 0);
     sink.pauseFor(latencyMillis);
@@ -185,7 +214,7 @@ class HedgingTest {
 
   private Dispatch dispatchOneBatch() {
     sink.commitBatch(FIRST_HOLDER);
-    return sink.awaitDispatch(FIRST_HOLDER, 1);
+    return sink.dispatchCommitted();
   }
 
   private List<Dispatch> takeAllDispatches() {

@@ -26,7 +26,7 @@ import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.simulation.SimulatedProcess;
 import io.ecstream.server.wire.Checkpoint;
-import io.ecstream.server.wire.Dispatch;
+import io.ecstream.server.wire.DispatchRequest;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.Manifests;
 import io.ecstream.server.wire.MetadataSnapshot;
@@ -36,6 +36,7 @@ import io.ecstream.server.wire.PieceReplies;
 import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.ResultShipment;
+import io.ecstream.server.wire.SinkProgress;
 import io.ecstream.server.wire.TrainedModels;
 import io.ecstream.server.wire.Trainer;
 import java.nio.ByteBuffer;
@@ -60,6 +61,10 @@ final class ScriptedPipeline {
           ZEROS,
           ByteString.EMPTY);
 
+  /** What a holder sends, unasked or on request. It has no processors if only rows are needed. */
+  record Dispatch(
+      long id, String holderId, List<Long> batches, Trainer trainer, List<String> processorIds) {}
+
   final RecordingNetwork network = new RecordingNetwork();
   private final Job job = Job.withDefaults(List.of(new Feature("x", 0, 1)));
   private final Scheduler scheduler = new Scheduler();
@@ -69,13 +74,16 @@ final class ScriptedPipeline {
   private final SimulatedProcess process;
   private final ScoringPipeline pipeline;
   private long finishedCount;
+  private int dispatchedCount;
+  private long nextDispatchId = 1;
+  private boolean isPeerAhead;
 
   ScriptedPipeline(Plan plan) {
     Settings settings =
         new Settings(Settings.DEFAULTS.maxBacklogBytes(), plan, Settings.DEFAULTS.maxHedgeDelay());
     config =
         new ClusterConfig(
-            "test", job, 2, 1, List.of("default"), settings, null, Scenario.createNodes(2, 2, 3));
+            "test", job, 2, 1, List.of("default"), settings, null, Scenario.createNodes(3, 2, 3));
     SplittableRandom random = new SplittableRandom(1);
     process =
         new SimulatedProcess("sink-0", scheduler, random, network, new SimulatedDisk(random, 0));
@@ -87,10 +95,6 @@ final class ScriptedPipeline {
             peers,
             new JobCatalog(config.job(), MetadataState::new),
             Checkpoint.getDefaultInstance());
-  }
-
-  static List<Long> listBatches(Dispatch dispatch) {
-    return dispatch.getBatchesList().stream().map(OrderedBatch::getBatch).toList();
   }
 
   /** Appends a labelled micro-batch to the order; the caller may change it until the next poll. */
@@ -113,9 +117,9 @@ final class ScriptedPipeline {
   void measureShortLatency() {
     for (int batch = 0; batch < 40; batch++) {
       commitBatch(FIRST_HOLDER);
-      Dispatch dispatch = awaitDispatch(FIRST_HOLDER, 1);
+      Dispatch dispatch = dispatchCommitted();
       answerDispatch(dispatch);
-      if (dispatch.getTrainer() == Trainer.TRAINER_PROCESSORS) {
+      if (dispatch.trainer() == Trainer.TRAINER_PROCESSORS) {
         // The replies have no gradients, so the pipeline requests the training rows.
         sendManifests(awaitDispatch(FIRST_HOLDER, 3));
       }
@@ -129,7 +133,9 @@ final class ScriptedPipeline {
     for (long millis = 0; millis < durationMillis; millis++) {
       scheduler.runFor(Duration.ofMillis(1));
       config.nodes().forEach(node -> peers.recordMessage(node.id()));
-      pipeline.poll(order, true, process.getNanoTime()).ifPresent(this::verifyShipment);
+      pipeline
+          .poll(order, true, !isPeerAhead, process.getNanoTime())
+          .ifPresent(this::verifyShipment);
     }
   }
 
@@ -144,65 +150,126 @@ final class ScriptedPipeline {
     return finishedCount;
   }
 
-  /** Removes all messages to {@code holderId}, and returns the dispatches among them. */
+  void setPeerAhead(boolean isPeerAhead) {
+    this.isPeerAhead = isPeerAhead;
+  }
+
+  /** Continues from the state that the other sink has shipped. */
+  void skipToBatch(long batch) {
+    pipeline.skipToCheckpoint(
+        Checkpoint.newBuilder()
+            .setNextBatch(batch)
+            .setNextOffset(batch * ROW_COUNT)
+            .setModel(computeModel(batch))
+            .build(),
+        process.getNanoTime());
+    finishedCount = batch;
+  }
+
+  SinkProgress describeWindow() {
+    return pipeline.describeWindow(process.getNanoTime()).build();
+  }
+
+  /** Polls once, and returns the unasked dispatch of the next micro-batches with one holder. */
+  Dispatch dispatchCommitted() {
+    runFor(1);
+    return dispatchWithoutPoll();
+  }
+
+  Dispatch dispatchWithoutPoll() {
+    String holderId = metadata.getBatches(dispatchedCount).getRecord().getHolderIds(0);
+    List<Long> batches =
+        metadata.getBatchesList().stream()
+            .skip(dispatchedCount)
+            .takeWhile(entry -> entry.getRecord().getHolderIds(0).equals(holderId))
+            .map(OrderedBatch::getBatch)
+            .toList();
+    dispatchedCount += batches.size();
+    return new Dispatch(
+        nextDispatchId++, holderId, batches, describeWindow().getTrainer(), selectGroup(""));
+  }
+
+  /** Removes all messages to {@code holderId}, and returns the dispatches that they request. */
   List<Dispatch> takeDispatches(String holderId) {
     return network.takeMessages(holderId).stream()
-        .filter(NodeMessage::hasDispatch)
-        .map(NodeMessage::getDispatch)
+        .filter(NodeMessage::hasDispatchRequest)
+        .map(message -> createDispatch(holderId, message.getDispatchRequest()))
         .toList();
   }
 
-  /** Polls until {@code holderId} has been sent a dispatch, which must be the only one. */
+  Dispatch createDispatch(String holderId, DispatchRequest request) {
+    return new Dispatch(
+        nextDispatchId++,
+        holderId,
+        request.getBatchesList().stream().map(OrderedBatch::getBatch).toList(),
+        request.getTrainer(),
+        request.getAttempt() == 0 ? List.of() : selectGroup(request.getAvoidedProcessorId()));
+  }
+
+  private List<String> selectGroup(String avoidedId) {
+    return config.getProcessorGroups().values().stream()
+        .filter(ids -> !ids.contains(avoidedId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Polls until {@code holderId} has been sent a request, which must be the only one. */
   Dispatch awaitDispatch(String holderId, long timeoutMillis) {
+    List<Dispatch> dispatches = awaitDispatches(holderId, timeoutMillis);
+    assertThat(dispatches).as("requests to %s", holderId).hasSize(1);
+    return dispatches.getFirst();
+  }
+
+  List<Dispatch> awaitDispatches(String holderId, long timeoutMillis) {
     List<Dispatch> dispatches = takeDispatches(holderId);
     for (long millis = 0; dispatches.isEmpty() && millis < timeoutMillis; millis++) {
       runFor(1);
       dispatches = takeDispatches(holderId);
     }
-    assertThat(dispatches).as("dispatches to %s", holderId).hasSize(1);
-    return dispatches.getFirst();
+    return dispatches;
   }
 
   /** Sends everything that the holder and the data pieces' processors would. */
   void answerDispatch(Dispatch dispatch) {
     sendManifests(dispatch);
-    if (dispatch.getTrainer() == Trainer.TRAINER_HOLDER) {
-      listBatches(dispatch).forEach(batch -> sendTrainedModel(dispatch, batch));
+    if (dispatch.trainer() == Trainer.TRAINER_HOLDER) {
+      dispatch.batches().forEach(batch -> sendTrainedModel(dispatch, batch));
     }
     runFor(1);
-    listBatches(dispatch).forEach(batch -> sendReplies(dispatch, batch, 0, 1));
+    dispatch.batches().forEach(batch -> sendReplies(dispatch, batch, 0, 1));
   }
 
   void sendManifests(Dispatch dispatch) {
-    Manifests.Builder manifests = Manifests.newBuilder().setDispatchId(dispatch.getDispatchId());
-    for (long batch : listBatches(dispatch)) {
+    Manifests.Builder manifests =
+        Manifests.newBuilder()
+            .setDispatchId(dispatch.id())
+            .setTrainer(dispatch.trainer())
+            .addAllProcessorIds(dispatch.processorIds());
+    for (long batch : dispatch.batches()) {
       Manifest.Builder manifest =
           manifests
               .addManifestsBuilder()
               .setBatch(batch)
               .setEvents(PackedEvents.newBuilder().setEventCount(ROW_COUNT));
-      if (dispatch.getTrainer() == Trainer.TRAINER_SINK) {
+      if (dispatch.trainer() == Trainer.TRAINER_SINK) {
         manifest.setTrainingRows(ROWS.packRows());
       }
     }
-    pipeline.handleMessage(NodeMessage.newBuilder().setManifests(manifests).build());
+    pipeline.handleMessage(
+        dispatch.holderId(), NodeMessage.newBuilder().setManifests(manifests).build());
   }
 
   void reportMissingPayload(Dispatch dispatch) {
-    Manifests.Builder manifests =
-        Manifests.newBuilder()
-            .setDispatchId(dispatch.getDispatchId())
-            .addAllMissingBatches(listBatches(dispatch));
-    pipeline.handleMessage(NodeMessage.newBuilder().setManifests(manifests).build());
+    Manifests.Builder manifests = Manifests.newBuilder().addAllMissingBatches(dispatch.batches());
+    pipeline.handleMessage(
+        dispatch.holderId(), NodeMessage.newBuilder().setManifests(manifests).build());
   }
 
   void sendTrainedModel(Dispatch dispatch, long batch) {
     TrainedModels.Builder models =
-        TrainedModels.newBuilder()
-            .setDispatchId(dispatch.getDispatchId())
-            .setFirstBatch(batch)
-            .addNextModels(computeModel(batch + 1));
-    pipeline.handleMessage(NodeMessage.newBuilder().setTrainedModels(models).build());
+        TrainedModels.newBuilder().setFirstBatch(batch).addNextModels(computeModel(batch + 1));
+    pipeline.handleMessage(
+        dispatch.holderId(), NodeMessage.newBuilder().setTrainedModels(models).build());
   }
 
   /** Sends replies without gradients. All pieces have the same products, since every row is 0. */
@@ -214,10 +281,11 @@ final class ScriptedPipeline {
     for (int pieceIndex : pieceIndexes) {
       PieceReplies.Builder replies =
           PieceReplies.newBuilder()
-              .setDispatchId(dispatch.getDispatchId())
+              .setDispatchId(dispatch.id())
+              .setDataPieceCount(2)
               .setPieceIndex(pieceIndex)
               .addReplies(PieceReply.newBuilder().setBatch(batch).setProducts(products));
-      pipeline.handleMessage(NodeMessage.newBuilder().setPieceReplies(replies).build());
+      pipeline.handleReplies(replies.build());
     }
   }
 

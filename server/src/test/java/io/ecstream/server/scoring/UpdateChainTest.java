@@ -31,8 +31,7 @@ class UpdateChainTest {
             _ -> learner,
             learner.createInitialModel(),
             DATA_PIECE_COUNT,
-            ScoringMetrics.register(new SimpleMeterRegistry()),
-            _ -> {});
+            ScoringMetrics.register(new SimpleMeterRegistry()));
     BatchTask task =
         new BatchTask(
             OrderedBatch.newBuilder().setLabelledCount(labelledCount).build(),

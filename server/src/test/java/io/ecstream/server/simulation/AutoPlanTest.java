@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
-import io.ecstream.config.NodeRole;
 import io.ecstream.config.Settings;
 import io.ecstream.core.model.Job;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
-import io.ecstream.server.sink.SinkRole;
 import io.ecstream.verify.workload.SyntheticData;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -20,7 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * The seeded scenarios have too few labelled bytes for {@code auto} to choose {@code handoff}, and
+ * The seeded scenarios have too few labelled bytes for {@code auto} to leave {@code lookahead}, and
  * no decimal or dictionary columns. This one sends enough {@code freight} rows.
  */
 final class AutoPlanTest {
@@ -41,7 +39,7 @@ final class AutoPlanTest {
                   List.of("default"),
                   Settings.DEFAULTS,
                   null,
-                  Scenario.createNodes(2, 2, 6)),
+                  Scenario.createNodes(3, 2, 6)),
               Scenario.UNREACHED_QUEUE_BYTES));
   private final EventColumns rows =
       SyntheticData.FREIGHT.createRows(JOB, 1, ROW_COUNT).toBuilder()
@@ -50,36 +48,29 @@ final class AutoPlanTest {
   private final TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.FAILOVER);
 
   @Test
-  void keepsResultsExactThroughEveryPlanAndTheLossOfAHolderAndTheDriver() {
+  void keepsResultsExactThroughEveryPlanAndTheLossOfAHolderAndASink() {
     ModelSubscriber subscriber =
         new ModelSubscriber(cluster, "default", () -> timing.recordOutput("default"));
     ModelProducer slowProducer = startProducer("slow", 100_000_000);
     cluster.getAllNodes().forEach(SimulatedNode::start);
     waitUntil("the first result is delivered", () -> subscriber.getDurableOffset() > 0);
-    // Either sink may win the race at the start.
-    SimulatedNode driver =
-        cluster.getNodes(NodeRole.SINK).stream()
-            .filter(sink -> ((SinkRole) sink.findInstance().orElseThrow().role()).isDriving())
-            .findFirst()
-            .orElseThrow();
-    String driverId = driver.config.id();
-    String standbyId = cluster.getNextNode(driver).config.id();
-    awaitUpdates(driverId, "coded", 5);
+
+    awaitUpdates("sink-0", "coded", 5);
     timing.startChecking();
 
     List<ModelProducer> producers =
         IntStream.range(0, 8).mapToObj(index -> startProducer("fast-" + index, 4_000_000)).toList();
-    awaitUpdates(driverId, "lookahead", 5);
-    awaitUpdates(driverId, "handoff", 100);
+    awaitUpdates("sink-0", "lookahead", 5);
+    awaitUpdates("sink-0", "handoff", 100);
     cluster.getNode("source-1").crash();
     cluster.getNode("processor-0").crash();
-    awaitUpdates(driverId, "handoff", 100);
-    cluster.getNode(driverId).crash();
-    awaitUpdates(standbyId, "handoff", 100);
+    awaitUpdates("sink-0", "handoff", 100);
+    cluster.getNode("sink-0").crash();
+    awaitUpdates("sink-1", "handoff", 100);
     timing.finishChecking();
 
     producers.forEach(ModelProducer::stopGenerating);
-    awaitUpdates(standbyId, "coded", 1);
+    awaitUpdates("sink-1", "coded", 1);
     slowProducer.stopGenerating();
     waitUntil(
         "every result is delivered",

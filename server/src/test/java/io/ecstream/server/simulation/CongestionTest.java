@@ -9,6 +9,7 @@ import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
+import io.ecstream.core.plan.Plan;
 import io.ecstream.server.wire.NodeMessage.KindCase;
 import java.time.Duration;
 import java.util.Collections;
@@ -46,8 +47,10 @@ final class CongestionTest {
     assertThat(figures.hedgeRatio()).isLessThan(0.2);
   }
 
+  /** Under {@code lookahead}, the manifests carry the labelled rows. */
   private static Figures measureLoad(Consumer<SimulatedNetwork> fault) {
-    SimulatedCluster cluster = new SimulatedCluster(new SplittableRandom(1), createScenario());
+    SimulatedCluster cluster =
+        new SimulatedCluster(new SplittableRandom(1), createScenario(Plan.LOOKAHEAD));
     fault.accept(cluster.network);
     TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
     EventGenerator generator = new EventGenerator(cluster.random, cluster.config.job());
@@ -77,6 +80,10 @@ final class CongestionTest {
   }
 
   static Scenario createScenario() {
+    return createScenario(Plan.AUTO);
+  }
+
+  private static Scenario createScenario(Plan plan) {
     Job job =
         new Job(
             IntStream.range(0, FEATURE_COUNT)
@@ -94,7 +101,8 @@ final class CongestionTest {
             4,
             2,
             List.of("default"),
-            Settings.DEFAULTS,
+            new Settings(
+                Settings.DEFAULTS.maxBacklogBytes(), plan, Settings.DEFAULTS.maxHedgeDelay()),
             null,
             Scenario.createNodes(2, 4, 6));
     return new Scenario(Scenario.Kind.CHAOS, config, Scenario.UNREACHED_QUEUE_BYTES);

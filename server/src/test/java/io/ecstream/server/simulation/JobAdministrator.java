@@ -19,7 +19,9 @@ import io.ecstream.verify.check.Invariant;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class JobAdministrator implements Administrator {
   private @Nullable BiConsumer<ChangeRequests, Responder<ChangeResponse>> unansweredChange;
   private int changeCount;
   private int appliedCount;
+  private final Set<Integer> refusedTokens = new HashSet<>();
   private boolean isStopped;
 
   JobAdministrator(
@@ -153,8 +156,11 @@ final class JobAdministrator implements Administrator {
             },
             status -> {
               if (status.getCode() == Status.Code.OUT_OF_RANGE) {
+                refusedTokens.add(token);
                 finishChange(token, false);
-              } else {
+              } else if (!refusedTokens.contains(token)
+                  || status.getCode() != Status.Code.INVALID_ARGUMENT) {
+                // A later job can make the delayed attempt of a refused change invalid as well.
                 requireRetryable(status);
               }
             });

@@ -18,15 +18,10 @@ final class LoadedCluster {
    * The figures of one interval.
    *
    * @param finalLagMillis the age, at the end, of the oldest commit that the subscriber lacks
-   * @param twoDriverMillis the time during which both sinks drove
+   * @param dispatchesPerBatch counts both sinks' hedges
    */
   record Figures(
-      long resultCount,
-      long maxGapMillis,
-      long finalLagMillis,
-      int takeoverCount,
-      long twoDriverMillis,
-      double dispatchesPerBatch) {}
+      long resultCount, long maxGapMillis, long finalLagMillis, double dispatchesPerBatch) {}
 
   private record Commit(long endOffset, long timeNanos) {}
 
@@ -53,12 +48,6 @@ final class LoadedCluster {
     cluster.scheduler.runFor(Duration.ofSeconds(1));
   }
 
-  List<SimulatedNode> getDrivers() {
-    return cluster.getNodes(NodeRole.SINK).stream()
-        .filter(sink -> getRole(sink).isDriving())
-        .toList();
-  }
-
   /** Returns the second copies that were sent again, per committed micro-batch. */
   double computeCopyHedgeRatio() {
     double hedgeCount =
@@ -78,14 +67,12 @@ final class LoadedCluster {
     long startOffset = subscriber.getDurableOffset();
     long startBatch = getNextBatch();
     double startDispatchCount = countDispatches();
-    int takeoverCount = 0;
-    long twoDriverMillis = 0;
+
     timing.startChecking();
     for (long millis = 0; millis < duration.toMillis(); millis++) {
-      List<SimulatedNode> previousDrivers = getDrivers();
+
       cluster.scheduler.runFor(Duration.ofMillis(1));
-      takeoverCount += previousDrivers.containsAll(getDrivers()) ? 0 : 1;
-      twoDriverMillis += getDrivers().size() / 2;
+
       pendingCommits.add(
           new Commit(
               cluster.history.getExpectedResults().getEndOffset(),
@@ -96,8 +83,6 @@ final class LoadedCluster {
         subscriber.getDurableOffset() - startOffset,
         timing.getLongestGapNanos() / 1_000_000,
         computeLagMillis(),
-        takeoverCount,
-        twoDriverMillis,
         (countDispatches() - startDispatchCount) / (double) (getNextBatch() - startBatch));
   }
 
@@ -115,8 +100,7 @@ final class LoadedCluster {
   }
 
   private double countDispatches() {
-    return CongestionTest.countBatches(cluster, "dispatched")
-        + CongestionTest.countBatches(cluster, "hedged");
+    return (double) getNextBatch() + CongestionTest.countBatches(cluster, "hedged");
   }
 
   private static SinkRole getRole(SimulatedNode sink) {

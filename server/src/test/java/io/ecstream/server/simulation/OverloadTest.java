@@ -42,7 +42,7 @@ final class OverloadTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  void oneSinkDrivesWhileTheInputOfBothIsSaturated(long seed) {
+  void workDoesNotMultiplyWhileTheInputOfBothSinksIsSaturated(long seed) {
     LoadedCluster run = new LoadedCluster(seed);
     for (SimulatedNode sink : run.cluster.getNodes(NodeRole.SINK)) {
       var _ =
@@ -54,16 +54,15 @@ final class OverloadTest {
     assertThat(figures.resultCount())
         .as("the results, which show the saturation")
         .isLessThan(new LoadedCluster(seed).measureInterval(FAULT_DURATION).resultCount() * 7 / 8);
-    assertThat(figures.twoDriverMillis()).isZero();
-    assertThat(figures.takeoverCount()).isLessThan(7);
+
     assertThat(figures.dispatchesPerBatch()).isLessThan(2);
   }
 
   @Test
   void lagStaysBoundedUnderALastingOverload() {
     LoadedCluster run = new LoadedCluster(1);
-    // Carries the replies for about half of the load.
-    var _ = run.faults.limitLink((senderId, _) -> senderId.startsWith("processor"), 500_000);
+    // Carries the replies to both sinks for about half of the load.
+    var _ = run.faults.limitLink((senderId, _) -> senderId.startsWith("processor"), 1_000_000);
 
     Figures figures = run.measureInterval(Duration.ofSeconds(10));
 
@@ -73,7 +72,7 @@ final class OverloadTest {
 
   @ParameterizedTest
   @CsvSource({"%s, sink.*, 50000", "%s, .*, 800000", ".*, %s, 1200000"})
-  void oneSinkDrivesWhileHeartbeatsQueueBehindOtherTraffic(
+  void workDoesNotMultiplyWhileProgressReportsQueueBehindOtherTraffic(
       String senderPattern, String receiverPattern, long bytesPerSecond) {
     LoadedCluster run = new LoadedCluster(1);
     for (String sinkId : run.cluster.config.getNodeIds(NodeRole.SINK)) {
@@ -87,7 +86,7 @@ final class OverloadTest {
 
     Figures figures = run.measureInterval(FAULT_DURATION);
 
-    assertThat(figures.twoDriverMillis()).as("%s", figures).isLessThan(100);
+    assertThat(figures.dispatchesPerBatch()).as("%s", figures).isLessThan(2);
     assertThat(figures.maxGapMillis()).as("%s", figures).isLessThan(1_000);
   }
 

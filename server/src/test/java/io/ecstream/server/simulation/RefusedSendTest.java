@@ -18,12 +18,11 @@ final class RefusedSendTest {
         "STORE_OUTCOME",
         "PROPOSE",
         "METADATA_ENTRIES",
-        "DISPATCH",
+        "SINK_PROGRESS",
         "MANIFESTS",
         "PIECES",
         "MODEL_VERSIONS",
-        "PIECE_REPLIES",
-        "RESULT_SHIPMENT"
+        "PIECE_REPLIES"
       })
   void delaysAcknowledgementsAndResultsByLessThan100Millis(KindCase kind) {
     ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 4_000_000);

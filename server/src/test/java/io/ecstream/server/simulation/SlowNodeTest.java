@@ -9,11 +9,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** P8 for a source or sink that still works, but has a slow link or a slow disk. */
 final class SlowNodeTest {
-  enum Target {
-    SOURCE,
-    DRIVING_SINK,
-    STANDBY_SINK
-  }
 
   enum Direction {
     INPUT,
@@ -24,16 +19,16 @@ final class SlowNodeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "DRIVING_SINK, INPUT, 1200000",
-    "DRIVING_SINK, INPUT, 100000",
-    "DRIVING_SINK, OUTPUT, 500000",
-    "DRIVING_SINK, OUTPUT, 10000",
-    "STANDBY_SINK, INPUT, 100000",
-    "SOURCE, INPUT, 100000",
-    "SOURCE, OUTPUT, 100000"
+    "sink-0, INPUT, 1200000",
+    "sink-0, INPUT, 100000",
+    "sink-0, OUTPUT, 500000",
+    "sink-0, OUTPUT, 10000",
+    "sink-1, INPUT, 100000",
+    "source-0, INPUT, 100000",
+    "source-0, OUTPUT, 100000"
   })
-  void outputKeepsUpDespiteASlowLink(Target target, Direction direction, long bytesPerSecond) {
-    String nodeId = findNode(target).config.id();
+  void outputKeepsUpDespiteASlowLink(String nodeId, Direction direction, long bytesPerSecond) {
+
     var _ =
         run.faults.limitLink(
             (senderId, receiverId) ->
@@ -43,25 +38,16 @@ final class SlowNodeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"SOURCE, 100", "SOURCE, 1500", "DRIVING_SINK, 1500"})
-  void outputKeepsUpDespiteASlowDisk(Target target, long delayMillis) {
-    var _ = run.faults.delayDisk(findNode(target), Duration.ofMillis(delayMillis));
+  @CsvSource({"source-0, 100", "source-0, 1500", "sink-0, 1500"})
+  void outputKeepsUpDespiteASlowDisk(String nodeId, long delayMillis) {
+    var _ = run.faults.delayDisk(run.cluster.getNode(nodeId), Duration.ofMillis(delayMillis));
     assertOutputKeepsUp();
-  }
-
-  private SimulatedNode findNode(Target target) {
-    SimulatedNode driver = run.getDrivers().getFirst();
-    return switch (target) {
-      case SOURCE -> run.cluster.getNode("source-0");
-      case DRIVING_SINK -> driver;
-      case STANDBY_SINK -> run.cluster.getNextNode(driver);
-    };
   }
 
   private void assertOutputKeepsUp() {
     Figures figures = run.measureInterval(Duration.ofMillis(2_500));
     assertThat(figures.maxGapMillis()).as("%s", figures).isLessThan(1_000);
     assertThat(figures.finalLagMillis()).as("%s", figures).isLessThan(200);
-    assertThat(figures.twoDriverMillis()).as("%s", figures).isLessThan(100);
+    assertThat(figures.dispatchesPerBatch()).as("%s", figures).isLessThan(2);
   }
 }

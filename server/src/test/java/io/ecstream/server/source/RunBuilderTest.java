@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 final class RunBuilderTest {
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  private final CreditBalance credit = new CreditBalance(0);
+  private final CreditBalance credit = new CreditBalance(10, 0);
   private final Set<String> discardedProducerIds = new HashSet<>();
   private final RunBuilder builder =
       new RunBuilder(
@@ -55,6 +55,13 @@ final class RunBuilderTest {
     addRequests("quiet", 1, 100, 0);
 
     assertThat(takeRunWithCredit(20)).containsExactly("quiet", "flood");
+  }
+
+  @Test
+  void sparseRequestsOverdrawTheCreditUpToABound() {
+    addRequests("sparse", 20, 100, 0);
+
+    assertThat(takeRunWithCredit(0)).hasSize(8);
   }
 
   @Test
@@ -121,7 +128,8 @@ final class RunBuilderTest {
         calls.computeIfAbsent(producerId, _ -> new ProduceCall(new DiscardingStream()));
     PreparedRequest prepared = new PreparedRequest(range, new Segment(events, 0), null);
     for (int index = 0; index < requestCount; index++) {
-      builder.addRequest(new PendingRequest(call, prepared, 0, nowNanos));
+      builder.addRequest(
+          new PendingRequest(call, prepared, 0, nowNanos, producerId.equals("sparse")));
     }
   }
 

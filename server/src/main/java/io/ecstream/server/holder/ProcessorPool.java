@@ -1,13 +1,12 @@
-package io.ecstream.server.scoring;
+package io.ecstream.server.holder;
 
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.runtime.Interval;
-import io.ecstream.server.runtime.PeerMonitor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Chooses the processors of each dispatch. Work goes to as few groups as it needs, counted from a
@@ -40,6 +39,13 @@ final class ProcessorPool {
 
   record RunLoad(long payloadBytes, long unpackedBytes) {}
 
+  /**
+   * What restricts the processors of a dispatch.
+   *
+   * @param avoidedId a member of the group whose attempt has failed, or empty
+   */
+  record Choice(Predicate<String> isAvailable, String avoidedId) {}
+
   private static final class Group {
     final List<String> memberIds;
     long busyEndNanos;
@@ -58,15 +64,15 @@ final class ProcessorPool {
     }
   }
 
-  private final PeerMonitor peers;
+  private final int sourceCount;
   private final int dataPieceCount;
   private final Interval advanceInterval = Interval.ofMillis(250);
 
   private final List<Group> groups = new ArrayList<>();
   private long advanceCount;
 
-  ProcessorPool(ClusterConfig config, PeerMonitor peers, long nowNanos) {
-    this.peers = peers;
+  ProcessorPool(ClusterConfig config, long nowNanos) {
+    sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
     dataPieceCount = config.dataPieceCount();
     replaceProcessors(config, nowNanos);
   }
@@ -80,63 +86,67 @@ final class ProcessorPool {
     return groups.size();
   }
 
-  /**
-   * Returns k+r distinct processors, or empty while fewer than k are available.
-   *
-   * @param previous the attempt that this dispatch repeats, whose group it avoids
-   */
-  Optional<List<String>> selectProcessors(RunLoad run, @Nullable Attempt previous, long nowNanos) {
+  /** Returns whether at least k processors are available. */
+  boolean hasDataProcessors(Choice choice) {
+    int count = 0;
+    for (Group group : groups) {
+      for (String memberId : group.memberIds) {
+        if (choice.isAvailable().test(memberId) && ++count == dataPieceCount) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns k+r distinct processors, which include unavailable ones if too few are available. */
+  List<String> selectProcessors(RunLoad run, Choice choice, long nowNanos) {
     if (run.unpackedBytes() >= HEAVY_RUN_BYTES) {
-      // A group's first heavy load costs 20 CPU seconds of compilation, so both sinks use the same
+      // A group's first heavy load costs 20 CPU seconds of compilation, so all holders use the same
       // ones.
       advanceCount = 0;
       advanceInterval.restart(nowNanos);
     } else if (advanceInterval.tryRestart(nowNanos)) {
       advanceCount++;
     }
-    int groupIndex = selectGroupIndex(previous, nowNanos);
+    int groupIndex = selectGroupIndex(choice.avoidedId(), nowNanos);
     Group group = groups.get(groupIndex);
     int groupSize = group.memberIds.size();
     List<String> selected = new ArrayList<>(groupSize);
     List<String> suspected = new ArrayList<>();
     for (String memberId : group.rotateMembers()) {
-      (peers.isAvailable(memberId, nowNanos) ? selected : suspected).add(memberId);
+      (choice.isAvailable().test(memberId) ? selected : suspected).add(memberId);
     }
     for (int step = 1; step < groups.size() && selected.size() < groupSize; step++) {
       for (String spareId : groups.get((groupIndex + step) % groups.size()).rotateMembers()) {
-        if (selected.size() < groupSize && peers.isAvailable(spareId, nowNanos)) {
+        if (selected.size() < groupSize && choice.isAvailable().test(spareId)) {
           selected.add(spareId);
         }
       }
     }
-    if (selected.size() < dataPieceCount) {
-      // A suspected processor may have recovered since its last ping.
-      peers.requestUrgentPings();
-      return Optional.empty();
-    }
-    long busyNanos =
-        Math.max(0, group.busyEndNanos - nowNanos)
-            + NANOS_PER_DISPATCH
+    long costNanos =
+        NANOS_PER_DISPATCH
             + Math.max(
                     NANOS_PER_PAYLOAD_BYTE * run.payloadBytes(),
                     NANOS_PER_UNPACKED_BYTE * run.unpackedBytes())
                 / dataPieceCount;
+    // The other sources are assumed to send as much.
+    long busyNanos = Math.max(0, group.busyEndNanos - nowNanos) + sourceCount * costNanos;
     group.busyEndNanos = nowNanos + Math.min(MAX_BUSY_NANOS, busyNanos);
     // Suspected members get parity, whose loss costs no gradient and no decoding.
     selected.addAll(suspected.subList(0, groupSize - selected.size()));
-    return Optional.of(selected);
+    return selected;
   }
 
   /** Returns the first group that is not busy, or else the one that will be free first. */
-  private int selectGroupIndex(@Nullable Attempt previous, long nowNanos) {
+  private int selectGroupIndex(String avoidedId, long nowNanos) {
     int bestIndex = 0;
     long bestWaitNanos = Long.MAX_VALUE;
     for (int step = 0; step < groups.size() && bestWaitNanos > BURST_NANOS; step++) {
       int index = Math.floorMod(advanceCount + step, groups.size());
       Group group = groups.get(index);
       long waitNanos = group.busyEndNanos - nowNanos;
-      if (waitNanos < bestWaitNanos
-          && (previous == null || !group.memberIds.contains(previous.processorIds.getFirst()))) {
+      if (waitNanos < bestWaitNanos && !group.memberIds.contains(avoidedId)) {
         bestIndex = index;
         bestWaitNanos = waitNanos;
       }

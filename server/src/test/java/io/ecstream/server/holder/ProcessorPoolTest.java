@@ -1,4 +1,4 @@
-package io.ecstream.server.scoring;
+package io.ecstream.server.holder;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,9 +8,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.Settings;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
-import io.ecstream.server.runtime.PeerMonitor;
-import io.ecstream.server.runtime.RecordingNetwork;
-import io.ecstream.server.scoring.ProcessorPool.RunLoad;
+import io.ecstream.server.holder.ProcessorPool.RunLoad;
 import io.ecstream.server.simulation.Scenario;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,10 +27,9 @@ class ProcessorPoolTest {
           List.of("default"),
           Settings.DEFAULTS,
           null,
-          Scenario.createNodes(2, GROUP_COUNT, 10));
+          Scenario.createNodes(1, GROUP_COUNT, 10));
   private final List<List<String>> groups = List.copyOf(config.getProcessorGroups().values());
-  private final ProcessorPool pool =
-      new ProcessorPool(config, new PeerMonitor(new RecordingNetwork()), 0);
+  private final ProcessorPool pool = new ProcessorPool(config, 0);
   private long nowNanos;
 
   @Test
@@ -58,6 +55,19 @@ class ProcessorPoolTest {
     assertThat(dispatchRuns(new RunLoad(12_000 * 320, 12_000 * 320), 1000, 8)).hasSize(4);
   }
 
+  @Test
+  void replacesUnavailableMembersAndAvoidsTheGroupOfAFailedAttempt() {
+    List<String> unavailableIds = groups.get(1).subList(0, 3);
+    ProcessorPool.Choice choice =
+        new ProcessorPool.Choice(id -> !unavailableIds.contains(id), groups.get(0).getFirst());
+
+    assertThat(pool.selectProcessors(createRun(12_000), choice, 0))
+        .hasSize(10)
+        .containsAll(groups.get(1).subList(3, 10))
+        .doesNotContainAnyElementsOf(unavailableIds)
+        .doesNotContainAnyElementsOf(groups.get(0));
+  }
+
   private static RunLoad createRun(long eventCount) {
     return new RunLoad(eventCount * 80, eventCount * 320);
   }
@@ -67,7 +77,8 @@ class ProcessorPoolTest {
     Set<Integer> groupIndexes = new LinkedHashSet<>();
     for (int index = 0; index < runCount; index++) {
       nowNanos += MILLISECONDS.toNanos(intervalMillis);
-      List<String> processorIds = pool.selectProcessors(run, null, nowNanos).orElseThrow();
+      List<String> processorIds =
+          pool.selectProcessors(run, new ProcessorPool.Choice(_ -> true, ""), nowNanos);
       groupIndexes.add(Iterables.indexOf(groups, processorIds::containsAll));
     }
     return groupIndexes;

@@ -1,0 +1,43 @@
+# The run as the unit of ingest
+
+## Problem
+
+In 0.3.0 a record was one micro-batch. At 6 million events/s that is 12,000 records, copies, outcomes and commit commands a second, and three
+timers grouped them again: 4 ms in the producer, 8 ms before the disk and 16 ms before the proposal. They caused about 20 ms of a median of 44.
+Under a backlog, the cache evicted the oldest record, which was the next one needed, so every record was read back singly.
+
+## One batching point
+
+| Option | Outcome |
+| --- | --- |
+| Close a run when the previous one is committed | Not built. Commits would follow each other without a gap at any load above a few hundred requests a second, and a commit cost 0.3.0's controllers about 8 ms of CPU time |
+| An interval in proportion to the previous run's size | Not built. It feeds back on itself, so it is 0 below one rate and the maximum above it |
+| **A least interval between a source's runs** | Chosen. An idle source adds no wait, and a run grows with the load. Nothing else waits on a timer |
+
+[throughput.md](throughput.md) has the measurements of the interval and of each change.
+
+## What the order holds
+
+The Raft log has one entry per run. Each replica derives the micro-batches from it, by joining accepted requests up to `max_batch_events`.
+A duplicate or refused request therefore leaves no short micro-batch.
+
+In memory and in snapshots the order still has one entry per micro-batch, and consecutive ones share a record. An entry per run would make snapshots
+smaller, but a checkpoint could then fall only between runs. Under `coded`, a run of 32 micro-batches takes 32 round trips, during which
+there would be no output. The entries of earlier formats are runs of one micro-batch, so they need no migration.
+
+## Any two of three syncs
+
+The source's own disk is one candidate among the others, under the [hedge policy](hedging.md). An outcome echoes its copy's send time, so a copy
+that lost to its hedge still measures its node, without any state at the source. The retry of refused outcomes was deleted: a lost outcome is a late copy.
+
+**Wrong guess:** that copies could use the producers' time constant of 1 s for trying a slow peer again. After a source had been paused, its peer kept sending
+copies to a sink for about 4 s. In seed 32 of the job-update simulation, that sink and that peer then failed together, and output stopped for 1.2 s. A failed trial costs a copy only one hedge,
+so copies use 100 ms.
+
+## The backlog's cache
+
+| Option | Outcome |
+| --- | --- |
+| A cache six times as large | Measured on 0.3.0: 6 million events/s recovered from a pause in 15 s instead of over 31. It only moves the limit |
+| Payload off the heap | Not built. The decoders read arrays, so each dispatch would copy its runs back. A run is one large array, which costs the collector little |
+| **Keep the oldest undispatched runs, drop copies first, and read ahead** | Chosen. A run that does not fit costs one read and one checksum |

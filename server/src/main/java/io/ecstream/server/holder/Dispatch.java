@@ -1,0 +1,27 @@
+package io.ecstream.server.holder;
+
+import io.ecstream.core.model.Learner;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.Trainer;
+import java.util.List;
+
+/**
+ * Consecutive micro-batches of one job that a holder sends together.
+ *
+ * @param processorIds piece i of each micro-batch goes to the processor at index i; empty if no
+ *     pieces are sent
+ */
+record Dispatch(
+    long id,
+    List<OrderedBatch> entries,
+    Learner learner,
+    Trainer trainer,
+    List<String> processorIds) {
+  long getFirstBatch() {
+    return entries.getFirst().getBatch();
+  }
+
+  long getEndBatch() {
+    return entries.getLast().getBatch() + 1;
+  }
+}

@@ -1,0 +1,196 @@
+package io.ecstream.server.holder;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.payload.BatchMemory;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.RecordId;
+import io.ecstream.server.wire.RecordReference;
+import io.ecstream.server.wire.Trainer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Splits micro-batches into dispatches, loads their payloads, and chooses their processors. */
+final class DispatchLoader {
+  /**
+   * A dispatch shares one message per processor, which saves wake-ups but delays its first batch.
+   */
+  private static final int MAX_BYTES_PER_PROCESSOR = 700 << 10;
+
+  /** Limits the parity that a processor is sent at once, which can exceed the rows' bytes. */
+  private static final int MAX_DISPATCH_BYTES = 11_200 << 10;
+
+  private static final int MAX_DISPATCH_BATCHES = 32;
+
+  /** The window of this many groups keeps each stage busy with dispatches of twice the size. */
+  private static final int LONG_DISPATCH_GROUP_COUNT = 8;
+
+  private static final int MAX_READ_AHEAD_BATCHES = 1024;
+  private static final int READ_AHEAD_DIVISOR = 16;
+
+  enum Purpose {
+    FIRST_DISPATCH,
+    /** Only the models are computed and sent. */
+    SECOND_TRAINER,
+    REPAIR,
+    /** Only the manifests are sent, because a processor's gradient is lost. */
+    TRAINING_ROWS;
+
+    boolean sendsPieces() {
+      return this == FIRST_DISPATCH || this == REPAIR;
+    }
+  }
+
+  private final Environment environment;
+  private final MetadataReplica replica;
+  private final PayloadStore store;
+  private final ProcessorPool pool;
+  private final Dispatcher dispatcher;
+  private final BatchMemory memory;
+  private long nextDispatchId;
+  private long loadingBytes;
+
+  DispatchLoader(
+      Environment environment,
+      ClusterConfig config,
+      MetadataReplica replica,
+      PayloadStore store,
+      Dispatcher dispatcher) {
+    this.environment = environment;
+    this.replica = replica;
+    this.store = store;
+    this.dispatcher = dispatcher;
+    pool = new ProcessorPool(config, environment.getNanoTime());
+    memory = new BatchMemory(replica.getJobs(), config.dataPieceCount());
+    nextDispatchId = 1 + (environment.getRandom().nextLong() >>> 2);
+  }
+
+  void replaceProcessors(ClusterConfig config) {
+    pool.replaceProcessors(config, environment.getNanoTime());
+  }
+
+  boolean hasCapacity() {
+    return loadingBytes + dispatcher.getComputingBytes() <= environment.getMaxQueueBytes();
+  }
+
+  boolean hasProcessors(ProcessorPool.Choice choice) {
+    return pool.hasDataProcessors(choice);
+  }
+
+  /** {@code entries} are in order. */
+  void dispatchEntries(
+      List<OrderedBatch> entries, Purpose purpose, Trainer trainer, ProcessorPool.Choice choice) {
+    Predicate<OrderedBatch> isJobKnown =
+        entry ->
+            replica.isDefinitionVerified()
+                && replica.getJobs().findLearner(entry.getJobEpoch()) != null;
+    for (List<OrderedBatch> part : splitEntries(entries, isJobKnown, purpose)) {
+      List<RecordReference> records =
+          part.stream().map(OrderedBatch::getRecord).distinct().toList();
+      long recordBytes = records.stream().mapToLong(RecordReference::getPayloadBytes).sum();
+      loadingBytes += recordBytes;
+      Map<RecordId, ByteString> payloads = new HashMap<>();
+      int[] remainingCount = {records.size()};
+      for (RecordReference record : records) {
+        store.loadPayload(
+            record,
+            loaded -> {
+              loaded.ifPresent(payload -> payloads.put(record.getId(), payload));
+              if (--remainingCount[0] == 0) {
+                loadingBytes -= recordBytes;
+                startDispatches(part, payloads, purpose, trainer, choice);
+              }
+            });
+      }
+    }
+    if (!entries.isEmpty()) {
+      readAhead(entries.getLast());
+    }
+  }
+
+  private void startDispatches(
+      List<OrderedBatch> entries,
+      Map<RecordId, ByteString> payloads,
+      Purpose purpose,
+      Trainer trainer,
+      ProcessorPool.Choice choice) {
+    Predicate<OrderedBatch> isLoaded = entry -> payloads.containsKey(entry.getRecord().getId());
+    for (List<OrderedBatch> part : splitEntries(entries, isLoaded, purpose)) {
+      ProcessorPool.RunLoad load =
+          new ProcessorPool.RunLoad(
+              part.stream().mapToLong(BatchOrder::estimatePayloadBytes).sum(),
+              part.stream().mapToLong(memory::computeBytes).sum());
+      Dispatch dispatch =
+          new Dispatch(
+              nextDispatchId++,
+              part,
+              replica.getJobs().getLearner(part.getFirst().getJobEpoch()),
+              trainer,
+              purpose.sendsPieces()
+                  ? pool.selectProcessors(load, choice, environment.getNanoTime())
+                  : List.of());
+      dispatcher.startDispatch(dispatch, purpose, payloads, load.payloadBytes());
+    }
+  }
+
+  /**
+   * Returns the entries that satisfy {@code isPresent} in parts that can each be one dispatch, and
+   * reports the others, so that the sinks use another holder at once.
+   */
+  private List<List<OrderedBatch>> splitEntries(
+      List<OrderedBatch> entries, Predicate<OrderedBatch> isPresent, Purpose purpose) {
+    int sizeFactor = pool.getGroupCount() >= LONG_DISPATCH_GROUP_COUNT ? 2 : 1;
+    long maxBytes =
+        Math.min(
+            MAX_DISPATCH_BYTES, sizeFactor * MAX_BYTES_PER_PROCESSOR * memory.dataPieceCount());
+    List<List<OrderedBatch>> parts = new ArrayList<>();
+    List<Long> missingBatches = new ArrayList<>();
+    long partBytes = 0;
+    for (OrderedBatch entry : entries) {
+      if (!isPresent.test(entry)) {
+        missingBatches.add(entry.getBatch());
+        continue;
+      }
+      long entryBytes = memory.computeBytes(entry);
+      // A job update is an entry too, so consecutive micro-batches have one job.
+      if (parts.isEmpty()
+          || parts.getLast().getLast().getBatch() + 1 != entry.getBatch()
+          || parts.getLast().size() == sizeFactor * MAX_DISPATCH_BATCHES
+          || partBytes + entryBytes > maxBytes) {
+        parts.add(new ArrayList<>());
+        partBytes = 0;
+      }
+      parts.getLast().add(entry);
+      partBytes += entryBytes;
+    }
+    if (!missingBatches.isEmpty() && purpose != Purpose.SECOND_TRAINER) {
+      dispatcher.reportMissingBatches(missingBatches);
+    }
+    return parts;
+  }
+
+  /** Loads the runs that follow {@code last} and have the same first holder. */
+  private void readAhead(OrderedBatch last) {
+    BatchOrder order = replica.getState().getOrder();
+    long firstBatch = Math.max(last.getBatch() + 1, order.getCheckpoint().getNextBatch());
+    long endBatch = Math.min(order.getNextBatch(), firstBatch + MAX_READ_AHEAD_BATCHES);
+    long remainingBytes = environment.getMaxQueueBytes() / READ_AHEAD_DIVISOR;
+    RecordReference previous = last.getRecord();
+    for (long batch = firstBatch; batch < endBatch && remainingBytes > 0; batch++) {
+      RecordReference record = order.getBatch(batch).getRecord();
+      if (record.getHolderIdsCount() > 0
+          && !record.getId().equals(previous.getId())
+          && record.getHolderIds(0).equals(previous.getHolderIds(0))) {
+        store.prefetchPayload(record);
+        remainingBytes -= record.getPayloadBytes();
+        previous = record;
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.ecstream.server.payload;
+
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.JobCatalog;
+import io.ecstream.server.wire.OrderedBatch;
+
+/** What a micro-batch in flight counts against a sink's window and a holder's dispatch. */
+public record BatchMemory(JobCatalog jobs, int dataPieceCount) {
+  /**
+   * Returns the largest of payload, unpacked results and unpacked features, which bounds the
+   * manifest and the data pieces. The features count in whole stripes of k rows, because each
+   * processor is sent the model, which is as large as a row.
+   */
+  public long computeBytes(OrderedBatch entry) {
+    int featureCount = jobs.getLearner(entry.getJobEpoch()).getFeatureCount();
+    long stripeCount = Math.ceilDiv(entry.getEventCount(), dataPieceCount);
+    return Math.max(
+        Math.max(BatchOrder.estimatePayloadBytes(entry), entry.getResultBytes()),
+        stripeCount * dataPieceCount * featureCount * Double.BYTES);
+  }
+}

@@ -1,0 +1,50 @@
+package io.ecstream.server.scoring;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * What has arrived for micro-batches beyond this sink's window. Holders dispatch at the commit and
+ * follow the faster sink, so their messages can precede this sink's metadata or progress. The
+ * newest are kept, because a sink that is far behind skips to the other one's position.
+ */
+final class EarlyInputs {
+  private static final int INPUT_OVERHEAD_BYTES = 256;
+
+  private static final class Inputs {
+    final List<Consumer<BatchTask>> handlers = new ArrayList<>();
+    long byteCount;
+  }
+
+  private final TreeMap<Long, Inputs> inputsByBatch = new TreeMap<>();
+  private final long maxBytes;
+  private long totalBytes;
+
+  EarlyInputs(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  void addInput(long batch, int byteCount, Consumer<BatchTask> handler) {
+    Inputs inputs = inputsByBatch.computeIfAbsent(batch, _ -> new Inputs());
+    inputs.handlers.add(handler);
+    inputs.byteCount += byteCount + INPUT_OVERHEAD_BYTES;
+    totalBytes += byteCount + INPUT_OVERHEAD_BYTES;
+    while (totalBytes > maxBytes && inputsByBatch.size() > 1) {
+      totalBytes -= inputsByBatch.pollFirstEntry().getValue().byteCount;
+    }
+  }
+
+  /** Passes {@code task} to the handlers of its micro-batch, and drops those of earlier ones. */
+  void applyInputs(BatchTask task) {
+    while (!inputsByBatch.isEmpty() && inputsByBatch.firstKey() <= task.entry.getBatch()) {
+      boolean isOwn = inputsByBatch.firstKey() == task.entry.getBatch();
+      Inputs inputs = inputsByBatch.pollFirstEntry().getValue();
+      totalBytes -= inputs.byteCount;
+      if (isOwn) {
+        inputs.handlers.forEach(handler -> handler.accept(task));
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.ecstream.server.scoring;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.core.model.Model;
+import io.ecstream.core.plan.Plan;
+import io.ecstream.server.runtime.Network;
+import io.ecstream.server.training.VersionListBuilder;
+import io.ecstream.server.wire.Handoff;
+import io.ecstream.server.wire.ModelVersions;
+import io.ecstream.server.wire.NodeMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Sends each attempt the models that it needs, once the update chain has them. Both sinks do so,
+ * and the first copy wins.
+ *
+ * <ul>
+ *   <li>{@code coded}: each version, to the processors.
+ *   <li>{@code lookahead}: all versions together, to the holder.
+ *   <li>{@code handoff}: the first model, to the holders.
+ * </ul>
+ */
+final class ModelSender {
+  private final Network network;
+  private final List<Attempt> attempts = new ArrayList<>();
+
+  ModelSender(Network network) {
+    this.network = network;
+  }
+
+  /** {@code attempt} must have a task. */
+  void addAttempt(Attempt attempt) {
+    attempts.add(attempt);
+  }
+
+  void poll(long nowNanos) {
+    attempts.removeIf(attempt -> sendModels(attempt, nowNanos));
+  }
+
+  /** Returns whether {@code attempt} needs nothing more. */
+  private boolean sendModels(Attempt attempt, long nowNanos) {
+    BatchTask first = attempt.tasks.getFirst();
+    if (first.isDiscarded()) {
+      return true;
+    }
+    if (first.findScoringModel() == null) {
+      return false;
+    }
+    if (attempt.plan == Plan.HANDOFF) {
+      sendHandoff(first);
+    }
+    if (!attempt.hasManifests()) {
+      return true;
+    }
+    BatchTask last = attempt.tasks.getLast();
+    boolean isComplete =
+        last.entry.getBatch() + 1 == attempt.endBatch && last.findScoringModel() != null;
+    if (isComplete || attempt.isCoded) {
+      sendVersions(attempt, nowNanos);
+    }
+    // The remainder of an attempt may have been evicted from the early inputs.
+    return isComplete || last.isFinished();
+  }
+
+  private void sendHandoff(BatchTask task) {
+    if (task.tryMarkHandoffSent()) {
+      Model model = Objects.requireNonNull(task.findScoringModel());
+      Handoff.Builder handoff =
+          Handoff.newBuilder()
+              .setBatch(task.entry.getBatch())
+              .setModel(UnsafeByteOperations.unsafeWrap(model.toBytes()));
+      NodeMessage message = NodeMessage.newBuilder().setHandoff(handoff).build();
+      task.getHolderIds().forEach(holderId -> network.send(holderId, message));
+    }
+  }
+
+  private void sendVersions(Attempt attempt, long nowNanos) {
+    VersionListBuilder versions = new VersionListBuilder();
+    boolean isNeeded = false;
+    for (; attempt.versionedCount < attempt.tasks.size(); attempt.versionedCount++) {
+      BatchTask task = attempt.tasks.get(attempt.versionedCount);
+      Model model = task.findScoringModel();
+      if (model == null) {
+        break;
+      }
+      if (task.findAttempt() == attempt) {
+        task.recordModelSent(nowNanos);
+      }
+      // A holder that trains has computed the versions itself.
+      if (attempt.plan != Plan.HANDOFF) {
+        versions.addBatch(task.entry.getBatch(), model);
+        isNeeded |= task.lacksInput();
+      }
+    }
+    if (isNeeded) {
+      NodeMessage message =
+          NodeMessage.newBuilder()
+              .setModelVersions(
+                  ModelVersions.newBuilder()
+                      .setDispatchId(attempt.dispatchId)
+                      .addAllVersions(versions.build()))
+              .build();
+      (attempt.isCoded ? attempt.processorIds : List.of(attempt.holderId))
+          .forEach(nodeId -> network.send(nodeId, message));
+    }
+  }
+}

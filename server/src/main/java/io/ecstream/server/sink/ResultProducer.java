@@ -1,0 +1,219 @@
+package io.ecstream.server.sink;
+
+import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SINK_PROGRESS_INTERVAL_NANOS;
+import static io.ecstream.server.runtime.Timeouts.SINK_STALL_TIMEOUT_NANOS;
+
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.server.holder.NodeServices;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.results.ResultChecksums;
+import io.ecstream.server.results.ResultStore;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.PeerMonitor;
+import io.ecstream.server.scoring.ScoringPipeline;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.ResultShipment;
+import io.ecstream.server.wire.SinkProgress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+
+/**
+ * Advances this sink's checkpoint, and reports it to the holders. Both sinks decode every run, so
+ * neither waits for the other. One that has missed messages does not have them repeated while the
+ * other is ahead: that one ships it its results until it has caught up (journal/two-sinks.md).
+ */
+final class ResultProducer {
+  /** The other sink is behind if it lacks what this one had this many reports ago. */
+  private static final int LAG_REPORT_COUNT = 3;
+
+  private final Environment environment;
+  private final NodeServices services;
+  private final ResultStore store;
+  private final String peerId;
+  private final List<String> holderIds;
+  private final PeerMonitor peers;
+  private final CreditWindow credit;
+  private final Queue<Long> recentNextBatches =
+      new ArrayDeque<>(Collections.nCopies(LAG_REPORT_COUNT, 0L));
+  private ClusterConfig config;
+  private ScoringPipeline pipeline;
+
+  /** Every retained result between the cluster's checkpoint and this one is in the store. */
+  private Checkpoint checkpoint = Checkpoint.getDefaultInstance();
+
+  private Checkpoint peerCheckpoint = Checkpoint.getDefaultInstance();
+  private SinkProgress report = SinkProgress.getDefaultInstance();
+  private long reportNanos;
+  private long periodStartNanos;
+  private long ownProgressNanos;
+  private boolean hasPolled;
+
+  ResultProducer(
+      Environment environment,
+      ClusterConfig config,
+      NodeServices services,
+      ResultStore store,
+      String peerId) {
+    this.environment = environment;
+    this.config = config;
+    this.services = services;
+    this.store = store;
+    this.peerId = peerId;
+    holderIds = new ArrayList<>(config.getNodeIds(NodeRole.SOURCE));
+    holderIds.addAll(config.getNodeIds(NodeRole.SINK));
+    peers = new PeerMonitor(environment.getNetwork());
+    ownProgressNanos = environment.getNanoTime();
+    reportNanos = ownProgressNanos;
+    periodStartNanos = ownProgressNanos;
+    credit = new CreditWindow(config.job().getBatchEventLimit(), ownProgressNanos);
+    pipeline = createPipeline();
+  }
+
+  void replaceProcessors(ClusterConfig newConfig) {
+    List<String> remainingIds = newConfig.getNodeIds(NodeRole.PROCESSOR);
+    // Clears the suspicion of a removed processor, which would otherwise be pinged forever.
+    config.getNodeIds(NodeRole.PROCESSOR).stream()
+        .filter(id -> !remainingIds.contains(id))
+        .forEach(peers::recordMessage);
+    config = newConfig;
+    pipeline.replaceProcessors(newConfig);
+  }
+
+  Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  /** Returns the end of the results that either sink is known to have computed. */
+  long getComputedOffset() {
+    return Math.max(checkpoint.getNextOffset(), peerCheckpoint.getNextOffset());
+  }
+
+  boolean isStalled(long nowNanos) {
+    return nowNanos - ownProgressNanos > SINK_STALL_TIMEOUT_NANOS;
+  }
+
+  /** Takes every message, and ignores the kinds that are not about scoring. */
+  void handleMessage(String senderId, NodeMessage message, long nowNanos) {
+    peers.recordMessage(senderId);
+    switch (message.getKindCase()) {
+      case MANIFESTS, TRAINED_MODELS -> pipeline.handleMessage(senderId, message);
+      case PIECE_REPLIES -> {
+        if (pipeline.handleReplies(message.getPieceReplies())) {
+          credit.recordReply(nowNanos);
+        }
+      }
+      case RESULT_SHIPMENT -> handleShipment(message.getResultShipment(), nowNanos);
+      default -> {}
+    }
+  }
+
+  void poll(BatchOrder order, long nowNanos) {
+    adoptCheckpoints(order.getCheckpoint(), nowNanos);
+    if (checkpoint.getNextBatch() >= order.getNextBatch() || !hasPolled) {
+      ownProgressNanos = nowNanos;
+    }
+    hasPolled = true;
+    SinkProgress peer =
+        peers.isConnected(peerId) ? services.getSinkReports().findCurrent(peerId, nowNanos) : null;
+    boolean isPeerAhead = peer != null && peer.getNextBatch() > checkpoint.getNextBatch();
+    Optional<ResultShipment> finished =
+        pipeline.poll(order, store.hasCapacity(), !isPeerAhead, nowNanos);
+    finished.ifPresent(shipment -> storeResults(shipment, nowNanos));
+    credit.poll(checkpoint.getNextOffset(), order.getNextOffset(), nowNanos);
+    peers.poll(nowNanos);
+
+    boolean isPeriodOver = nowNanos - periodStartNanos >= SINK_PROGRESS_INTERVAL_NANOS;
+    if (isPeriodOver) {
+      periodStartNanos = nowNanos;
+      recentNextBatches.remove();
+      recentNextBatches.add(checkpoint.getNextBatch());
+    }
+    if (peer != null
+        && peer.getNextBatch() < recentNextBatches.element()
+        && (isPeriodOver || finished.isPresent())) {
+      shipResults(finished.orElse(ResultShipment.newBuilder().setCheckpoint(checkpoint).build()));
+    }
+    if (isPeriodOver || isWindowAwaited(order, nowNanos)) {
+      sendReport(nowNanos);
+    }
+  }
+
+  /** Returns whether holders may be waiting for this sink's latest progress. */
+  private boolean isWindowAwaited(BatchOrder order, long nowNanos) {
+    return checkpoint.getNextBatch() > report.getNextBatch()
+        && pipeline.isWindowFull(order)
+        && nowNanos - reportNanos >= BUSY_POLL_INTERVAL_NANOS;
+  }
+
+  private void sendReport(long nowNanos) {
+    SinkProgress.Builder progress =
+        pipeline
+            .describeWindow(nowNanos)
+            .setIncarnation(services.getReplica().getIncarnation())
+            .setSequence(report.getSequence() + 1)
+            .setNextBatch(checkpoint.getNextBatch())
+            .setCreditEndOffset(credit.getCreditEndOffset())
+            .addAllSuspectedIds(peers.listSuspectedIds(nowNanos));
+    report = (store.hasCapacity() ? progress : progress.clearWindowBatches()).build();
+    reportNanos = nowNanos;
+    NodeMessage message = NodeMessage.newBuilder().setSinkProgress(report).build();
+    holderIds.forEach(holderId -> environment.getNetwork().send(holderId, message));
+  }
+
+  private ScoringPipeline createPipeline() {
+    return new ScoringPipeline(
+        environment, config, peers, services.getReplica().getJobs(), checkpoint);
+  }
+
+  private void storeResults(ResultShipment shipment, long nowNanos) {
+    shipment.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
+    checkpoint = shipment.getCheckpoint();
+    ownProgressNanos = nowNanos;
+  }
+
+  private void shipResults(ResultShipment shipment) {
+    NodeMessage message =
+        NodeMessage.newBuilder().setResultShipment(ResultChecksums.addChecksum(shipment)).build();
+    environment.getNetwork().send(peerId, message);
+  }
+
+  private void handleShipment(ResultShipment shipment, long nowNanos) {
+    if (store.hasCapacity()) {
+      shipment.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
+    }
+    Checkpoint shipped = shipment.getCheckpoint();
+    if (shipped.getNextBatch() > peerCheckpoint.getNextBatch()) {
+      peerCheckpoint = shipped;
+    }
+  }
+
+  private void adoptCheckpoints(Checkpoint clusterCheckpoint, long nowNanos) {
+    long completeOffset = store.getCompleteOffset();
+    if (clusterCheckpoint.getNextBatch() > checkpoint.getNextBatch()) {
+      skipToCheckpoint(clusterCheckpoint, nowNanos);
+    } else if (completeOffset >= clusterCheckpoint.getNextOffset()
+        && completeOffset < checkpoint.getNextOffset()) {
+      // A stored result has become unreadable, and its payload is still retained.
+      checkpoint = clusterCheckpoint;
+      ownProgressNanos = nowNanos;
+      pipeline = createPipeline();
+    }
+    if (peerCheckpoint.getNextBatch() > checkpoint.getNextBatch()
+        && store.findGap(checkpoint.getNextOffset()) >= peerCheckpoint.getNextOffset()) {
+      skipToCheckpoint(peerCheckpoint, nowNanos);
+    }
+  }
+
+  private void skipToCheckpoint(Checkpoint newCheckpoint, long nowNanos) {
+    checkpoint = newCheckpoint;
+    ownProgressNanos = nowNanos;
+    pipeline.skipToCheckpoint(newCheckpoint, nowNanos);
+  }
+}
