@@ -62,3 +62,48 @@ which 7.4 precede the acknowledgement. No timer is on that path; it has two seri
 | `CompileThresholdScaling=0.1` | No gain for single events, and a start that is 0.9 s longer |
 
 A much lower cost needs fewer commits, which adds latency, or a Raft implementation on the role's thread.
+
+## Raft on the project's transport
+
+With a proposal per run, the controllers commit about 270 entries a second at any high rate. `ControllerBenchmark`
+makes that load with real metadata replicas and commands without effect. The figures below are from 22 cores of a 32-vCPU
+AMD EPYC virtual machine with ext4, **which other work held at a load average of 40 to 50**. The builds ran side by side,
+three times, so they shared that noise. CPU time is that of all three controllers, from 10 to 20 s into the load.
+
+| Build, each with the changes above it | CPU per commit, ms | Context switches | Median from proposal to delivery, ms |
+| --- | --- | --- | --- |
+| Ratis's gRPC transport | 7.36, 7.37, 7.13 | 52 | 5.4, 6.3, 6.9 |
+| Ratis's messages on the controllers' own connections | 5.04, 4.94, 4.93 | 32 | 4.8, 5.9, 5.9 |
+| Proposals go to the leader only | 4.93, 4.91, 4.81 | 31 | 4.6, 5.9, 5.7 |
+| A follower's applied entries wait for the role's next poll | 4.78, 4.68, 4.72 | 31 | 4.6, 5.7, 5.6 |
+| A follower learns the commit index every 16 ms | 4.54, 4.58, 4.53 | 30 | 4.5, 5.6, 5.7 |
+
+The second row is several changes that were not timed apart. The thread that appends an entry sends it, and the follower's
+role thread hands it to Ratis. An append also serves as a heartbeat. The probes of gRPC's connections are gone, and the
+supervisor wakes every 100 ms instead of 10. Proposals to the leader only, which were rejected above, now cost a failover one
+round trip: a node repeats its proposal when a new term is announced.
+
+Ratis answers an append of entries that it already holds without waiting for their sync. So `RaftRequestHandler`
+confirms an append only after all earlier ones.
+
+### Roofline
+
+On the same loaded machine, a synced write of 200 bytes took 0.55 ms and 0.26 ms of CPU time. A loopback round trip between
+idle processes took 0.14 ms, and 0.13 ms of CPU time on each side. A commit is one sync and three round trips: the
+proposal, the append and the witnesses' reports. That is 1.0 ms, and about 2 ms of the controllers' CPU time for three syncs
+and 17 messages. At a load average of 23 the second build took 2.5 ms and 4.1 ms.
+
+Its profile is flat: 41% kernel, 46% compiled Java and 10% JVM. Applying the metadata is 2%. Each wake-up runs with
+cold caches. Five thread switches remain in the serial path, all inside Ratis: to and from its log thread, through a thread pool
+before a follower's reply, and through the leader's event and apply threads.
+
+| Also tried, one run each | Outcome |
+| --- | --- |
+| C2 alone, after 500 calls | 21 to 35% less CPU time after 20 s, and a median of 2.8 ms instead of 4.1. But each controller first spends 18 more CPU seconds, and the first 1,000 commits take twice as long. Not the default |
+| Tiered compilation with low thresholds for C2 | 16% less, for the same initial cost |
+| The serial collector | 6% less, with its pauses |
+| More inlining in C1; compact object headers | 6% and 2% less; the former compiles for 3 s longer. Both are near the noise |
+
+Not built: sending to the slower follower only every 16 ms might save a fifth, but every commit would then wait for one
+particular follower. The witnesses' round trip cannot be merged into the delivery, because a delayed delivery could then
+reach a node after it has given a lower position to a starting controller.

@@ -18,3 +18,6 @@ Apache Pulsar's pull requests 26301 and 26515; the advisories themselves were no
 
 Our own Netty, 4.2.21, already had those fixes (4.2.17 and 4.2.18). It and gRPC were moved to their newest releases,
 4.2.22 and 1.86.0, whose release notes were not available. Remove the managed version once Ratis asks for 1.1.2 or newer.
+
+Raft has since moved to the project's own transport ([commit-cost.md](commit-cost.md)), so the bundled Netty no longer
+runs, and `RaftTlsTest` is gone with its port.

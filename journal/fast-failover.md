@@ -51,3 +51,18 @@ The hedge wait follows the peak of the measured latency ([overload.md](overload.
 lengthen a pause with at most r failed processors, which needs no hedge. But after one sample of 5 s, a
 scripted test waited over 900 ms to hedge a silent holder. A sample now counts as at most 500 ms plus twice
 the mean.
+
+## The first election, and a forced election that never ends
+
+Under load, a cluster's first loss of its leader cost several times its second. Ratis's gRPC streams are gone
+([commit-cost.md](commit-cost.md)), and the warm-up now runs two forced elections and the failure detector, which it had
+never done. A trace of `ControllerBenchmark` at a load average of 21, before the detector was added, shows 91 ms for both the first and the
+second kill: 50 for the detection, 10 for the exchange of suspicions, 13 for the election, and 14 for the first commit, which rolls a segment.
+
+The trace also explains why a killed leader costs as much as a paused one: its sockets closed only 90 to 240 ms after the
+signal, probably because the kernel frees its memory first.
+
+Ratis repeats a forced election that times out without a pre-vote. A candidate with the shorter log, whose third peer
+was connected but silent, so raised the term every 150 ms, and each of its requests restarted the timer of the only controller that
+could win. That stopped commits for 1.8 s in a test of a slow link. The requests of a forced election now fail after 100 ms,
+before Ratis's timeout, which makes the candidate a follower (`ForcedElectionTest`).

@@ -35,3 +35,26 @@ run. One run each; no result was wrong.
 
 The machine's load alone caused no resignation. The slow link is tested with delayed probe messages
 (`DegradedControllerTest`), and has not been timed on a real network.
+
+## Within 200 ms
+
+`ControllerBenchmark` at 270 commits a second, on a 32-vCPU virtual machine with ext4 that other work held at a load
+average of 37 to 134. The figures are the slowest commit of each fault, with the builds side by side.
+
+**Disk.** A preloaded library delayed the leader's syncs by 400 ms. The leader now resigns after 3 slow samples instead of 15:
+148 and 115 ms, against 248 and 254. The health check still needs 15.
+
+**Link.** Each controller had a network namespace, and `tc tbf` capped the leader's output at a tenth of its need.
+The round-trip probes are slow to see that, since their replies queue too, and the trickle of messages kept the followers from
+suspecting the leader. Now each message carries its send time, and counts as a sign of life at that time.
+
+| Build | Slowest commit, ms | Load average |
+| --- | --- | --- |
+| gRPC transport | 332, 913; 681, 880 | 68; 134 |
+| Own transport | 431, 417; 886, 949 | 68; 97 |
+| With send times | 226, 1,779 | 115 |
+| And a forced election that ends ([fast-failover.md](fast-failover.md)) | 334, 305 | 97 |
+| And followers that ignore the entries of a leader that both suspect | 257, 302 | 134 |
+
+In the fourth row the forced election failed both times, probably because a late entry reached the voter after it had reported its log length.
+In the last row it succeeded. A link that is slow only inbound, and packet loss, were not measured.

@@ -22,7 +22,8 @@ final class ControlChannel implements RaftEndpoint.Sender {
 
   /** Returns false if the message was dropped. */
   boolean sendControl(String peerId, ConsensusControl.Builder control) {
-    lastSendNanosByPeer.put(peerId, environment.getNanoTime());
+    control.setSentNanos(environment.getNanoTime());
+    lastSendNanosByPeer.put(peerId, control.getSentNanos());
     return environment
         .getNetwork()
         .send(

@@ -41,6 +41,13 @@ final class RaftEndpoint implements RaftServerRpc {
 
   static final long REQUEST_TIMEOUT_MILLIS = 1000;
 
+  /**
+   * For an election without a pre-vote. If its requests outlast Ratis's election timeout, Ratis
+   * repeats it in ever higher terms, which keeps every other controller from leading. If they fail
+   * before, the candidate becomes a follower, whose next election has a pre-vote.
+   */
+  static final long FORCED_VOTE_TIMEOUT_MILLIS = RaftSettings.MIN_ELECTION_TIMEOUT_MILLIS - 20;
+
   private final Sender sender;
   private final AdmissionGate gate;
   private final Map<Long, CompletableFuture<RaftMessage>> repliesByCallId =
@@ -51,6 +58,8 @@ final class RaftEndpoint implements RaftServerRpc {
   /** Begins at a random value, so that no reply to an earlier Raft server matches a call. */
   private final AtomicLong nextCallId =
       new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 62));
+
+  private volatile long preVoteTerm = Long.MIN_VALUE;
 
   RaftEndpoint(Sender sender, AdmissionGate gate) {
     this.sender = sender;
@@ -104,8 +113,16 @@ final class RaftEndpoint implements RaftServerRpc {
     if (!gate.allowsCandidacy(request)) {
       throw new IOException("this controller is below its admission floor or has just resigned");
     }
+    if (request.getPreVote()) {
+      preVoteTerm = request.getCandidateTerm();
+    }
+    boolean isForced = request.getCandidateTerm() > preVoteTerm + 1;
     byte[] reply =
-        callPeer(request.getServerRequest(), RaftMessage.Type.TYPE_REQUEST_VOTE, request);
+        callPeer(
+            request.getServerRequest(),
+            RaftMessage.Type.TYPE_REQUEST_VOTE,
+            request,
+            isForced ? FORCED_VOTE_TIMEOUT_MILLIS : REQUEST_TIMEOUT_MILLIS);
     // Ratis discards the vote of an empty log, which would leave an intact controller and a
     // replaced one without a leader. The voter's own gate has already made that vote safe.
     return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
@@ -115,14 +132,22 @@ final class RaftEndpoint implements RaftServerRpc {
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     return InstallSnapshotReplyProto.parseFrom(
-        callPeer(request.getServerRequest(), RaftMessage.Type.TYPE_INSTALL_SNAPSHOT, request));
+        callPeer(
+            request.getServerRequest(),
+            RaftMessage.Type.TYPE_INSTALL_SNAPSHOT,
+            request,
+            REQUEST_TIMEOUT_MILLIS));
   }
 
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
     return StartLeaderElectionReplyProto.parseFrom(
-        callPeer(request.getServerRequest(), RaftMessage.Type.TYPE_START_ELECTION, request));
+        callPeer(
+            request.getServerRequest(),
+            RaftMessage.Type.TYPE_START_ELECTION,
+            request,
+            REQUEST_TIMEOUT_MILLIS));
   }
 
   @Override
@@ -156,7 +181,8 @@ final class RaftEndpoint implements RaftServerRpc {
   public void close() {}
 
   /** Blocks, and returns the payload of the reply. */
-  private byte[] callPeer(RaftRpcRequestProto header, RaftMessage.Type type, MessageLite request)
+  private byte[] callPeer(
+      RaftRpcRequestProto header, RaftMessage.Type type, MessageLite request, long timeoutMillis)
       throws IOException {
     String peerId = header.getReplyId().toStringUtf8();
     long callId = allocateCallId();
@@ -166,7 +192,7 @@ final class RaftEndpoint implements RaftServerRpc {
       if (!sendRequest(peerId, type, callId, request)) {
         throw new IOException(peerId + " is disconnected");
       }
-      RaftMessage reply = call.get(REQUEST_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      RaftMessage reply = call.get(timeoutMillis, TimeUnit.MILLISECONDS);
       if (reply.hasError()) {
         throw new IOException(peerId + " refused " + type + ": " + reply.getError());
       }
@@ -175,7 +201,8 @@ final class RaftEndpoint implements RaftServerRpc {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for " + peerId);
     } catch (ExecutionException | TimeoutException exception) {
-      throw new IOException(peerId + " did not answer " + type, exception);
+      throw new IOException(
+          "%s did not answer %s within %d ms".formatted(peerId, type, timeoutMillis), exception);
     } finally {
       repliesByCallId.remove(callId);
     }

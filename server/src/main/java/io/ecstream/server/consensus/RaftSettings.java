@@ -35,7 +35,7 @@ record RaftSettings(
   /** The largest log entry, Ratis's own fields included. */
   static final SizeInBytes MAX_LOG_ENTRY_SIZE = SizeInBytes.valueOf("4MB");
 
-  private static final int MIN_ELECTION_TIMEOUT_MILLIS = 120;
+  static final int MIN_ELECTION_TIMEOUT_MILLIS = 120;
   static final int MAX_ELECTION_TIMEOUT_MILLIS = 180;
 
   RaftSettings(ClusterConfig config, String nodeId) {

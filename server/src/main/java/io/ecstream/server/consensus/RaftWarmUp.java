@@ -31,7 +31,7 @@ final class RaftWarmUp {
   private static final String NAME = "warm-up";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final long POLL_INTERVAL_MILLIS = 1;
-  private static final int ELECTION_COUNT = 4;
+  private static final int FAILOVER_COUNT = 2;
   private static final int ENTRIES_PER_TERM = 8;
 
   private final List<RaftMember> members = new CopyOnWriteArrayList<>();
@@ -61,17 +61,16 @@ final class RaftWarmUp {
   private void runGroup(ClusterConfig config) throws IOException {
     try (RaftMember _ = startMember(config, 0);
         RaftMember _ = startMember(config, 1)) {
-      for (int round = 0; round < ELECTION_COUNT; round++) {
+      commitEntries(0);
+      for (int round = 0; round < FAILOVER_COUNT; round++) {
         // As after a failure of the leader, the follower stands without a pre-vote.
-        RaftMember candidate = members.get(round % 2);
-        long term = candidate.getCurrentTerm();
-        long minTerm = candidate.isLeader() ? term : term + 1;
-        if (candidate.isFollower()) {
-          LeaderContact contact = new LeaderContact(getNodeId(1 - round % 2), term, 0);
-          suspectLeader(contact);
-          candidate.startElection(contact);
-        }
-        commitEntries(minTerm);
+        int leaderIndex = members.getFirst().isLeader() ? 0 : 1;
+        RaftMember candidate = members.get(1 - leaderIndex);
+        LeaderContact contact =
+            new LeaderContact(getNodeId(leaderIndex), candidate.getCurrentTerm(), 0);
+        suspectLeader(contact);
+        boolean hasStarted = candidate.isFollower() && candidate.startElection(contact);
+        commitEntries(contact.term() + (hasStarted ? 1 : 0));
       }
       // A follower that closes before its leader logs an error for every later append.
       if (members.getFirst().isLeader()) {

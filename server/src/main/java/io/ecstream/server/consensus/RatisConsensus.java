@@ -145,7 +145,9 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     ConsensusControl control = Protobufs.parseMessage(ConsensusControl.parser(), message);
     failureDetector.handleMessage(senderId, control, environment.getNanoTime());
     if (control.hasRaftMessage()) {
-      supervisor.getMember().handleMessage(senderId, control.getRaftMessage());
+      if (!failureDetector.isBeingReplaced(senderId, environment.getNanoTime())) {
+        supervisor.getMember().handleMessage(senderId, control.getRaftMessage());
+      }
     } else if (control.hasLinkProbe()) {
       linkDetector.handleProbe(senderId, control.getLinkProbe(), environment.getNanoTime());
     } else if (control.hasStatusQuery()) {

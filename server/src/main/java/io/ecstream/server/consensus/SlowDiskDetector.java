@@ -10,6 +10,9 @@ final class SlowDiskDetector {
   /** Samples are counted instead of time, so that a pause of the process counts as one sample. */
   static final int SLOW_SAMPLE_COUNT = 15;
 
+  /** Every commit waits for the leader's disk, and a change of leader takes about 40 ms. */
+  private static final int RESIGNATION_SAMPLE_COUNT = 3;
+
   static final long STALL_TIMEOUT_NANOS = 1_000_000_000;
 
   /** Measures how long an index takes to reach the appended index of an earlier sample. */
@@ -63,12 +66,21 @@ final class SlowDiskDetector {
    * Returns whether a sync is pending and the others would commit much faster without this disk.
    */
   boolean isSlowerThanPeers() {
-    return slowSampleCount >= SLOW_SAMPLE_COUNT
-        && Latencies.isOutlier(ownProbe.pendingNanos, peerProbe.getLatencyNanos());
+    return isSlowFor(SLOW_SAMPLE_COUNT);
+  }
+
+  /** Like {@link #isSlowerThanPeers}, but sooner than the disk is reported as unhealthy. */
+  boolean isTooSlowToLead() {
+    return isSlowFor(RESIGNATION_SAMPLE_COUNT);
   }
 
   /** Returns whether a sync has been pending for {@link #STALL_TIMEOUT_NANOS}. */
   boolean isStalled() {
     return ownProbe.pendingNanos >= STALL_TIMEOUT_NANOS;
+  }
+
+  private boolean isSlowFor(int sampleCount) {
+    return slowSampleCount >= sampleCount
+        && Latencies.isOutlier(ownProbe.pendingNanos, peerProbe.getLatencyNanos());
   }
 }

@@ -70,7 +70,7 @@ final class SlowLeaderMonitor {
       sampleLog(nowNanos);
       if (!isInBackoff
           && division.getInfo().isLeader()
-          && (isLinkSlow || diskDetector.isSlowerThanPeers())) {
+          && (isLinkSlow || diskDetector.isTooSlowToLead())) {
         backoffEndNanos = nowNanos + RESIGNATION_BACKOFF_NANOS;
         resignLeadership(isLinkSlow);
       }

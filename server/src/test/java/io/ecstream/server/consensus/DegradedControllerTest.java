@@ -61,7 +61,6 @@ class DegradedControllerTest {
     group.waitForConvergence();
   }
 
-  /** A sudden delay also looks like inactivity, so only this case needs the leader to resign. */
   @Test
   void replacesALeaderWhoseLinkSlowsDownGradually() throws InterruptedException {
     for (int delayMillis = 5; delayMillis <= 150; delayMillis += 5) {

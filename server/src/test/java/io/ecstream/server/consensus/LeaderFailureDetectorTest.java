@@ -17,6 +17,9 @@ class LeaderFailureDetectorTest {
   private boolean isLeaderConnected = true;
   private long nowNanos;
 
+  /** Includes the offset between the clocks. */
+  private long delayNanos = -7_000_000_000L;
+
   @BeforeEach
   void startFollowers() {
     addFollower("a", "b");
@@ -29,6 +32,8 @@ class LeaderFailureDetectorTest {
     assertThat(collectCandidates(40)).isEmpty();
     assertThat(collectCandidates(20)).containsExactly("a");
     assertThat(collectCandidates(500)).isEmpty();
+    assertThat(detectors.values())
+        .noneMatch(detector -> detector.isBeingReplaced("leader", nowNanos));
   }
 
   @Test
@@ -42,6 +47,8 @@ class LeaderFailureDetectorTest {
   @Test
   void keepsALeaderThatTheOtherFollowerHears() {
     assertThat(collectCandidates(500, "b")).isEmpty();
+    assertThat(detectors.values())
+        .noneMatch(detector -> detector.isBeingReplaced("leader", nowNanos));
   }
 
   @Test
@@ -58,6 +65,27 @@ class LeaderFailureDetectorTest {
 
     assertThat(collectCandidates(80)).isEmpty();
     assertThat(collectCandidates(30)).containsExactly("a");
+  }
+
+  @Test
+  void replacesALeaderWhoseMessagesQueue() {
+    List<String> candidateIds = new ArrayList<>();
+    for (int poll = 0; poll < 7; poll++) {
+      delayNanos += 9_000_000;
+      candidateIds.addAll(collectCandidates(10, "a", "b"));
+    }
+
+    assertThat(candidateIds).containsExactly("a");
+    assertThat(detectors.values())
+        .allMatch(detector -> detector.isBeingReplaced("leader", nowNanos));
+  }
+
+  @Test
+  void toleratesTheDriftOfTheLeadersClock() {
+    for (int second = 0; second < 600; second++) {
+      delayNanos += 500_000;
+      assertThat(collectCandidates(1000, "a", "b")).isEmpty();
+    }
   }
 
   private void addFollower(String nodeId, String peerId) {
@@ -82,7 +110,10 @@ class LeaderFailureDetectorTest {
       detectors.forEach(
           (nodeId, detector) -> {
             if (List.of(heartbeatReceiverIds).contains(nodeId)) {
-              detector.handleMessage("leader", ConsensusControl.getDefaultInstance(), nowNanos);
+              detector.handleMessage(
+                  "leader",
+                  ConsensusControl.newBuilder().setSentNanos(nowNanos - delayNanos).build(),
+                  nowNanos);
             }
             long lastIndex = nodeId.equals("b") ? lastIndexOfB : 7;
             if (detector.checkLeader(new LeaderContact("leader", 1, lastIndex), nowNanos)) {

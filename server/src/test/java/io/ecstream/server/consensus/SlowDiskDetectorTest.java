@@ -23,6 +23,7 @@ class SlowDiskDetectorTest {
   void reportsOnlyADiskThatIsMuchSlowerThanItsPeers(
       long ownSyncMillis, long peerSyncMillis, boolean isSlowExpected) {
     boolean wasSlow = false;
+    boolean wasTooSlowToLead = false;
     // Entry n is appended at millisecond n, and a sync covers the entries before its start.
     for (long millis = 0; millis < 5000; millis += 10) {
       recordSample(
@@ -31,8 +32,10 @@ class SlowDiskDetectorTest {
           Math.max(0, millis / peerSyncMillis - 1) * peerSyncMillis,
           millis);
       wasSlow |= detector.isSlowerThanPeers();
+      wasTooSlowToLead |= detector.isTooSlowToLead();
     }
 
+    assertThat(wasTooSlowToLead).isEqualTo(isSlowExpected);
     assertThat(wasSlow).isEqualTo(isSlowExpected);
     assertThat(detector.isStalled()).isEqualTo(ownSyncMillis == 9000);
   }
@@ -49,11 +52,22 @@ class SlowDiskDetectorTest {
   }
 
   @Test
+  void endsALeadershipAfter80MillisOfAHungSyncWithoutReportingTheDisk() {
+    for (long millis = 0; millis <= 80; millis += 10) {
+      recordSample(1, 0, 1, millis);
+    }
+
+    assertThat(detector.isTooSlowToLead()).isTrue();
+    assertThat(detector.isSlowerThanPeers()).isFalse();
+  }
+
+  @Test
   void ignoresAPauseOfTheProcess() {
     recordSample(1, 0, 1, 0);
     recordSample(1, 0, 1, 900);
 
     assertThat(detector.isSlowerThanPeers()).isFalse();
+    assertThat(detector.isTooSlowToLead()).isFalse();
   }
 
   @Test
@@ -61,6 +75,7 @@ class SlowDiskDetectorTest {
     for (long millis = 0; millis < 900; millis += 10) {
       recordSample(1 + millis / 10, 0, 1, millis);
       assertThat(detector.isSlowerThanPeers()).isFalse();
+      assertThat(detector.isTooSlowToLead()).isFalse();
     }
   }
 
