@@ -161,6 +161,8 @@ final class JvmOptions {
         "-Xmx" + computeProcessorHeapMib(config) + "m",
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:CICompilerCount=2",
+        // Compiles each loop once, and not again in each caller (journal/unpacking.md).
+        "-XX:FreqInlineSize=50",
         // A processor wakes with a cold TLB.
         "-XX:+UseTransparentHugePages",
         // Monitor deflation otherwise wakes an idle JVM four times a second.

@@ -2,6 +2,8 @@ package io.ecstream.packing;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Packs row-major float64 values column by column, in the {@link FloatColumnFormat}. Every bit
@@ -25,7 +27,15 @@ public final class FloatMatrixCodec {
               .formatted(rows.remaining(), rowCount, columnCount));
     }
     ByteBuffer source = rows.slice().order(ByteOrder.LITTLE_ENDIAN);
-    return rowCount < MIN_PACKED_ROWS ? source : packColumns(source, rowCount, columnCount);
+    return tryPackColumns(new PlainColumnReader(source, rowCount, columnCount)).orElse(source);
+  }
+
+  /** Returns the packed matrix of the rows of all {@code parts}, of which there is at least one. */
+  public static FloatMatrix concatenateMatrices(List<FloatMatrix> parts) {
+    ColumnReader columns = new ConcatenatedColumnReader(parts);
+    ByteBuffer bytes =
+        tryPackColumns(columns).orElseGet(() -> collectRows(new ConcatenatedColumnReader(parts)));
+    return new FloatMatrix(bytes, columns.getRowCount(), columns.getColumnCount());
   }
 
   /** Returns the row-major matrix, which is a view of {@code packed} if that is plain. */
@@ -55,17 +65,24 @@ public final class FloatMatrixCodec {
     return (long) rowCount * columnCount * Long.BYTES;
   }
 
-  private static ByteBuffer packColumns(ByteBuffer rows, int rowCount, int columnCount) {
+  /** Returns empty if packing saves nothing. */
+  private static Optional<ByteBuffer> tryPackColumns(ColumnReader columns) {
+    int rowCount = columns.getRowCount();
+    int columnCount = columns.getColumnCount();
+    if (rowCount < MIN_PACKED_ROWS) {
+      return Optional.empty();
+    }
     PackedWriter writer = WRITERS.get();
     writer.clearBytes();
     FloatColumnEncoder encoder = FloatColumnEncoder.getThreadEncoder(rowCount);
-    ColumnReader columns = new PlainColumnReader(rows, rowCount, columnCount);
     double[] values = new double[rowCount + ColumnReader.PADDING];
     for (int column = 0; column < columnCount; column++) {
       columns.readColumn(values);
       encoder.writeColumn(values, rowCount, writer);
     }
-    return writer.getSize() < rows.remaining() ? writer.toBuffer() : rows;
+    return writer.getSize() < countPlainBytes(rowCount, columnCount)
+        ? Optional.of(writer.toBuffer())
+        : Optional.empty();
   }
 
   private static void scatterColumn(

@@ -108,11 +108,8 @@ public final class PackedWriter {
   void writeCodes(long[] values, int count, long base, int shift, long maxCode) {
     int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maxCode);
     int width = bitCount > MAX_UNALIGNED_WIDTH ? Long.SIZE : bitCount;
-    writeByte(width);
-    int byteCount = Math.toIntExact(countCodeBytes(count, width));
-    reserveBytes(byteCount + Long.BYTES);
+    long bitOffset = (long) appendCodeSpace(count, width, Long.BYTES) * Byte.SIZE;
     byte[] target = bytes;
-    long bitOffset = (long) size * Byte.SIZE;
     long carry = 0;
     int groupedCount = width <= MAX_GROUPED_WIDTH ? count & -GROUP_SIZE : 0;
     for (int index = 0; index < groupedCount; index += GROUP_SIZE) {
@@ -134,7 +131,23 @@ public final class PackedWriter {
       carry = writeBits(target, bitOffset, carry, (values[index] - base) >>> shift, width);
       bitOffset += width;
     }
+  }
+
+  /**
+   * Writes {@code width}, and returns the offset in {@link #getArray} at which the caller is to
+   * write {@code count} codes. It may overwrite {@code spareBytes} after them.
+   */
+  public int appendCodeSpace(int count, int width, int spareBytes) {
+    writeByte(width);
+    int byteCount = Math.toIntExact(countCodeBytes(count, width));
+    reserveBytes(byteCount + spareBytes);
     size += byteCount;
+    return size - byteCount;
+  }
+
+  /** Returns the array that holds the bytes until the next write. */
+  public byte[] getArray() {
+    return bytes;
   }
 
   private static long joinPair(long[] values, int index, long base, int shift, int width) {

@@ -1,6 +1,7 @@
 package io.ecstream.core.coding;
 
 import io.ecstream.core.numeric.Float64;
+import io.ecstream.core.numeric.Kernels;
 import io.ecstream.core.numeric.ValueRange;
 import io.ecstream.packing.PackedReader;
 import io.ecstream.packing.PackedWriter;
@@ -16,7 +17,7 @@ import io.ecstream.packing.PackedWriter;
 final class DigitPlanes {
   private DigitPlanes() {}
 
-  /** Writes the first {@code count} of {@code digits}. */
+  /** Writes the first {@code count} of {@code digits}, which has padding. */
   static void writePlane(long[] digits, int count, PackedWriter writer) {
     long usedBits = 0;
     long magnitudeBits = 0;
@@ -27,8 +28,8 @@ final class DigitPlanes {
     }
     int shift = usedBits == 0 ? 0 : Long.numberOfTrailingZeros(usedBits);
     writer.writeByte(shift);
-    writer.writeSignedBlock(
-        digits, count, shift, Long.SIZE - Long.numberOfLeadingZeros(magnitudeBits) - shift);
+    int width = Long.SIZE - Long.numberOfLeadingZeros(magnitudeBits) - shift;
+    Kernels.getPreferred().writeSignedBlock(digits, count, shift, width, writer);
   }
 
   /**

@@ -35,7 +35,7 @@ public final class FixedPointProducts {
     rowCount = terms.getRowCount();
     if (rowCount > bins[0].length) {
       bins = new double[DIGIT_COUNT][rowCount];
-      digits = new long[DIGIT_COUNT][rowCount];
+      digits = new long[DIGIT_COUNT][rowCount + Kernels.ALIGNMENT];
     }
     for (int digit = 0; digit < DIGIT_COUNT; digit++) {
       Arrays.fill(bins[digit], 0, rowCount, getShifter(digit));
@@ -54,7 +54,7 @@ public final class FixedPointProducts {
     return rowCount;
   }
 
-  /** Returns one digit of each row, below 2^52 in magnitude. The array may be longer. */
+  /** Returns one digit of each row, below 2^52 in magnitude. The array has spare elements. */
   public long[] getDigits(int digit) {
     return digits[digit];
   }

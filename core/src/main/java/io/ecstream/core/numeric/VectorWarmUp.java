@@ -55,7 +55,7 @@ public final class VectorWarmUp {
   private static List<IntConsumer> createProbes(Kernels kernels) {
     double[] values = new double[ROW_COUNT * ROW_LENGTH];
     double[] zeros = new double[ROW_LENGTH];
-    long[] integers = new long[ROW_LENGTH];
+    long[] integers = new long[ROW_LENGTH + Kernels.ALIGNMENT];
     int[] offsets = new int[ROW_COUNT];
     double[] factors = new double[ROW_COUNT];
     ValueRange.Builder range = new ValueRange.Builder();
@@ -84,6 +84,7 @@ public final class VectorWarmUp {
             kernels.accumulateColumnGradient(columns, 0, length, zeros, 1, integers, integers, 0));
     probes.add(length -> kernels.findRowMagnitudes(columns, 0, length, zeros));
     byte[] bytes = new byte[ROW_LENGTH * Long.BYTES];
+    probes.add(length -> VectorEncoder.writeCodes(integers, length, 0, 0, 8, bytes, 0));
     probes.add(length -> VectorDecoder.readCodes(bytes, 0, 1, 0, values, length));
     probes.add(length -> VectorDecoder.convertDecimals(values, length, 0, 1, zeros, 1, 0, 1));
     probes.add(length -> VectorDecoder.convertBinaries(values, length, 0, 1, zeros, 1, 0, 1));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.ecstream.core.ExactOracle;
 import io.ecstream.core.RowDistribution;
+import io.ecstream.packing.PackedReader;
+import io.ecstream.packing.PackedWriter;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +39,27 @@ class KernelsTest {
       assertSameBits(kernels -> computeSigmoids(kernels, Arrays.copyOf(rows, LENGTH)));
       assertSameBits(kernels -> accumulateGradient(kernels, rows, residuals));
       assertSameBits(kernels -> applyColumnKernels(kernels, rows, residuals));
+    }
+  }
+
+  @Test
+  void writesTheSameSignedBlocksOfEveryWidthAndReadsThemBack() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int width = 1; width <= 54; width++) {
+      for (int count = 0; count < 20; count++) {
+        int shift = random.nextInt(55 - width);
+        long[] values = random.longs(count + 8, -1L << (width - 1), 1L << (width - 1)).toArray();
+        double[] expected = Arrays.stream(values, 0, count).asDoubleStream().toArray();
+        Arrays.setAll(values, index -> values[index] << shift);
+        PackedWriter scalarWriter = new PackedWriter(0);
+        PackedWriter vectorWriter = new PackedWriter(0);
+        SCALAR.writeSignedBlock(values, count, shift, width, scalarWriter);
+        VECTOR.writeSignedBlock(values, count, shift, width, vectorWriter);
+        assertThat(vectorWriter.toBuffer()).isEqualTo(scalarWriter.toBuffer());
+        double[] actual = new double[values.length];
+        new PackedReader(vectorWriter.toBuffer()).readSignedBlock(actual, count, 1);
+        assertThat(Arrays.copyOf(actual, count)).isEqualTo(expected);
+      }
     }
   }
 

@@ -27,15 +27,19 @@ public record MicroBatch(PackedEvents resultColumns, Rows rows) {
         Rows.unpackRows(rows, featureCount));
   }
 
-  static MicroBatch fromColumns(EventColumns events, boolean isStandardized) {
-    int rowCount = Columns.countEvents(events);
-    ByteBuffer features = events.getFeatures().asReadOnlyByteBuffer();
+  static MicroBatch fromStandardizedColumns(EventColumns events) {
+    ByteBuffer rows = events.getFeatures().asReadOnlyByteBuffer();
+    return fromColumns(events, viewPlainFeatures(rows, Columns.countEvents(events)), true);
+  }
+
+  /** Ignores the features of {@code events}. */
+  static MicroBatch fromColumns(EventColumns events, FloatMatrix features, boolean isStandardized) {
     return new MicroBatch(
         EventPacker.packEvents(events.toBuilder().clearFeatures().clearSampleWeights().build()),
-        new Rows(
-            new FloatMatrix(features, rowCount, features.remaining() / Double.BYTES / rowCount),
-            isStandardized,
-            events.getLabels(),
-            events.getSampleWeights()));
+        new Rows(features, isStandardized, events.getLabels(), events.getSampleWeights()));
+  }
+
+  static FloatMatrix viewPlainFeatures(ByteBuffer rows, int rowCount) {
+    return new FloatMatrix(rows, rowCount, rows.remaining() / Double.BYTES / rowCount);
   }
 }

@@ -1,8 +1,10 @@
 package io.ecstream.server.payload;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.FeatureMapping;
+import io.ecstream.packing.FloatMatrix;
+import io.ecstream.packing.FloatMatrixCodec;
+import io.ecstream.protocol.ByteStrings;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.v1.EventColumns;
@@ -12,7 +14,6 @@ import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.Payload;
 import io.ecstream.server.wire.RowRange;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -50,7 +51,7 @@ public final class PayloadFormat {
     if (payload.getFormatVersion() == 0) {
       EventColumns events = Protobufs.parseMessage(EventColumns.parser(), payloadBytes);
       return entries.stream()
-          .map(entry -> MicroBatch.fromColumns(selectAcceptedEvents(entry, events), true))
+          .map(entry -> MicroBatch.fromStandardizedColumns(selectAcceptedEvents(entry, events)))
           .toList();
     }
     if (payload.getFormatVersion() != VERSION) {
@@ -92,11 +93,16 @@ public final class PayloadFormat {
     if (segments.size() == 1 && firstMapping.isIdentity()) {
       return MicroBatch.fromPacked(segments.getFirst().events(), firstMapping.getSourceCount());
     }
-    List<EventColumns> parts =
-        segments.stream()
-            .map(segment -> unpackSegment(segment.events(), mappings.apply(segment.jobEpoch())))
-            .toList();
-    return MicroBatch.fromColumns(Columns.concatenateEvents(parts), false);
+    List<EventColumns> eventParts = new ArrayList<>();
+    List<FloatMatrix> featureParts = new ArrayList<>();
+    for (Segment segment : segments) {
+      eventParts.add(EventPacker.unpackEvents(segment.events(), 0, Integer.MAX_VALUE));
+      featureParts.add(mapFeatures(segment.events(), mappings.apply(segment.jobEpoch())));
+    }
+    return MicroBatch.fromColumns(
+        Columns.concatenateEvents(eventParts),
+        FloatMatrixCodec.concatenateMatrices(featureParts),
+        false);
   }
 
   private static EventColumns selectAcceptedEvents(OrderedBatch entry, EventColumns events) {
@@ -108,13 +114,13 @@ public final class PayloadFormat {
                 .toList());
   }
 
-  private static EventColumns unpackSegment(PackedEvents segment, FeatureMapping mapping) {
-    EventColumns events =
-        EventPacker.unpackEvents(segment, mapping.getSourceCount(), Integer.MAX_VALUE);
-    if (mapping.isIdentity()) {
-      return events;
-    }
-    ByteBuffer features = mapping.mapRows(events.getFeatures().asReadOnlyByteBuffer());
-    return events.toBuilder().setFeatures(UnsafeByteOperations.unsafeWrap(features)).build();
+  private static FloatMatrix mapFeatures(PackedEvents segment, FeatureMapping mapping) {
+    int rowCount = segment.getEventCount();
+    FloatMatrix features =
+        new FloatMatrix(
+            ByteStrings.viewArray(segment.getFeatures()), rowCount, mapping.getSourceCount());
+    return mapping.isIdentity()
+        ? features
+        : MicroBatch.viewPlainFeatures(mapping.mapRows(features.unpackRows()), rowCount);
   }
 }
