@@ -1,7 +1,7 @@
 """Public binary classification files, from the data sets of R packages.
 
-Each text column becomes one 0/1 column per value. Rows in time order keep it. The others are
-shuffled with a fixed seed, since many of these files are sorted by their label.
+Rows in time order keep it. The others are shuffled with a fixed seed, since many of these files are
+sorted by their label.
 """
 
 import subprocess
@@ -11,7 +11,6 @@ from io import StringIO
 
 import pandas as pd
 
-MAX_CATEGORY_COUNT = 200
 TIME_COLUMN = "time"
 
 
@@ -29,19 +28,14 @@ def read_table(package: str, name: str) -> pd.DataFrame:
     return pd.read_csv(StringIO(subprocess.check_output(["Rscript", "-e", script], text=True)))
 
 
-def encode_columns(features: pd.DataFrame, labels: pd.Series) -> pd.DataFrame:
-    text_columns = features.select_dtypes(exclude=["number", "bool"])
-    encoded = pd.get_dummies(
-        features.drop(columns=text_columns.columns[text_columns.nunique() > MAX_CATEGORY_COUNT]),
-        dtype=int,
-    )
-    return encoded.assign(label=labels.astype("Int64"))
+def add_labels(features: pd.DataFrame, labels: pd.Series) -> pd.DataFrame:
+    return features.copy().assign(label=labels.astype("Int64"))
 
 
 def define_shuffled(package: str, name: str, column: str, positive: object) -> Dataset:
     def load_frame() -> pd.DataFrame:
         table = read_table(package, name).sample(frac=1, random_state=1)
-        return encode_columns(table.drop(columns=column), table[column] == positive)
+        return add_labels(table.drop(columns=column), table[column] == positive)
 
     return Dataset(f"{package} {name}", load_frame)
 
@@ -54,10 +48,11 @@ def define_flights(name: str, months: range, columns: list[str], is_cancellation
     def load_frame() -> pd.DataFrame:
         table = read_table("nycflights13", "flights")
         table[TIME_COLUMN] = convert_times(table["time_hour"]) + 60 * table["minute"]
+        table["hour_name"] = "h" + table["hour"].astype(str)
         table = table[table["month"].isin(months)].sort_values(TIME_COLUMN, kind="stable")
         is_late = (table["arr_delay"] >= 15).astype("Int64").where(table["arr_delay"].notna())
         labels = table["dep_time"].isna() if is_cancellation else is_late
-        return encode_columns(table[[TIME_COLUMN, *columns]], labels)
+        return add_labels(table[[TIME_COLUMN, *columns]], labels)
 
     return Dataset(name, load_frame, "4h")
 
@@ -68,7 +63,7 @@ def load_rain() -> pd.DataFrame:
     table[TIME_COLUMN] = convert_times(table["time_hour"])
     table["later"] = table.groupby("origin")["precip"].shift(-3)
     table = table.dropna(subset="later").sort_values(TIME_COLUMN, kind="stable")
-    return encode_columns(table.drop(columns=["time_hour", "later"]), table["later"] > 0)
+    return add_labels(table.drop(columns=["time_hour", "later"]), table["later"] > 0)
 
 
 def load_hotel_requests() -> pd.DataFrame:
@@ -76,7 +71,7 @@ def load_hotel_requests() -> pd.DataFrame:
     table[TIME_COLUMN] = convert_times(table.pop("arrival_date"))
     table = table.sort_values(TIME_COLUMN, kind="stable")
     labels = table.pop("total_of_special_requests") > 0
-    return encode_columns(table, labels)
+    return add_labels(table, labels)
 
 
 def load_ridership() -> pd.DataFrame:
@@ -84,10 +79,11 @@ def load_ridership() -> pd.DataFrame:
     table = read_table("modeldata", "Chicago")
     table[TIME_COLUMN] = convert_times(table.pop("date"))
     labels = table.pop("ridership") < table["Clark_Lake"]
-    return encode_columns(table, labels)
+    return add_labels(table, labels)
 
 
 SCHEDULE = ["hour", "distance"]
+AIRPORTS_AND_HOUR = ["origin", "dest", "hour_name"]
 ROUTE = [*SCHEDULE, "carrier", "origin", "dest"]
 
 TUNING_SETS = [
@@ -104,6 +100,7 @@ TUNING_SETS = [
     define_shuffled("AER", "CPS1988", "parttime", "yes"),
     define_flights("Flight delays, schedule", range(1, 13), SCHEDULE, False),
     define_flights("Flight delays, route", range(1, 13), ROUTE, False),
+    define_flights("Flight delays, airports and hour", range(1, 13), AIRPORTS_AND_HOUR, False),
     define_flights("Flight delays, schedule, 3 months", range(3, 6), SCHEDULE, False),
     define_flights("Flight delays, schedule, 1 month", range(4, 5), SCHEDULE, False),
     define_flights("Flight delays, route, 1 month", range(4, 5), ROUTE, False),
@@ -124,6 +121,10 @@ HELD_OUT_SETS = [
     define_shuffled("AER", "HealthInsurance", "insurance", "no"),
     define_shuffled("mlbench", "LetterRecognition", "lettr", "A"),
     define_shuffled("mlbench", "DNA", "Class", "ei"),
+    define_shuffled("ISLR", "Wage", "health_ins", "2. No"),
+    define_shuffled("kernlab", "income", "HOUSEHOLDER", "Own"),
+    define_shuffled("modeldata", "ames", "Central_Air", "N"),
+    define_shuffled("AER", "GSS7402", "lowincome16", "yes"),
     Dataset("modeldata hotel_rates", load_hotel_requests, "7d"),
     Dataset("modeldata Chicago", load_ridership, "14d"),
 ]

@@ -1,50 +1,67 @@
-"""Prints the log loss of `ecstream run` with no options on each of the files of datasets.py."""
+"""Prints the log loss of each learner, with its defaults, on the files of datasets.py."""
 
 import argparse
 import re
-import subprocess
 import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from datasets import HELD_OUT_SETS, TIME_COLUMN, TUNING_SETS, Dataset
+import pandas as pd
+from datasets import HELD_OUT_SETS, TIME_COLUMN, TUNING_SETS
+from peers import predict_with_river, predict_with_vowpal_wabbit
+from sklearn.metrics import log_loss
+from workloads import load_workload, run_command
 
-ECSTREAM = Path(__file__).resolve().parents[3] / "bin" / "ecstream"
+GROUPS = {"tuning": TUNING_SETS, "held-out": HELD_OUT_SETS}
+HEADER = (
+    "Data set | Rows | Numeric columns | Text columns | Label delay | Base rate | ecstream | River"
+    " | Vowpal Wabbit | Vowpal Wabbit, same intercept"
+)
 
 
-def measure_losses(command: Path, file: Path, dataset: Dataset) -> tuple[str, str]:
-    """Returns the log loss of the model and that of the base rate."""
+def format_row(group: str, index: int) -> str:
+    dataset = GROUPS[group][index]
     delay = dataset.label_delay
     options = ["--label-delay", delay, "--time-column", TIME_COLUMN] if delay else []
-    report = subprocess.check_output([command, "run", file, *options], text=True)
+    with tempfile.TemporaryDirectory() as directory:
+        file = Path(directory, "events.csv")
+        dataset.load_frame().to_csv(file, index=False)
+        report = run_command("run", file, *options)
+        delay_seconds = pd.Timedelta((delay or "0s").replace("d", "D")).total_seconds()
+        workload = load_workload(file, TIME_COLUMN if delay else None, delay_seconds)
     model_loss, base_loss = re.findall(r"log loss +(\S+) +(\S+)", report)[0]
-    return model_loss, base_loss
+    labels = workload.events["label"].dropna()
+    intercept = workload.job["initial_model"]["intercept"]
+    peer_predictions = [
+        predict_with_river(workload, None),
+        predict_with_vowpal_wabbit(workload, ""),
+        predict_with_vowpal_wabbit(workload, f"--constant={intercept}"),
+    ]
+    text_count = sum("categories" in feature for feature in workload.job["features"])
+    cells = [
+        dataset.name,
+        f"{len(workload.events):,}",
+        str(len(workload.job["features"]) - text_count),
+        str(text_count),
+        delay or "",
+        base_loss,
+        model_loss,
+        *(f"{log_loss(labels, served[labels.index]):.4f}" for served in peer_predictions),
+    ]
+    return " | ".join(cells)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("group", choices=["tuning", "held-out"])
-    parser.add_argument("--baseline", type=Path, help="the ecstream command of another release")
+    parser.add_argument("group", choices=GROUPS)
+    parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()
-    commands = [ECSTREAM, arguments.baseline] if arguments.baseline else [ECSTREAM]
-    print(
-        "File | Rows | Columns | Positive | Delay | Base rate | " + " | ".join(map(str, commands))
-    )
-    with tempfile.TemporaryDirectory() as directory:
-        file = Path(directory, "events.csv")
-        for dataset in TUNING_SETS if arguments.group == "tuning" else HELD_OUT_SETS:
-            frame = dataset.load_frame()
-            frame.to_csv(file, index=False)
-            losses = [measure_losses(command, file, dataset) for command in commands]
-            cells = [
-                dataset.name,
-                f"{len(frame):,}",
-                str(frame.shape[1] - 1),
-                f"{frame['label'].mean():.1%}",
-                dataset.label_delay or "",
-                losses[0][1],
-                *(model_loss for model_loss, _ in losses),
-            ]
-            print(" | ".join(cells), flush=True)
+    print(f"| {HEADER} |", flush=True)
+    with ProcessPoolExecutor(arguments.processes) as executor:
+        indexes = range(len(GROUPS[arguments.group]))
+        for row in executor.map(partial(format_row, arguments.group), indexes):
+            print(f"| {row} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -10,11 +10,16 @@ from sklearn.linear_model import LogisticRegression
 
 def standardize_features(model: dict[str, Any], frame: pd.DataFrame) -> NDArray[np.float64]:
     """Returns the features as the cluster's model sees them."""
-    columns = [
-        ((frame[feature["name"]] - feature["offset"]) / feature["scale"]).fillna(0)
-        for feature in model["features"]
-    ]
-    return np.column_stack(columns)
+    return np.column_stack([_standardize_feature(feature, frame) for feature in model["features"]])
+
+
+def _standardize_feature(feature: dict[str, Any], frame: pd.DataFrame) -> Any:
+    if "category" not in feature:
+        return ((frame[feature["name"]] - feature["offset"]) / feature["scale"]).fillna(0)
+    column, category = frame[feature["column"]], feature["category"]
+    if column.dtype.kind in "iuf":
+        return (column == pd.to_numeric(category, errors="coerce")).fillna(False).astype(float)
+    return (column.astype(str).str.strip().str.lower() == category.lower()).astype(float)
 
 
 def convert_to_sklearn(model: dict[str, Any]) -> LogisticRegression:

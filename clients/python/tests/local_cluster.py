@@ -68,10 +68,14 @@ class LocalCluster:
 
 @contextmanager
 def start_cluster(
-    directory: Path, *options: str, optimizer: dict[str, object] | None = None
+    directory: Path,
+    *options: str,
+    optimizer: dict[str, object] | None = None,
+    features: object = None,
 ) -> Iterator[LocalCluster]:
     job = {
-        "features": [{"name": name, "offset": OFFSET, "scale": SCALE} for name in FEATURE_NAMES],
+        "features": features
+        or [{"name": name, "offset": OFFSET, "scale": SCALE} for name in FEATURE_NAMES],
         "optimizer": optimizer or {"type": "sgd"},
     }
     job_file = directory / "job.json"

@@ -18,9 +18,19 @@ CASES_FILE = Path(__file__).parents[3] / "cli/src/test/resources/field-cases.jso
 DOCUMENT = json.loads(CASES_FILE.read_text())
 
 
+def list_features(entry: str | dict[str, Any]) -> list[dict[str, Any]]:
+    if isinstance(entry, str):
+        return [{"name": entry, "scale": 1}]
+    column = entry["name"]
+    return [
+        {"name": f"{column}={category}", "scale": 1, "column": column, "category": category}
+        for category in entry["categories"]
+    ]
+
+
 def create_job(job: dict[str, Any]) -> JobDescription:
     return JobDescription(
-        features=[{"name": name, "scale": 1} for name in job["features"]],
+        features=[feature for entry in job["features"] for feature in list_features(entry)],
         stream_column=job.get("stream"),
         id_column=job.get("event_id"),
         label_column=job.get("label"),

@@ -1,9 +1,9 @@
 """The field rules for frames. io.ecstream.config.fields has the same for CSV and Kafka."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from contextlib import suppress
-from decimal import Decimal, InvalidOperation
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -14,6 +14,16 @@ from ecstream._numbers import convert_numbers, is_missing_word
 from ecstream.errors import InvalidEventError
 
 DEFAULT_STREAM = "default"
+_NUMBER = re.compile(r"[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d{1,4})?", re.ASCII)
+_MAX_NUMBER_LENGTH = 40
+
+# The name of a numeric column, or that of a text column with one of its categories.
+FeatureSource = str | tuple[str, str]
+
+
+def list_column_names(features: Iterable[FeatureSource]) -> list[str]:
+    """Returns the distinct columns from which `features` are read."""
+    return list(dict.fromkeys(item if isinstance(item, str) else item[0] for item in features))
 
 
 def normalize_name(name: str) -> str:
@@ -55,11 +65,21 @@ class FrameColumns:
         # The index of a missing value is -1.
         return np.array([*labels, np.nan])[indexes]
 
-    def convert_features(self, names: Sequence[str]) -> NDArray[np.float64]:
+    def convert_features(self, features: Sequence[FeatureSource]) -> NDArray[np.float64]:
+        names = [feature for feature in features if isinstance(feature, str)]
         indexes = np.array([self._get_index(name) for name in names], np.intp)
-        if (self._frame.dtypes.iloc[indexes] == np.float64).all():
+        if len(names) == len(features) and (self._frame.dtypes.iloc[indexes] == np.float64).all():
             return self._frame.iloc[:, indexes].to_numpy()
-        return np.array([self.convert_column(name) for name in names]).T
+        text_names = list_column_names(item for item in features if not isinstance(item, str))
+        text_columns = {name: _TextColumn(name, self.get_column(name)) for name in text_names}
+        return np.array(
+            [
+                self.convert_column(feature)
+                if isinstance(feature, str)
+                else text_columns[feature[0]].encode_category(feature[1])
+                for feature in features
+            ]
+        ).T
 
     def convert_streams(self, name: str) -> str | list[str]:
         if not self.has_column(name):
@@ -80,9 +100,45 @@ class FrameColumns:
         return indexes[0]
 
 
+class _TextColumn:
+    """Normalizes each distinct value of a column once."""
+
+    def __init__(self, name: str, column: "pd.Series[Any]") -> None:
+        try:
+            # As objects, True and 1 would be one value.
+            keys = (
+                column.map(_format_category, na_action="ignore")
+                if column.dtype == object
+                else column
+            )
+            self._value_indexes, values = pd.factorize(keys)
+            texts = [_format_category(value) for value in np.asarray(values)]
+        except TypeError as error:
+            raise InvalidEventError(f"column {name!r} has {error}") from error
+        # The index of a missing value is -1.
+        self._other_values = np.array(
+            [*(np.nan if is_missing_word(text) else 0.0 for text in texts), np.nan]
+        )
+        self._indexes_by_category: dict[str | Decimal, list[int]] = defaultdict(list)
+        for index, text in enumerate(texts):
+            self._indexes_by_category[_normalize_value(text)].append(index)
+
+    def encode_category(self, category: str) -> NDArray[np.float64]:
+        """Returns 1 for each row that has `category`, and otherwise 0, or NaN if it is missing."""
+        values = self._other_values.copy()
+        values[self._indexes_by_category[_normalize_value(category)]] = 1
+        return values[self._value_indexes]
+
+
+def _format_category(value: object) -> str:
+    if not isinstance(value, str | int | float | Decimal | np.integer | np.floating | np.bool):
+        raise TypeError(f"{value!r:.80}, expected a string, a number, a boolean or a missing value")
+    return str(value)
+
+
 def _find_label(column_name: str, text: str, label_values: tuple[str, str]) -> float:
     for label, value in enumerate(label_values):
-        if _normalize_label(text) == _normalize_label(value):
+        if _normalize_value(text) == _normalize_value(value):
             return label
     if is_missing_word(text):
         return np.nan
@@ -92,12 +148,11 @@ def _find_label(column_name: str, text: str, label_values: tuple[str, str]) -> f
     )
 
 
-def _normalize_label(text: str) -> str | Decimal:
+def _normalize_value(text: str) -> str | Decimal:
     """Values are equal without regard to case and surrounding whitespace, and 2.0 equals 2."""
-    with suppress(InvalidOperation):
-        if (number := Decimal(text)).is_finite():
-            return number
-    return text.strip().lower()
+    value = text.replace("\xa0", " ").strip().lower()
+    is_number = len(value) <= _MAX_NUMBER_LENGTH and _NUMBER.fullmatch(value)
+    return Decimal(value) if is_number else value
 
 
 def require_feature_with_label(labels: NDArray[np.float64], features: NDArray[np.float64]) -> None:

@@ -6,7 +6,7 @@ from typing import Literal
 
 import pandas as pd
 
-from ecstream._frames import FrameColumns, normalize_name
+from ecstream._frames import FeatureSource, FrameColumns, list_column_names, normalize_name
 from ecstream._nodes import Nodes
 from ecstream.events import Events
 from ecstream.v1.ecstream_pb2 import GetJobRequest, JobDescription
@@ -34,7 +34,7 @@ def convert_frame(
     """Converts `frame` for the last of `jobs` whose features it has, and returns that job too."""
     columns = FrameColumns(frame)
     selected_job = next(
-        (job for job in reversed(jobs) if all(map(columns.has_column, list_feature_names(job)))),
+        (job for job in reversed(jobs) if all(map(columns.has_column, _list_feature_columns(job)))),
         jobs[-1],
     )
     feature_names = list_feature_names(selected_job)
@@ -49,7 +49,7 @@ def convert_frame(
     )
     events = Events.convert_frame(
         frame,
-        feature_names,
+        _list_feature_sources(selected_job),
         *names,
         label_values=(label_job.negative_label, label_job.positive_label)
         if label_job.positive_label
@@ -59,12 +59,20 @@ def convert_frame(
     return events, selected_job
 
 
+def _list_feature_sources(job: JobDescription) -> list[FeatureSource]:
+    return [(item.column, item.category) if item.category else item.name for item in job.features]
+
+
+def _list_feature_columns(job: JobDescription) -> list[str]:
+    return list_column_names(_list_feature_sources(job))
+
+
 def _select_column_names(columns: FrameColumns, jobs: Sequence[JobDescription]) -> list[str]:
     """Returns the names of the stream, the id and the label: the newest that the frame has."""
     found_names: dict[int, str] = {}
     used_names: set[str] = set()
     for job in [*reversed(jobs), JobDescription()]:
-        used_names.update(map(normalize_name, list_feature_names(job)))
+        used_names.update(map(normalize_name, _list_feature_columns(job)))
         for field, name in enumerate(_list_column_names(job)):
             if columns.has_column(name) and normalize_name(name) not in used_names:
                 found_names.setdefault(field, name)

@@ -8,7 +8,13 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from ecstream._frames import FrameColumns, normalize_name, require_feature_with_label
+from ecstream._frames import (
+    FeatureSource,
+    FrameColumns,
+    list_column_names,
+    normalize_name,
+    require_feature_with_label,
+)
 from ecstream._identifiers import EventIds, convert_event_ids, convert_streams
 from ecstream._numbers import convert_numbers
 from ecstream._packing.floats import pack_matrices
@@ -61,7 +67,7 @@ class Events:
     def convert_frame(
         cls,
         frame: pd.DataFrame,
-        feature_names: Sequence[str],
+        feature_names: Sequence[FeatureSource],
         stream_column: str = "stream",
         id_column: str = "event_id",
         label_column: str = "label",
@@ -71,15 +77,16 @@ class Events:
     ) -> Self:
         """Takes event_id, the features, and any stream, label, sample_weight, served_prediction.
 
-        Names match as in a CSV. `label_values` are the job's negative_label and positive_label. A
+        Names match as in a CSV. In `feature_names`, a pair such as ("carrier", "UA") is a category
+        of a text column. `label_values` are the job's negative_label and positive_label. A
         labelled row must have a value of some feature, unless `allow_labels_without_features`.
         """
         columns = FrameColumns(frame)
-        required_names = [id_column, *feature_names]
+        required_names = [id_column, *list_column_names(feature_names)]
         columns.require_columns(
             required_names if stream_column == "stream" else [stream_column, *required_names]
         )
-        used_names = set(map(normalize_name, feature_names))
+        used_names = set(map(normalize_name, list_column_names(feature_names)))
         events = cls(
             columns.convert_streams(stream_column),
             columns.get_column(id_column).to_numpy(),

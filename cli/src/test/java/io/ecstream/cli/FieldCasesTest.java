@@ -12,8 +12,11 @@ import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.InputFeatures;
 import io.ecstream.client.Event;
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.config.JobFile;
 import io.ecstream.config.fields.FieldNames;
 import io.ecstream.core.model.FeatureMapping;
+import io.ecstream.core.model.Job;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.kafka.format.EventDecoder;
 import io.ecstream.kafka.format.EventFormat;
@@ -152,9 +155,14 @@ class FieldCasesTest {
             .setLabelColumn(settings.path("label").asText())
             .setNegativeLabel(settings.path("negative_label").asText())
             .setPositiveLabel(settings.path("positive_label").asText());
-    settings
-        .get("features")
-        .forEach(name -> job.addFeaturesBuilder().setName(name.asText()).setScale(1));
+    for (JsonNode entry : settings.get("features")) {
+      if (entry.isTextual()) {
+        job.addFeaturesBuilder().setName(entry.asText()).setScale(1);
+      } else {
+        Job parsed = JobFile.parseText("features: [" + entry + "]");
+        job.addAllFeatures(JobDescriptions.describeJob(parsed).getFeaturesList());
+      }
+    }
     return job.build();
   }
 

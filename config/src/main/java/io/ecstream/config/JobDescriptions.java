@@ -5,6 +5,7 @@ import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.LabelValues;
 import io.ecstream.protocol.v1.JobDescription;
+import java.util.List;
 
 /** Converts a job to its message in the public API. */
 public final class JobDescriptions {
@@ -23,16 +24,37 @@ public final class JobDescriptions {
                   case LOGISTIC -> JobDescription.Loss.LOSS_LOGISTIC;
                   case SQUARED -> JobDescription.Loss.LOSS_SQUARED;
                 });
-    for (Feature feature : job.features()) {
-      description
-          .addFeaturesBuilder()
-          .setName(feature.name())
-          .setOffset(feature.offset())
-          .setScale(feature.scale());
-    }
+    job.features().forEach(feature -> description.addFeatures(describeFeature(feature)));
     return job.columns().equals(InputColumns.DEFAULTS)
         ? description.build()
         : replaceColumns(description.build(), job.columns());
+  }
+
+  private static JobDescription.Feature describeFeature(Feature feature) {
+    JobDescription.Feature.Builder description =
+        JobDescription.Feature.newBuilder()
+            .setName(feature.name())
+            .setOffset(feature.offset())
+            .setScale(feature.scale());
+    if (feature.category() != null) {
+      description.setColumn(feature.getColumn()).setCategory(feature.category());
+    }
+    return description.build();
+  }
+
+  public static List<Feature> listFeatures(JobDescription job) {
+    return job.getFeaturesList().stream()
+        .map(
+            feature ->
+                feature.getCategory().isEmpty()
+                    ? new Feature(feature.getName(), feature.getOffset(), feature.getScale())
+                    : Feature.createIndicator(feature.getColumn(), feature.getCategory()))
+        .toList();
+  }
+
+  /** Returns the name of the input column from which {@code feature} is read. */
+  public static String getColumnName(JobDescription.Feature feature) {
+    return feature.getCategory().isEmpty() ? feature.getName() : feature.getColumn();
   }
 
   public static JobDescription replaceColumns(JobDescription job, InputColumns columns) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Reads and formats job files, which docs/configuration.md describes. */
 public final class JobFile {
@@ -47,7 +48,9 @@ public final class JobFile {
         value.asMapping(
             List.of("features", "loss", "initial_model", "optimizer", "batch", "columns"));
     List<Feature> features =
-        job.getRequired("features").asList().stream().map(JobFile::parseFeature).toList();
+        job.getRequired("features").asList().stream()
+            .flatMap(entry -> parseFeatures(entry).stream())
+            .toList();
     Loss loss = job.getOptional("loss").map(name -> name.asEnum(Loss.class)).orElse(Loss.LOGISTIC);
     Optional<YamlMapping> model =
         job.getOptional("initial_model").map(v -> v.asMapping(List.of("intercept", "weights")));
@@ -95,14 +98,28 @@ public final class JobFile {
                     columns.getRequired("positive_label").asText()));
   }
 
-  private static Feature parseFeature(YamlValue value) {
-    YamlMapping feature = value.asMapping(List.of("name", "offset", "scale"));
+  /** Returns the feature of a numeric column, or one for each category of a text column. */
+  private static List<Feature> parseFeatures(YamlValue value) {
+    YamlMapping entry = value.asMapping(List.of("name", "offset", "scale", "categories"));
+    String name = entry.getRequired("name").asText();
+    YamlValue categories = entry.getOptional("categories").orElse(null);
+    if (categories == null) {
+      return value.callWithLocation(
+          () ->
+              List.of(
+                  new Feature(name, entry.getDouble("offset", 0), entry.getDouble("scale", 1))));
+    }
+    if (entry.getOptional("offset").or(() -> entry.getOptional("scale")).isPresent()) {
+      throw value.createError("categories are not scaled; remove offset and scale");
+    }
+    if (categories.asList().isEmpty()) {
+      throw categories.createError("the list is empty; add a category, or remove the feature");
+    }
     return value.callWithLocation(
         () ->
-            new Feature(
-                feature.getRequired("name").asText(),
-                feature.getDouble("offset", 0),
-                feature.getDouble("scale", 1)));
+            categories.asList().stream()
+                .map(category -> Feature.createIndicator(name, category.asText()))
+                .toList());
   }
 
   private static OptimizerSettings parseOptimizer(YamlValue value) {
@@ -129,14 +146,25 @@ public final class JobFile {
     if (!job.columns().equals(InputColumns.DEFAULTS)) {
       document.put("columns", toEntry(job.columns()));
     }
-    document.put("features", job.features().stream().map(JobFile::toEntry).toList());
+    document.put(
+        "features",
+        job.features().stream()
+            .collect(
+                Collectors.groupingBy(Feature::getColumn, LinkedHashMap::new, Collectors.toList()))
+            .values()
+            .stream()
+            .map(JobFile::toEntry)
+            .toList());
     document.put("loss", EnumNames.format(job.loss()));
     Double zero = 0.0;
-    if (!zero.equals(job.initialIntercept())
-        || !job.initialWeights().stream().allMatch(zero::equals)) {
+    // Without a list of zeros, a feature or a category is added in one place.
+    boolean hasWeights = !job.initialWeights().stream().allMatch(zero::equals);
+    if (hasWeights || !zero.equals(job.initialIntercept())) {
       Map<String, Object> model = new LinkedHashMap<>();
       model.put("intercept", job.initialIntercept());
-      model.put("weights", job.initialWeights());
+      if (hasWeights) {
+        model.put("weights", job.initialWeights());
+      }
       document.put("initial_model", model);
     }
     document.put("optimizer", toEntry(job.optimizer()));
@@ -158,11 +186,16 @@ public final class JobFile {
     return entry;
   }
 
-  private static Map<String, Object> toEntry(Feature feature) {
+  private static Map<String, Object> toEntry(List<Feature> columnFeatures) {
+    Feature first = columnFeatures.getFirst();
     Map<String, Object> entry = new LinkedHashMap<>();
-    entry.put("name", feature.name());
-    entry.put("offset", feature.offset());
-    entry.put("scale", feature.scale());
+    entry.put("name", first.getColumn());
+    if (first.category() == null) {
+      entry.put("offset", first.offset());
+      entry.put("scale", first.scale());
+    } else {
+      entry.put("categories", columnFeatures.stream().map(Feature::category).toList());
+    }
     return entry;
   }
 

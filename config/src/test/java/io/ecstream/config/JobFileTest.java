@@ -58,6 +58,44 @@ class JobFileTest {
   }
 
   @Test
+  void expandsCategoriesAndPrintsThemBack() throws IOException {
+    Job job = readJob("features: [{name: land, categories: [NO, 007, 'a, b', null]}, {name: x}]");
+    assertThat(job.getFeatureNames())
+        .containsExactly("land=NO", "land=007", "land=a, b", "land=null", "x");
+    assertThat(JobFile.format(job)).contains("categories: ['NO', '007', 'a, b', 'null']");
+    assertThat(readJob(JobFile.format(job))).isEqualTo(job);
+    assertThat(JobDescriptions.listFeatures(JobDescriptions.describeJob(job)))
+        .isEqualTo(job.features());
+  }
+
+  @Test
+  void distinguishesACategoryFromANumericColumnOfItsName() throws IOException {
+    Job categorical = readJob("features: [{name: a, categories: [b]}]");
+    Job numeric = readJob("features: [{name: a=b}]");
+    assertThat(categorical.computeFingerprint()).isNotEqualTo(numeric.computeFingerprint());
+    assertThat(categorical.hasSameInputs(numeric)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{name: a, categories: []}|the list is empty",
+        "{name: a, categories: b}|expected a list",
+        "{name: a, categories: [' ']}|is blank",
+        "{name: a, categories: [b], scale: 2}|not scaled",
+        "{name: a, categories: [b, B]}|name 'a=B' is a duplicate",
+        "{name: a, categories: [7, 07]}|category '07' of 'a' is a duplicate",
+        "{name: a, categories: [b]}, {name: A}|name 'A' is a duplicate",
+        "{name: Label, categories: [b]}|name 'Label' is reserved",
+        "{name: late, categories: [b]}|name 'late' is blank or used twice"
+      })
+  void refusesInvalidCategories(String entries, String expectedMessage) {
+    assertThatThrownBy(() -> readJob("{columns: {label: late}, features: [" + entries + "]}"))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
   void refusesALabelColumnThatIsAFeature() {
     assertThatThrownBy(() -> readJob("features: [{name: late}]\ncolumns: {label: Late}"))
         .hasMessageContaining("columns: the name 'Late'");

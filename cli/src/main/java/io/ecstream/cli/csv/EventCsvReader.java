@@ -62,7 +62,8 @@ public final class EventCsvReader implements Closeable {
       Path file, CsvOptions options, Function<CsvHeader, JobDescription> selectJob)
       throws IOException {
     CsvInput input =
-        CsvInput.open(file, options, header -> InputFeatures.listNames(selectJob.apply(header)));
+        CsvInput.open(
+            file, options, header -> InputFeatures.listColumnNames(selectJob.apply(header)));
     try {
       return new EventCsvReader(file, options, input, selectJob.apply(input.getHeader()));
     } catch (RuntimeException e) {

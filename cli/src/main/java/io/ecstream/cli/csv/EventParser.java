@@ -7,7 +7,6 @@ import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -41,7 +40,7 @@ final class EventParser {
   private final boolean hasBinaryLabels;
   private final EventLayout layout;
   private final int timeColumn;
-  private final int[] featureColumns;
+  private final FeatureParser featureParser;
 
   /** The index of the header's last column, or -1 if the events do not use it. */
   private final int lastColumn;
@@ -52,19 +51,19 @@ final class EventParser {
     validator = new EventValidator(job);
     hasBinaryLabels = job.getLoss() == JobDescription.Loss.LOSS_LOGISTIC;
     this.layout = layout;
-    featureColumns = header.getColumns(InputFeatures.listNames(job));
+    featureParser = new FeatureParser(header, job);
     timeColumn =
         options.timeColumn == null ? -1 : header.getColumns(List.of(options.timeColumn))[0];
     int lastIndex = header.names().size() - 1;
     boolean usesLastColumn =
-        IntStream.concat(Arrays.stream(featureColumns), layout.listIndexes())
+        IntStream.concat(featureParser.listHeaderIndexes(), layout.listIndexes())
             .anyMatch(column -> column == lastIndex);
     lastColumn = usesLastColumn ? lastIndex : -1;
   }
 
   int[] getNumberColumns() {
     return IntStream.concat(
-            Arrays.stream(featureColumns),
+            featureParser.listNumberIndexes(),
             IntStream.of(layout.label(), layout.sampleWeight(), layout.servedPrediction()))
         .filter(column -> column >= 0)
         .toArray();
@@ -90,7 +89,7 @@ final class EventParser {
 
   private final class EventCollector {
     private final EventColumnsBuilder events = new EventColumnsBuilder();
-    private final double[] features = new double[featureColumns.length];
+    private final double[] features = new double[featureParser.getFeatureCount()];
     private final DoubleStream.Builder epochSeconds = DoubleStream.builder();
     private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
     private final long unterminatedLine;
@@ -111,9 +110,7 @@ final class EventParser {
       double label = parseLabel(row);
       double sampleWeight =
           FieldValues.resolveSampleWeight(readOptionalNumber(row, layout.sampleWeight()));
-      for (int index = 0; index < features.length; index++) {
-        features[index] = row.getNumber(featureColumns[index]);
-      }
+      featureParser.parseFeatures(row, features);
       Event event =
           new Event(stream, eventId, label, sampleWeight, features, textId, servedPrediction);
       try {

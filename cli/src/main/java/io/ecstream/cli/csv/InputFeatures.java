@@ -25,7 +25,7 @@ public final class InputFeatures {
     List<JobDescription> matches = new ArrayList<>();
     for (int index = 0; index < jobs.size(); index++) {
       JobDescription job = jobs.get(index);
-      if (listNames(job).stream().allMatch(name -> header.findColumn(name) >= 0)) {
+      if (listColumnNames(job).stream().allMatch(name -> header.findColumn(name) >= 0)) {
         InputColumns columns = header.selectColumns(new FieldNames(jobs.subList(0, index + 1)));
         matches.add(JobDescriptions.replaceColumns(job, columns));
       }
@@ -50,11 +50,16 @@ public final class InputFeatures {
   public static JobDescription retainColumns(CsvHeader header, JobDescription job) {
     List<JobDescription.Feature> features =
         job.getFeaturesList().stream()
-            .filter(feature -> header.findColumn(feature.getName()) >= 0)
+            .filter(feature -> header.findColumn(JobDescriptions.getColumnName(feature)) >= 0)
             .toList();
     return features.isEmpty()
         ? job
         : job.toBuilder().clearFeatures().addAllFeatures(features).build();
+  }
+
+  /** Returns the names of the columns from which the features of {@code job} are read. */
+  static List<String> listColumnNames(JobDescription job) {
+    return job.getFeaturesList().stream().map(JobDescriptions::getColumnName).distinct().toList();
   }
 
   public static List<String> listNames(JobDescription job) {

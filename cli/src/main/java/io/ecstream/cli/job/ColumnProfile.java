@@ -3,6 +3,7 @@ package io.ecstream.cli.job;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvRow;
 import io.ecstream.cli.csv.InvalidNumberException;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -63,9 +64,8 @@ record ColumnProfile(
       try {
         double value = row.parseNumber(column);
         if (Double.isInfinite(value)) {
-          throw row.createException(column, "is infinite; leave a missing value empty");
-        }
-        if (!Double.isNaN(value)) {
+          addText(() -> row.createException(column, "is infinite; leave a missing value empty"));
+        } else if (!Double.isNaN(value)) {
           values[valueCount++] = value;
           countSpelling(row, value);
         }
@@ -73,9 +73,13 @@ record ColumnProfile(
         if (e.isAmbiguous()) {
           throw row.createException(column, e);
         }
-        if (textCount++ == 0) {
-          firstTextFault = row.createException(column, e);
-        }
+        addText(() -> row.createException(column, e));
+      }
+    }
+
+    private void addText(Supplier<CsvException> createFault) {
+      if (textCount++ == 0) {
+        firstTextFault = createFault.get();
       }
     }
 

@@ -3,14 +3,18 @@ package io.ecstream.cli.job;
 import com.google.common.primitives.Ints;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvHeader;
+import io.ecstream.cli.job.CategoryCounts.Category;
 import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
-/** Decides whether a column is a feature. */
+/** Decides which columns are features, and prints a note on each unusual column. */
 final class FeatureInference {
   /** The names that pandas and R's readr give to a column without a name. */
   private static final Pattern GENERATED_NAME = Pattern.compile("Unnamed: [\\d.]+|\\.{3}\\d+");
@@ -25,67 +29,160 @@ final class FeatureInference {
   /** A time of day such as 0515 is zero-padded, but is a quantity. */
   private static final Pattern TIME_NAME = Pattern.compile("(?i)time|hhmm");
 
+  /** Matches the start of dates such as 2024-03-14, 14.03.2024, 3/14/24 and 14-Mar-24. */
+  private static final Pattern DATE =
+      Pattern.compile(
+          "(?i)(\\d{4}([-/.])\\d\\d?\\2\\d\\d?|\\d\\d?([-/.])(\\d\\d?|[a-z]{3})\\3(\\d{4}|\\d\\d))(?!\\d)");
+
   private final CsvHeader header;
   private final int[] includedColumns;
+  private final int[] categoricalColumns;
+  private final int maxCategoryCount;
   private final PrintWriter errors;
+  private final Map<Integer, List<Feature>> featuresByColumn = new TreeMap<>();
+  private final Map<Integer, CategoryCounts> countsByTextColumn = new TreeMap<>();
   private final List<String> unusedTextColumns = new ArrayList<>();
+  private double squareSum;
 
-  /** {@code includedColumns} are features even if they look like row indexes, codes or times. */
-  FeatureInference(CsvHeader header, int[] includedColumns, PrintWriter errors) {
-    this.includedColumns = includedColumns;
+  FeatureInference(CsvHeader header, JobInferenceOptions choices, PrintWriter errors) {
     this.header = header;
+    this.includedColumns = header.getColumns(choices.includedNames);
+    this.categoricalColumns = header.getColumns(choices.categoricalNames);
+    this.maxCategoryCount = choices.maxCategoryCount;
     this.errors = errors;
   }
 
-  /**
-   * Returns the feature of {@code column}, if it is one, and prints a note on an unusual column.
-   */
-  Optional<Feature> createFeature(int column, ColumnProfile profile) {
+  /** Returns whether the user has declared the values of {@code column} to be categories. */
+  boolean isDeclaredCategorical(int column) {
+    return Ints.contains(categoricalColumns, column);
+  }
+
+  /** Returns whether to count the values of a block of rows that has {@code blockProfile}. */
+  boolean mayHoldCategories(int column, ColumnProfile blockProfile) {
+    return isDeclaredCategorical(column)
+        || blockProfile.textCount() + blockProfile.booleanCount() > 0
+        || holdsCodes(header.names().get(column), blockProfile);
+  }
+
+  void addColumn(int column, ColumnProfile profile, CategoryCounts counts) {
     String name = header.names().get(column);
     ColumnStatistics numbers = profile.numbers();
+    boolean isIncluded = Ints.contains(includedColumns, column) || isDeclaredCategorical(column);
+    boolean holdsText = profile.textCount() > numbers.count() - profile.booleanCount();
     if (name.isEmpty()) {
       if (numbers.count() + profile.textCount() > 0) {
         errors.printf("note: column %d has no name and is not a feature%n", column + 1);
       }
-      return Optional.empty();
-    }
-    boolean isIncluded = Ints.contains(includedColumns, column);
-    if (!isIncluded && isRowIndex(name, numbers)) {
+    } else if (!isIncluded && isRowIndex(name, numbers)) {
       errors.printf("note: column '%s' is a saved row index and is not a feature%n", name);
-      return Optional.empty();
-    }
-    CsvException textFault = profile.firstTextFault();
-    if (!isIncluded && profile.textCount() > numbers.count() - profile.booleanCount()) {
-      errors.printf("note: column '%s' holds text and is not a feature%n", name);
-      unusedTextColumns.add(name);
-      return Optional.empty();
-    }
-    if (!isIncluded && holdsCodes(name, profile)) {
+    } else if (!isIncluded && holdsText && holdsDates(counts)) {
       errors.printf(
-          "note: column '%s' holds identifiers or codes and is not a feature; --include overrides this%n",
+          "note: column '%s' holds dates, which do not recur, and is not a feature; --include overrides this%n",
           name);
-      return Optional.empty();
-    }
-    // Its values grow without bound, and so would the steps that training takes with them.
-    if (!isIncluded && FeatureScaling.findTimeUnitsPerSecond(profile).isPresent()) {
+    } else if (isDeclaredCategorical(column)
+        || holdsText
+        || (!isIncluded && holdsCodes(name, profile))) {
+      countsByTextColumn.put(column, counts);
+    } else if (!isIncluded && FeatureScaling.findTimeUnitsPerSecond(profile).isPresent()) {
+      // Its values grow without bound, and so would the steps that training takes with them.
       errors.printf(
           "note: column '%s' looks like a Unix time and is not a feature; --include overrides this%n",
           name);
-      return Optional.empty();
+    } else {
+      addNumericColumn(column, profile);
     }
-    if (textFault != null) {
-      throw new CsvException(
-          "%s, or pass --exclude '%s' if the column is not a feature"
-              .formatted(textFault.getMessage(), name));
-    }
-    header.checkEncoding(column);
-    header.findColumn(name); // Fails for a repeated name.
-    return Optional.of(FeatureScaling.createFeature(name, profile, errors));
   }
 
-  /** Returns the text columns for which {@link #createFeature} has returned nothing. */
+  /** Returns the features of the added columns, which have {@code rowCount} rows. Call it once. */
+  List<Feature> selectFeatures(long rowCount) {
+    Map<Integer, List<Category>> categoriesByColumn =
+        CategorySelection.selectCategories(
+            countsByTextColumn,
+            rowCount,
+            Math.clamp(Job.MAX_FEATURES - featuresByColumn.size(), 0, maxCategoryCount));
+    countsByTextColumn.forEach(
+        (column, counts) ->
+            addTextColumn(
+                column, counts, categoriesByColumn.getOrDefault(column, List.of()), rowCount));
+    return featuresByColumn.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns the sum of the selected features' mean squares after scaling. */
+  double getSquareSum() {
+    return squareSum;
+  }
+
+  /** Returns the text columns of which {@link #selectFeatures} has selected no category. */
   List<String> listUnusedTextColumns() {
     return List.copyOf(unusedTextColumns);
+  }
+
+  private void addNumericColumn(int column, ColumnProfile profile) {
+    String name = header.names().get(column);
+    CsvException textFault = profile.firstTextFault();
+    if (textFault != null) {
+      throw new CsvException(
+          "%1$s, or pass --exclude '%2$s' if the column is not a feature, or --categorical '%2$s' if its values are categories"
+              .formatted(textFault.getMessage(), name));
+    }
+    Feature feature = FeatureScaling.createFeature(name, profile, errors);
+    putFeatures(column, List.of(feature));
+    double magnitude = profile.numbers().computeRmsDistance(feature.offset()) / feature.scale();
+    squareSum += magnitude * magnitude;
+  }
+
+  private void addTextColumn(
+      int column, CategoryCounts counts, List<Category> categories, long rowCount) {
+    String name = header.names().get(column);
+    int minRowCount = CategorySelection.computeMinRowCount(rowCount);
+    boolean exceedsLimit =
+        counts.getCategories().stream().filter(category -> category.count() >= minRowCount).count()
+            > categories.size();
+    String cause =
+        exceedsLimit
+            ? "are not among the %d most frequent of all columns (--max-categories)"
+                .formatted(maxCategoryCount)
+            : "occur in fewer than %d rows each".formatted(minRowCount);
+    if (categories.isEmpty()) {
+      errors.printf(
+          "note: column '%s' holds text or codes and is not a feature, because its values %s%n",
+          name, cause);
+      unusedTextColumns.add(name);
+      return;
+    }
+    counts.checkEncoding();
+    putFeatures(
+        column,
+        categories.stream()
+            .map(category -> Feature.createIndicator(name, category.text()))
+            .toList());
+    long coveredCount = categories.stream().mapToLong(Category::count).sum();
+    squareSum += (double) coveredCount / rowCount;
+    String remainder =
+        coveredCount == counts.getPresentCount()
+            ? ""
+            : String.format(
+                Locale.ROOT,
+                "; the other values, in %,d rows, %s",
+                counts.getPresentCount() - coveredCount,
+                cause);
+    errors.printf(
+        "note: column '%s' has %d %s%s%n",
+        name, categories.size(), categories.size() == 1 ? "category" : "categories", remainder);
+  }
+
+  private void putFeatures(int column, List<Feature> features) {
+    header.checkEncoding(column);
+    header.findColumn(header.names().get(column)); // Fails for a repeated name.
+    featuresByColumn.put(column, features);
+  }
+
+  private static boolean holdsDates(CategoryCounts counts) {
+    long dateCount =
+        counts.getCategories().stream()
+            .filter(category -> DATE.matcher(category.text()).lookingAt())
+            .count();
+    return 2 * dateCount > counts.getCategories().size();
   }
 
   /** A column of only NO or only F is more likely a country or a category than a flag. */

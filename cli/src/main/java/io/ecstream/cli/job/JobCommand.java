@@ -31,8 +31,9 @@ public final class JobCommand {
   @Command(
       name = "init",
       description = {
-        "Print a job file with the features, offsets and scales of a CSV.",
+        "Print a job file with the features, offsets, scales and categories of a CSV.",
         "Each numeric column becomes a standardized feature, and 0/1 columns stay unscaled."
+            + " The frequent values of a text column become its categories."
             + " The model starts as the best constant, and the optimizer is AdaGrad."
       })
   void printJob(

@@ -16,40 +16,46 @@ import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.LabelValues;
 import io.ecstream.core.model.Loss;
-import io.ecstream.core.model.OptimizerSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
-/** Derives a job from a CSV: each numeric column becomes a standardized feature. */
+/** Derives a job from a CSV: numeric columns are standardized, and text columns get categories. */
 final class JobInference {
   private static final int BLOCK_ROW_COUNT = 500;
 
-  /** About how far AdaGrad's first update moves a margin, in label deviations or log odds. */
-  private static final double FIRST_MARGIN_STEP = 0.3;
-
-  /** The squared loss uses {@code labels}, and the logistic loss uses {@code classes}. */
+  /**
+   * The squared loss uses {@code labels}, and the logistic loss uses {@code classes}. The keys of
+   * {@code categories} are header indexes.
+   */
   private record BlockProfile(
-      long rowCount, ColumnStatistics labels, LabelProfile classes, List<ColumnProfile> columns) {
+      long rowCount,
+      ColumnStatistics labels,
+      LabelProfile classes,
+      List<ColumnProfile> columns,
+      Map<Integer, CategoryCounts> categories) {
     BlockProfile mergeProfile(BlockProfile later) {
       classes.addProfile(later.classes);
+      later.categories.forEach(
+          (column, counts) -> categories.merge(column, counts, CategoryCounts::addCounts));
       return new BlockProfile(
           rowCount + later.rowCount,
           labels.mergeStatistics(later.labels),
           classes,
           IntStream.range(0, columns.size())
               .mapToObj(index -> columns.get(index).mergeProfile(later.columns.get(index)))
-              .toList());
+              .toList(),
+          categories);
     }
   }
 
@@ -78,8 +84,7 @@ final class JobInference {
     this.namedLabelValues = choices.listLabelValues();
     this.labelInference =
         new LabelInference(header, layout.label(), choices.negativeLabel, choices.positiveLabel);
-    int[] includedColumns = header.getColumns(choices.includedNames);
-    this.featureInference = new FeatureInference(header, includedColumns, errors);
+    this.featureInference = new FeatureInference(header, choices, errors);
     Set<Integer> excludedColumns = new HashSet<>();
     layout.listIndexes().forEach(excludedColumns::add);
     // The default names are reserved even if other columns have their roles.
@@ -87,17 +92,22 @@ final class JobInference {
         .listIndexes()
         .forEach(excludedColumns::add);
     Arrays.stream(header.getColumns(choices.excludedNames)).forEach(excludedColumns::add);
-    for (int column : includedColumns) {
-      if (excludedColumns.contains(column)) {
-        throw new IllegalArgumentException(
-            "--include '%s' has no effect, because --exclude names the column or it has another role; omit it"
-                .formatted(header.names().get(column)));
-      }
-    }
+    checkCandidates("--include", choices.includedNames, excludedColumns);
+    checkCandidates("--categorical", choices.categoricalNames, excludedColumns);
     this.candidateColumns =
         IntStream.range(0, header.names().size())
             .filter(column -> !excludedColumns.contains(column))
             .toArray();
+  }
+
+  private void checkCandidates(String option, List<String> names, Set<Integer> excludedColumns) {
+    for (int column : header.getColumns(names)) {
+      if (excludedColumns.contains(column)) {
+        throw new IllegalArgumentException(
+            "%s '%s' has no effect, because --exclude names the column or it has another role; omit it"
+                .formatted(option, header.names().get(column)));
+      }
+    }
   }
 
   /** Reads all of {@code file}, and prints progress and notes on unusual columns to errors. */
@@ -148,10 +158,11 @@ final class JobInference {
             0,
             ColumnStatistics.EMPTY,
             new LabelProfile(),
-            Collections.nCopies(candidateColumns.length, ColumnProfile.EMPTY));
+            Collections.nCopies(candidateColumns.length, ColumnProfile.EMPTY),
+            new HashMap<>());
     int[] numberColumns =
         IntStream.concat(Arrays.stream(candidateColumns), IntStream.of(layout.label()))
-            .filter(column -> column >= 0)
+            .filter(column -> column >= 0 && !featureInference.isDeclaredCategorical(column))
             .toArray();
     try (ProgressReporter progress = new ProgressReporter(errors, "rows read");
         BlockPipeline<BlockProfile> blocks =
@@ -184,16 +195,37 @@ final class JobInference {
           } else {
             labels.add(options.readLabel(row, layout));
           }
-          for (ColumnProfile.Collector collector : collectors) {
-            collector.addRow(row);
+          for (int index = 0; index < candidateColumns.length; index++) {
+            if (!featureInference.isDeclaredCategorical(candidateColumns[index])) {
+              collectors.get(index).addRow(row);
+            }
           }
         });
+    List<ColumnProfile> columns =
+        collectors.stream().map(ColumnProfile.Collector::toProfile).toList();
     double[] presentLabels = labels.build().filter(Double::isFinite).toArray();
     return new BlockProfile(
         block.getMaxRowCount(),
         ColumnStatistics.computeStatistics(presentLabels, presentLabels.length),
         classes.toProfile(),
-        collectors.stream().map(ColumnProfile.Collector::toProfile).toList());
+        columns,
+        countCategories(block, columns));
+  }
+
+  /** A second pass, which spares the numeric columns the cost of a string for each value. */
+  private Map<Integer, CategoryCounts> countCategories(
+      RowBlock block, List<ColumnProfile> columns) {
+    Map<Integer, CategoryCounts> countsByColumn = new HashMap<>();
+    for (int index = 0; index < candidateColumns.length; index++) {
+      if (featureInference.mayHoldCategories(candidateColumns[index], columns.get(index))) {
+        countsByColumn.put(candidateColumns[index], new CategoryCounts());
+      }
+    }
+    if (!countsByColumn.isEmpty()) {
+      block.forEachRow(
+          row -> countsByColumn.forEach((column, counts) -> counts.addField(row, column)));
+    }
+    return countsByColumn;
   }
 
   /** Fails for an id that {@code produce} would refuse. */
@@ -203,46 +235,27 @@ final class JobInference {
     }
   }
 
-  /**
-   * AdaGrad shrinks the steps of a feature that outgrows its scale in later data, where SGD
-   * diverges. Its steps shrink too fast to reach a distant intercept, so the model starts as the
-   * best constant. journal/default-quality.md has the measurements.
-   */
   private Job createJob(BlockProfile profile) {
     List<LabelProfile.Value> values = profile.classes().listValues();
     LabelValues classes = labelInference.selectValues(values, errors);
-    List<Feature> features = new ArrayList<>();
-    // The intercept is the weight of a constant 1.
-    double squareSum = 1;
     for (int index = 0; index < candidateColumns.length; index++) {
-      ColumnProfile column = profile.columns().get(index);
-      Feature feature =
-          featureInference.createFeature(candidateColumns[index], column).orElse(null);
-      if (feature != null) {
-        features.add(feature);
-        double magnitude = column.numbers().computeRmsDistance(feature.offset()) / feature.scale();
-        squareSum += magnitude * magnitude;
-      }
+      int column = candidateColumns[index];
+      featureInference.addColumn(
+          column,
+          profile.columns().get(index),
+          profile.categories().getOrDefault(column, new CategoryCounts()));
     }
+    List<Feature> features = featureInference.selectFeatures(profile.rowCount());
     if (features.isEmpty()) {
-      throw new CsvException(header.inputName() + " has no numeric column to use as a feature");
+      throw new CsvException(
+          header.inputName()
+              + " has no numeric column, and no text column with a frequent value, to use as a feature");
     }
-    Job defaults = Job.withDefaults(features);
-    ColumnStatistics labels = profile.labels();
-    double marginScale = labels.deviation() > 0 ? labels.deviation() : 1;
-    double learningRate = FIRST_MARGIN_STEP * marginScale / Math.sqrt(squareSum);
-    return new Job(
-        features,
-        defaults.initialWeights(),
-        loss == Loss.SQUARED ? labels.mean() : LabelInference.computeLogOdds(values, classes),
-        loss,
-        new OptimizerSettings(
-            OptimizerSettings.Type.ADAGRAD,
-            BigDecimal.valueOf(learningRate).round(new MathContext(2)).doubleValue(),
-            0,
-            0,
-            defaults.optimizer().gradientClip()),
-        defaults.maxBatchEvents(),
-        columnNames.withLabelValues(classes));
+    TrainingDefaults defaults = new TrainingDefaults(features, featureInference.getSquareSum());
+    Job job =
+        loss == Loss.SQUARED
+            ? defaults.createSquaredJob(profile.labels())
+            : defaults.createLogisticJob(LabelInference.sumClassWeights(values, classes));
+    return job.withColumns(columnNames.withLabelValues(classes));
   }
 }

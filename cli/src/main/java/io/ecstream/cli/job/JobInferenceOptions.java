@@ -2,6 +2,7 @@ package io.ecstream.cli.job;
 
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.core.model.InputColumns;
+import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -31,8 +32,23 @@ public final class JobInferenceOptions {
       names = "--include",
       paramLabel = "COLUMN",
       description =
-          "A column that is a feature, although it looks like an identifier, a code or a Unix time. Repeatable.")
+          "A column that is a feature although it holds dates or Unix times, or a number although it looks like a code. Repeatable.")
   List<String> includedNames = new ArrayList<>();
+
+  @Option(
+      names = "--categorical",
+      paramLabel = "COLUMN",
+      description = "A column whose values are categories, although they are numbers. Repeatable.")
+  List<String> categoricalNames = new ArrayList<>();
+
+  @Option(
+      names = "--max-categories",
+      paramLabel = "N",
+      description =
+          "The most categories of all text columns together. Default: "
+              + CategorySelection.DEFAULT_MAX_CATEGORY_COUNT
+              + ".")
+  int maxCategoryCount = CategorySelection.DEFAULT_MAX_CATEGORY_COUNT;
 
   @Option(
       names = "--label-column",
@@ -71,6 +87,8 @@ public final class JobInferenceOptions {
     return loss == Loss.LOGISTIC
         && excludedNames.isEmpty()
         && includedNames.isEmpty()
+        && categoricalNames.isEmpty()
+        && maxCategoryCount == CategorySelection.DEFAULT_MAX_CATEGORY_COUNT
         && listLabelValues().isEmpty()
         && getColumns().equals(InputColumns.DEFAULTS);
   }
@@ -89,6 +107,11 @@ public final class JobInferenceOptions {
     if (loss != Loss.LOGISTIC && !listLabelValues().isEmpty()) {
       throw new IllegalArgumentException(
           "--positive-label and --negative-label need the logistic loss; omit them or --loss");
+    }
+    if (maxCategoryCount < 0 || maxCategoryCount > Job.MAX_FEATURES) {
+      throw new IllegalArgumentException(
+          "--max-categories is %d; use a number from 0 to %d"
+              .formatted(maxCategoryCount, Job.MAX_FEATURES));
     }
     return JobInference.inferJob(file, csvOptions, this, errors);
   }

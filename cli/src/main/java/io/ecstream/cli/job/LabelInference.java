@@ -80,8 +80,10 @@ record LabelInference(
     return new LabelValues(texts.getFirst(), texts.getLast());
   }
 
-  /** Returns the log odds of class 1. Half an event in each class keeps it finite. */
-  static double computeLogOdds(List<Value> values, @Nullable LabelValues classes) {
+  /** The sums of the sample weights. Half an event in each class keeps the log odds finite. */
+  record ClassWeights(double negative, double positive) {}
+
+  static ClassWeights sumClassWeights(List<Value> values, @Nullable LabelValues classes) {
     double positiveWeight = 0.5;
     double negativeWeight = 0.5;
     for (Value value : values) {
@@ -91,7 +93,7 @@ record LabelInference(
         negativeWeight += value.weightSum();
       }
     }
-    return StrictMath.log(positiveWeight / negativeWeight);
+    return new ClassWeights(negativeWeight, positiveWeight);
   }
 
   private LabelValues completeNamedValues(List<Value> values) {

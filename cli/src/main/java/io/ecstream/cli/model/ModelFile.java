@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class ModelFile {
   private static final List<String> MODEL_KEYS =
       List.of("loss", "version", "next_batch", "features", "weights", "intercept", "state");
-  private static final List<String> FEATURE_KEYS = List.of("name", "offset", "scale");
+  private static final List<String> FEATURE_KEYS =
+      List.of("name", "offset", "scale", "column", "category");
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
@@ -68,11 +69,15 @@ public final class ModelFile {
             .put("next_batch", model.getNextBatch());
     ArrayNode features = document.putArray("features");
     for (Feature feature : job.features()) {
-      features
-          .addObject()
-          .put("name", feature.name())
-          .put("offset", feature.offset())
-          .put("scale", feature.scale());
+      ObjectNode entry =
+          features
+              .addObject()
+              .put("name", feature.name())
+              .put("offset", feature.offset())
+              .put("scale", feature.scale());
+      if (feature.category() != null) {
+        entry.put("column", feature.getColumn()).put("category", feature.category());
+      }
     }
     model.getCoefficients().getWeightsList().forEach(document.putArray("weights")::add);
     document.put("intercept", model.getCoefficients().getIntercept());

@@ -26,7 +26,7 @@ final class QualityAdvice {
 
   private static String explainCause(List<JobOutcome> outcomes, List<String> unusedTextColumns) {
     if (!unusedTextColumns.isEmpty()) {
-      return "it does not use the text columns %s; if they predict the label, replace each by one 0/1 column per value"
+      return "it does not use the text columns %s; if they predict the label, group their rare values, or raise --max-categories"
           .formatted(
               unusedTextColumns.stream()
                   .map(name -> "'" + name + "'")

@@ -120,8 +120,8 @@ class JobCommandTest {
   void treatsBooleansAmongOtherWordsAsText() throws IOException {
     CommandResult result = initializeJob("x,insured,wind", "1,yes,N", "2,no,N", "3,unknown,SW");
 
-    assertThat(parseJob(result).features()).extracting(Feature::name).containsExactly("x");
-    assertThat(result.errors()).contains("'insured' holds text", "'wind' holds text");
+    assertThat(parseJob(result).getFeatureNames()).containsExactly("x", "wind=N");
+    assertThat(result.errors()).contains("'insured' holds text");
   }
 
   @Test
@@ -166,7 +166,7 @@ class JobCommandTest {
             "label,area,dest_zip,CustomerId,country,origin,month,dep_time,paid\nt,01067,10115,1,NO,NO,01,0515,NO\nf,80331,80331,2,SE,NO,11,1200,YES\n");
     assertThat(parseJob(runSuccessfully("job", "init", file)).features())
         .extracting(Feature::name)
-        .containsExactly("month", "dep_time", "paid");
+        .containsExactly("origin=NO", "month", "dep_time", "paid");
     assertThat(parseJob(runSuccessfully("job", "init", file, "--include=area")).features())
         .extracting(Feature::name)
         .contains("area");

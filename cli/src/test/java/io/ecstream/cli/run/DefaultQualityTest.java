@@ -85,14 +85,15 @@ class DefaultQualityTest {
   }
 
   @Test
-  void namesTheUnusedTextColumns() throws IOException {
+  void learnsFromATextColumnOrNamesItAsUnused() throws IOException {
     Path input =
         writeRows(
             "label,weather,km",
             1000,
             row ->
                 drawLabel(row % 2 * 4 - 2) + (row % 2 == 1 ? ",snow," : ",clear,") + row / 2 % 7);
-    assertThat(runSuccessfully("run", input).errors())
+    assertThat(measureRelativeLoss(input)).isLessThan(0.65);
+    assertThat(runSuccessfully("run", input, "--max-categories=0").errors())
         .contains("no better than a constant", "text columns 'weather'")
         .doesNotContain("--learning-rate");
   }

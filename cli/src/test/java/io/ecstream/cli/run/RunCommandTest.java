@@ -35,7 +35,7 @@ class RunCommandTest {
     assertThat(result.output())
         .contains("20,000 events, 20,000 labelled")
         .containsPattern("log loss +0\\.[1-5]\\d+ +0\\.693")
-        .containsPattern("AUC +0\\.99");
+        .containsPattern("AUC +(0\\.99|1\\.00)");
     assertThat(result.errors()).doesNotContain("warning");
     assertThat(Files.readAllLines(results)).hasSize(20_001);
     assertThat(model).content().contains("\"name\" : \"distance\"");
@@ -47,7 +47,7 @@ class RunCommandTest {
   void learnsFromAFileShorterThanOneDefaultMicroBatch() throws IOException {
     CommandResult result = runSuccessfully("run", writeSeparableEvents(480));
 
-    assertThat(result.output()).containsPattern("log loss +0\\.[23]\\d+ +0\\.69");
+    assertThat(result.output()).containsPattern("log loss +0\\.1\\d+ +0\\.69");
     assertThat(result.errors()).doesNotContain("too short");
   }
 

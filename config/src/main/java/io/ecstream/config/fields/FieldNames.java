@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * or the default name. Immutable.
  */
 public final class FieldNames {
-  // The indexes of the fields. The current features follow, and then those of earlier jobs.
+  // The indexes of the fields. The current feature columns follow, then those of earlier jobs.
   public static final int UNKNOWN = -1;
   public static final int STREAM = 0;
   public static final int EVENT_ID = 1;
@@ -37,6 +37,7 @@ public final class FieldNames {
   private record Alias(String name, int field, int age, @Nullable LabelValues labelValues) {}
 
   private final JobDescription job;
+  private final List<FeatureColumn> featureColumns;
   private final List<String> currentNames = new ArrayList<>();
   private final Map<String, Alias> exactAliases = new HashMap<>();
   private final Map<String, Alias> normalizedAliases = new HashMap<>();
@@ -47,6 +48,7 @@ public final class FieldNames {
   /** {@code jobs} are those that a cluster has had, and the last is the current one. */
   public FieldNames(List<JobDescription> jobs) {
     job = jobs.getLast();
+    featureColumns = FeatureColumn.listColumns(job);
     currentNames.addAll(listColumnNames(JobDescriptions.getColumns(job)));
     for (int age = 0; age < jobs.size(); age++) {
       JobDescription source = jobs.get(jobs.size() - 1 - age);
@@ -71,9 +73,21 @@ public final class FieldNames {
     return currentNames.size();
   }
 
-  /** Returns the index after the last feature of the current job. */
+  /** Returns the index after the last feature column of the current job. */
   public int getFeatureEndIndex() {
-    return FIRST_FEATURE + job.getFeaturesCount();
+    return FIRST_FEATURE + featureColumns.size();
+  }
+
+  /** Returns the columns of the fields from {@link #FIRST_FEATURE} up to that index. */
+  public List<FeatureColumn> getFeatureColumns() {
+    return featureColumns;
+  }
+
+  /** Returns whether {@code field} is a text column of the current job. */
+  public boolean isCategorical(int field) {
+    return field >= FIRST_FEATURE
+        && field < getFeatureEndIndex()
+        && featureColumns.get(field - FIRST_FEATURE).isCategorical();
   }
 
   public String getName(int field) {
@@ -163,12 +177,12 @@ public final class FieldNames {
 
   private void addFeatures(JobDescription source, int age) {
     BitSet features = new BitSet();
-    for (JobDescription.Feature feature : source.getFeaturesList()) {
-      // Two features of one job may differ only in a space, a hyphen or an underscore.
-      Alias alias = age == 0 ? null : findAlias(feature.getName());
+    for (FeatureColumn column : FeatureColumn.listColumns(source)) {
+      // Two columns of one job may differ only in a space, a hyphen or an underscore.
+      Alias alias = age == 0 ? null : findAlias(column.getName());
       if (alias == null) {
-        alias = new Alias(feature.getName(), currentNames.size(), age, null);
-        currentNames.add(feature.getName());
+        alias = new Alias(column.getName(), currentNames.size(), age, null);
+        currentNames.add(column.getName());
         addAlias(alias);
       }
       features.set(alias.field());

@@ -32,6 +32,11 @@ public final class FieldValues {
     };
   }
 
+  public static boolean isMissingWord(String text) {
+    Double value = parseWord(text.strip());
+    return value != null && value.isNaN();
+  }
+
   /** Returns the value of a word or of a number with a decimal point, and else null. */
   public static @Nullable Double parseText(String text) {
     String value = text.strip();

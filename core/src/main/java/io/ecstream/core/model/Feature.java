@@ -2,20 +2,37 @@ package io.ecstream.core.model;
 
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** An input column, which the model sees as {@code (value - offset) / scale}. */
-public record Feature(String name, double offset, double scale) {
+/**
+ * An input of the model, which sees it as {@code (value - offset) / scale}.
+ *
+ * @param category if not null, the value is 1 where a text column has this category, and the name
+ *     is {@code column=category}; otherwise the value is the number in the column {@code name}
+ */
+public record Feature(String name, double offset, double scale, @Nullable String category) {
   private static final List<String> RESERVED_NAMES =
       List.of("stream", "event_id", "label", "sample_weight");
 
   public Feature {
-    if (name.isBlank()) {
+    if (category != null && category.isBlank()) {
+      throw new IllegalArgumentException(
+          "features: the category of '%s' is blank, which is a missing value; remove it"
+              .formatted(name));
+    }
+    if (category != null && (!name.endsWith("=" + category) || offset != 0 || scale != 1)) {
+      throw new IllegalArgumentException(
+          "features: '%s' has a category, so it must be unscaled and named COLUMN=%s"
+              .formatted(name, category));
+    }
+    String column = removeCategory(name, category);
+    if (column.isBlank()) {
       throw new IllegalArgumentException("features: a name is blank; give each feature a name");
     }
-    if (RESERVED_NAMES.contains(normalizeName(name))) {
+    if (RESERVED_NAMES.contains(normalizeName(column))) {
       throw new IllegalArgumentException(
           "features: the name '%s' is reserved, as are all of %s; rename the feature"
-              .formatted(name, RESERVED_NAMES));
+              .formatted(column, RESERVED_NAMES));
     }
     if (!Double.isFinite(offset)) {
       throw new IllegalArgumentException(
@@ -25,6 +42,25 @@ public record Feature(String name, double offset, double scale) {
       throw new IllegalArgumentException(
           "features: the scale of '%s' is %s; use a finite, nonzero number".formatted(name, scale));
     }
+  }
+
+  /** Creates the feature of a numeric column. */
+  public Feature(String name, double offset, double scale) {
+    this(name, offset, scale, null);
+  }
+
+  /** Returns the feature that is 1 where {@code column} has {@code category}. */
+  public static Feature createIndicator(String column, String category) {
+    return new Feature(column + "=" + category, 0, 1, category);
+  }
+
+  /** Returns the name of the input column from which the value is read. */
+  public String getColumn() {
+    return removeCategory(name, category);
+  }
+
+  private static String removeCategory(String name, @Nullable String category) {
+    return category == null ? name : name.substring(0, name.length() - category.length() - 1);
   }
 
   /** CSV headers are matched without regard to case and surrounding whitespace. */

@@ -28,7 +28,7 @@ public record InputColumns(
    */
   void validateNames(List<Feature> features) {
     Set<String> usedNames = new HashSet<>();
-    features.forEach(feature -> usedNames.add(Feature.normalizeName(feature.name())));
+    features.forEach(feature -> usedNames.add(Feature.normalizeName(feature.getColumn())));
     usedNames.add("sample_weight");
     for (String name : List.of(stream, eventId, label)) {
       if (name.isBlank() || !usedNames.add(Feature.normalizeName(name))) {

@@ -31,7 +31,7 @@ public record Job(
     validateFeatures(features);
     if (initialWeights.size() != features.size()) {
       throw new IllegalArgumentException(
-          "initial_model.weights has %d values for %d features; give one weight for each feature"
+          "initial_model.weights has %d values for %d features; give one weight for each feature, where each category counts as one"
               .formatted(initialWeights.size(), features.size()));
     }
     for (int index = 0; index < initialWeights.size(); index++) {
@@ -104,6 +104,17 @@ public record Job(
     return features.stream().map(Feature::name).toList();
   }
 
+  /** Returns whether both jobs read the same features, in the same order, from the same columns. */
+  public boolean hasSameInputs(Job other) {
+    return getFeatureNames().equals(other.getFeatureNames())
+        && listFeatureColumns().equals(other.listFeatureColumns())
+        && columns.equals(other.columns);
+  }
+
+  private List<String> listFeatureColumns() {
+    return features.stream().map(Feature::getColumn).toList();
+  }
+
   /** Throws {@link IllegalArgumentException} unless {@code next} may replace this job. */
   public void validateSuccessor(Job next) {
     if (next.loss != loss) {
@@ -154,7 +165,8 @@ public record Job(
   private static void validateFeatures(List<Feature> features) {
     if (features.isEmpty() || features.size() > MAX_FEATURES) {
       throw new IllegalArgumentException(
-          "features has %d entries; list from 1 to %d".formatted(features.size(), MAX_FEATURES));
+          "features has %d entries; list from 1 to %d, where each category counts as one"
+              .formatted(features.size(), MAX_FEATURES));
     }
     Set<String> names = new HashSet<>();
     for (Feature feature : features) {
@@ -163,6 +175,32 @@ public record Job(
             "features: the name '%s' is a duplicate (case is ignored); rename or remove one"
                 .formatted(feature.name()));
       }
+    }
+    validateColumns(features);
+  }
+
+  /** Requires one entry of the job file for each column, with categories that differ in value. */
+  private static void validateColumns(List<Feature> features) {
+    Set<String> columns = new HashSet<>();
+    Set<String> categories = new HashSet<>();
+    String previousTextColumn = null;
+    for (Feature feature : features) {
+      String column = feature.getColumn();
+      String category = feature.category();
+      if (category == null || !column.equals(previousTextColumn)) {
+        categories.clear();
+        if (!columns.add(Feature.normalizeName(column))) {
+          throw new IllegalArgumentException(
+              "features: the name '%s' is a duplicate (case is ignored); list all its categories in one entry"
+                  .formatted(column));
+        }
+      }
+      if (category != null && !categories.add(LabelValues.normalizeValue(category))) {
+        throw new IllegalArgumentException(
+            "features: the category '%s' of '%s' is a duplicate (case is ignored, and numbers match by value); remove it"
+                .formatted(category, column));
+      }
+      previousTextColumn = category == null ? null : column;
     }
   }
 }

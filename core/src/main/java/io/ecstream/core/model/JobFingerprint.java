@@ -29,6 +29,9 @@ final class JobFingerprint {
       appendDouble("offset", feature.offset());
       appendDouble("scale", feature.scale());
       appendDouble("weight", job.initialWeights().get(index));
+      if (feature.category() != null) {
+        appendLine("category", HexFormat.of().formatHex(feature.category().getBytes(UTF_8)));
+      }
     }
     appendDouble("intercept", job.initialIntercept());
     appendEnum("loss", job.loss());

@@ -2,11 +2,15 @@ package io.ecstream.core.model;
 
 import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** The values by which an input's label column spells the classes 0 and 1. */
 public record LabelValues(String negative, String positive) {
   /** Bounds the time that the comparison of a field takes. */
   private static final int MAX_NUMBER_LENGTH = 40;
+
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)(e[+-]?\\d{1,4})?");
 
   public LabelValues {
     if (negative.isBlank()
@@ -41,16 +45,17 @@ public record LabelValues(String negative, String positive) {
         .formatted(negative, positive);
   }
 
-  /** Values are equal without regard to case and surrounding whitespace, and 2.0 equals 2. */
+  /**
+   * Returns the form in which label values and categories are compared: without regard to case and
+   * surrounding whitespace, and 2.0 equals 2.
+   */
   public static String normalizeValue(String text) {
-    String value = text.strip().toLowerCase(Locale.ROOT);
-    if (value.isEmpty() || value.length() > MAX_NUMBER_LENGTH || value.charAt(0) > '9') {
-      return value;
-    }
-    try {
-      return new BigDecimal(value).stripTrailingZeros().toString();
-    } catch (NumberFormatException | ArithmeticException _) {
-      return value;
-    }
+    String value = text.replace('\u00a0', ' ').strip().toLowerCase(Locale.ROOT);
+    boolean isNumber =
+        !value.isEmpty()
+            && value.length() <= MAX_NUMBER_LENGTH
+            && value.charAt(0) <= '9'
+            && NUMBER.matcher(value).matches();
+    return isNumber ? new BigDecimal(value).stripTrailingZeros().toString() : value;
   }
 }

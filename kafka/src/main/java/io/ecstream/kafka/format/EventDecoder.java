@@ -14,7 +14,6 @@ import io.ecstream.config.fields.FieldValues;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,7 @@ public final class EventDecoder {
     }
     JsonFields.requireId(fields, names);
     double[] numbers = fields.numbers;
-    double[] features = Arrays.copyOfRange(numbers, FIRST_FEATURE, names.getFeatureEndIndex());
+    double[] features = fields.encodeFeatures(names);
     boolean hasRemovedFeature = fields.presentFields.length() > names.getFeatureEndIndex();
     if (!format.allowsLabelsWithoutFeatures() && !hasRemovedFeature) {
       FieldValues.requireFeatureWithLabel(numbers[LABEL], features);

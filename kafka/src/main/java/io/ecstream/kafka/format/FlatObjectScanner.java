@@ -20,7 +20,8 @@ final class FlatObjectScanner {
 
   /** The {@code bytes} from the end of a value, or the start of the record, to the next value. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Prefix(byte[] bytes, int fieldIndex, @Nullable LabelValues labelValues) {}
+  private record Prefix(
+      byte[] bytes, int fieldIndex, boolean isCategorical, @Nullable LabelValues labelValues) {}
 
   private final FieldNames names;
 
@@ -59,10 +60,12 @@ final class FlatObjectScanner {
     if (valueIndex + 1 == prefixes.length) {
       prefixes = Arrays.copyOf(prefixes, 2 * prefixes.length);
     }
+    int field = names.findField(name);
     prefixes[valueIndex] =
         new Prefix(
             Arrays.copyOfRange(value, start, cursor.getOffset()),
-            names.findField(name),
+            field,
+            names.isCategorical(field),
             names.findLabelValues(name));
     return prefixes[valueIndex];
   }
@@ -80,6 +83,9 @@ final class FlatObjectScanner {
           ? cursor.readString() != null
           : readNumber(cursor, new double[1], 0);
     }
+    if (prefix.isCategorical()) {
+      return readCategory(cursor, value, index, fields);
+    }
     if (prefix.labelValues() != null) {
       return readSpelledLabel(cursor, value, prefix.labelValues(), fields);
     }
@@ -93,21 +99,33 @@ final class FlatObjectScanner {
     return fields.stream != null;
   }
 
-  private static boolean readSpelledLabel(
-      JsonCursor cursor, byte[] value, LabelValues values, EventFields fields) {
-    int start = cursor.getOffset();
+  private static boolean readCategory(
+      JsonCursor cursor, byte[] value, int field, EventFields fields) {
     if (cursor.skipBytes(NULL)) {
       return true;
     }
-    String text;
+    String text = readText(cursor, value);
+    fields.setText(field, text);
+    return text != null;
+  }
+
+  /** Returns a string, or the characters of a number, and else null. */
+  private static @Nullable String readText(JsonCursor cursor, byte[] value) {
     if (cursor.peekByte() == '"') {
-      text = cursor.readString();
-    } else {
-      text =
-          Double.isNaN(cursor.readNumber())
-              ? null
-              : new String(value, start, cursor.getOffset() - start, UTF_8);
+      return cursor.readString();
     }
+    int start = cursor.getOffset();
+    return Double.isNaN(cursor.readNumber())
+        ? null
+        : new String(value, start, cursor.getOffset() - start, UTF_8);
+  }
+
+  private static boolean readSpelledLabel(
+      JsonCursor cursor, byte[] value, LabelValues values, EventFields fields) {
+    if (cursor.skipBytes(NULL)) {
+      return true;
+    }
+    String text = readText(cursor, value);
     fields.numbers[FieldNames.LABEL] = text == null ? Double.NaN : values.findLabel(text);
     return !Double.isNaN(fields.numbers[FieldNames.LABEL]);
   }

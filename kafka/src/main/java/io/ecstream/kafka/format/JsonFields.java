@@ -92,6 +92,8 @@ final class JsonFields {
       fields.stream = value.convertToStream();
     } else if (field == FieldNames.LABEL) {
       fields.numbers[field] = value.convertToLabel(names.findLabelValues(value.name()));
+    } else if (names.isCategorical(field)) {
+      fields.setText(field, value.convertToCategory());
     } else if (field != EVENT_ID) {
       fields.numbers[field] = value.convertToNumber();
     } else if (value.isString()) {

@@ -24,6 +24,14 @@ record JsonValue(String name, JsonToken token, String text) {
     return text;
   }
 
+  /** Returns the text of a string, a number or a boolean, and null for a JSON null. */
+  @Nullable String convertToCategory() {
+    if (!token.isScalarValue()) {
+      throw createTypeException("a string, a number, a boolean or null");
+    }
+    return token == JsonToken.VALUE_NULL ? null : text;
+  }
+
   long convertToIntegerId() {
     Long id = token.isNumeric() ? FieldValues.parseInteger(text) : null;
     if (id == null) {
@@ -51,8 +59,7 @@ record JsonValue(String name, JsonToken token, String text) {
       return convertToNumber();
     }
     double label = values.findLabel(text);
-    Double word = FieldValues.parseWord(text.strip());
-    if (Double.isNaN(label) && (word == null || !word.isNaN())) {
+    if (Double.isNaN(label) && !FieldValues.isMissingWord(text)) {
       throw createTypeException(
           "the job's negative_label '%s', its positive_label '%s' or null"
               .formatted(values.negative(), values.positive()));

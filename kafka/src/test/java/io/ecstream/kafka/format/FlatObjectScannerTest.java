@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.config.JobFile;
 import io.ecstream.config.fields.FieldNames;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -20,6 +22,9 @@ class FlatObjectScannerTest {
       {"stream":"","event_id":"S-1","label":false,"x":1.5E-7,"other":null}
       { "event_id" : -10, "other": 0e+1, "x": NaN, "label": null }
       {"event_id":1,"late":1.0,"x":2}
+      {"event_id":1,"gate":"n","x":2}
+      {"gate":1.0,"event_id":1}
+      {"event_id":1,"gate":null}
       {"event_id":1,"late":"LATE","x":2}
       {"x":-0,"event_id":0,"Label":0.12345678901234567,"note":1}
       """
@@ -37,7 +42,9 @@ class FlatObjectScannerTest {
                   .setNegativeLabel("1")
                   .setPositiveLabel("late")
                   .build(),
-              RecordFormatTest.createJob("x")));
+              JobDescriptions.describeJob(
+                  JobFile.parseText(
+                      "features: [{name: x}, {name: gate, categories: [n, 1, 'null']}]"))));
   private final FlatObjectScanner scanner = new FlatObjectScanner(names);
 
   @Test
@@ -84,12 +91,13 @@ class FlatObjectScannerTest {
     return scanned != null;
   }
 
-  private static List<?> listValues(EventFields fields) {
+  private List<?> listValues(EventFields fields) {
     return Arrays.asList(
         fields.stream,
         fields.textId,
         fields.eventId,
         fields.presentFields,
-        Arrays.toString(fields.numbers));
+        Arrays.toString(fields.numbers),
+        Arrays.toString(fields.encodeFeatures(names)));
   }
 }

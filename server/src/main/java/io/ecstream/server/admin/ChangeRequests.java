@@ -177,9 +177,7 @@ public final class ChangeRequests {
 
     Job previous = getLatestLearner().getJob();
     previous.validateSuccessor(job);
-    boolean keepsNames =
-        previous.getFeatureNames().equals(job.getFeatureNames())
-            && previous.columns().equals(job.columns());
+    boolean keepsNames = previous.hasSameInputs(job);
     return createCommand(ChangeKind.CHANGE_KIND_JOB_UPDATE)
         .setJob(JobCodec.encodeJob(job, keepsNames ? jobs.getFeaturesEpoch(epoch) : epoch + 1));
   }

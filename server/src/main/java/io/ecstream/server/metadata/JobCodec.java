@@ -1,7 +1,6 @@
 package io.ecstream.server.metadata;
 
 import io.ecstream.config.JobDescriptions;
-import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import io.ecstream.core.model.OptimizerSettings;
@@ -35,9 +34,7 @@ public final class JobCodec {
   static Job decodeJob(JobEntry entry) {
     JobDescription description = entry.getDescription();
     return new Job(
-        description.getFeaturesList().stream()
-            .map(feature -> new Feature(feature.getName(), feature.getOffset(), feature.getScale()))
-            .toList(),
+        JobDescriptions.listFeatures(description),
         entry.getInitialWeightsList(),
         entry.getInitialIntercept(),
         description.getLoss() == JobDescription.Loss.LOSS_SQUARED ? Loss.SQUARED : Loss.LOGISTIC,

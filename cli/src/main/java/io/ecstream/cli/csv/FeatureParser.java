@@ -1,0 +1,70 @@
+package io.ecstream.cli.csv;
+
+import io.ecstream.config.fields.FeatureColumn;
+import io.ecstream.protocol.v1.JobDescription;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Reads the features of a job from rows. Thread-safe. */
+final class FeatureParser {
+  private final FeatureColumn[] columns;
+  private final int[] headerIndexes;
+  private final int featureCount;
+
+  /**
+   * Marks the numeric columns of an earlier job that a later one has given categories. They may now
+   * hold text, which is a missing value of the earlier feature.
+   */
+  private final boolean[] acceptsText;
+
+  /** In the merged features of several jobs, those of the newest come first. */
+  FeatureParser(CsvHeader header, JobDescription job) {
+    List<FeatureColumn> featureColumns = FeatureColumn.listColumns(job);
+    columns = featureColumns.toArray(FeatureColumn[]::new);
+    headerIndexes = header.getColumns(featureColumns.stream().map(FeatureColumn::getName).toList());
+    featureCount = job.getFeaturesCount();
+    acceptsText = new boolean[columns.length];
+    boolean[] hasCategories = new boolean[header.names().size()];
+    for (int index = 0; index < columns.length; index++) {
+      hasCategories[headerIndexes[index]] |= columns[index].isCategorical();
+      acceptsText[index] = hasCategories[headerIndexes[index]];
+    }
+  }
+
+  int getFeatureCount() {
+    return featureCount;
+  }
+
+  IntStream listHeaderIndexes() {
+    return Arrays.stream(headerIndexes);
+  }
+
+  IntStream listNumberIndexes() {
+    return IntStream.range(0, columns.length)
+        .filter(index -> !columns[index].isCategorical())
+        .map(index -> headerIndexes[index]);
+  }
+
+  void parseFeatures(CsvRow row, double[] features) {
+    for (int index = 0; index < columns.length; index++) {
+      FeatureColumn column = columns[index];
+      if (!acceptsText[index]) {
+        column.encodeNumber(row.getNumber(headerIndexes[index]), features);
+      } else if (column.isCategorical()) {
+        column.encodeText(row.getDecodedText(headerIndexes[index]), features);
+      } else {
+        column.encodeNumber(parseNumberAmongText(row, headerIndexes[index]), features);
+      }
+    }
+  }
+
+  private static double parseNumberAmongText(CsvRow row, int headerIndex) {
+    try {
+      double value = row.parseNumber(headerIndex);
+      return Double.isFinite(value) ? value : Double.NaN;
+    } catch (InvalidNumberException _) {
+      return Double.NaN;
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.ecstream.cli.job;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.ecstream.cli.CommandResult;
+import io.ecstream.config.JobFile;
+import io.ecstream.core.model.Job;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The categories that {@code job init} selects. */
+class CategoryInferenceTest {
+  @TempDir Path directory;
+
+  @Test
+  void selectsFrequentValuesInAnySpelling() throws IOException {
+    List<String> spellings = List.of("rain", "INF", "Snow", " snow", "SNOW", "NA", "none", "");
+    Path file = writeRows("weather", 800, row -> row < 9 ? "hail" : spellings.get(row % 8));
+
+    CommandResult result = runSuccessfully("job", "init", file);
+
+    assertThat(listFeatures(result))
+        .containsExactly("weather=Snow", "weather=INF", "weather=none", "weather=rain");
+    assertThat(result.errors())
+        .contains("4 categories; the other values, in 9 rows, occur in fewer than 10 rows");
+  }
+
+  @Test
+  void sharesTheLimitAmongColumnsAndNamesThoseLeftOut() throws IOException {
+    Path file =
+        writeRows("size,depot,note", 6000, row -> "s%d,d%d,n%d".formatted(row % 2, row % 300, row));
+
+    CommandResult result = runSuccessfully("job", "init", file);
+    assertThat(listFeatures(result)).hasSize(256).startsWith("size=s0", "size=s1", "depot=d0");
+    assertThat(result.errors()).containsPattern("'note' .* not a feature, .* fewer than 10 rows");
+    assertThat(runSuccessfully("job", "init", file, "--max-categories=2").errors())
+        .containsPattern("'depot' .* not a feature, .* 2 most frequent");
+    assertThat(runForFailure("job", "init", file, "--max-categories=-1")).contains("0 to 16384");
+  }
+
+  @Test
+  void findsAFrequentValueAfterManyDistinctOnes() throws IOException {
+    Path file =
+        writeRows("city", 40_000, row -> row > 25_000 && row % 100 == 0 ? "Ulm" : "c" + row);
+
+    assertThat(listFeatures(runSuccessfully("job", "init", file))).containsExactly("city=Ulm");
+  }
+
+  @Test
+  void takesCodesAndDeclaredColumnsAsCategories() throws IOException {
+    Path file = writeRows("zip,hour", 100, row -> row % 2 == 0 ? "01067,5" : "80331,17");
+
+    assertThat(listFeatures(runSuccessfully("job", "init", file)))
+        .containsExactly("zip=01067", "zip=80331", "hour");
+    assertThat(
+            listFeatures(
+                runSuccessfully("job", "init", file, "--include=zip", "--categorical=hour")))
+        .containsExactly("zip", "hour=17", "hour=5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"2024-03-14", "2024-03-14T08:00:00Z", "14.03.2024", "3/14/24 8:00", "14-Mar-24"})
+  void leavesOutDatesUnlessTheyAreIncluded(String date) throws IOException {
+    Path file = writeRows("day,x", 100, row -> date + "," + row);
+
+    CommandResult result = runSuccessfully("job", "init", file);
+    assertThat(listFeatures(result)).containsExactly("x");
+    assertThat(result.errors()).contains("'day' holds dates");
+    assertThat(listFeatures(runSuccessfully("job", "init", file, "--include=day")))
+        .contains("day=" + date);
+  }
+
+  @Test
+  void refusesUndecodableCategories() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("latin.csv"),
+            "label,city\n" + "0,Ulm\n1,Köln\n".repeat(20),
+            ISO_8859_1);
+
+    assertThat(runForFailure("job", "init", file)).contains("line 3", "--encoding");
+    String job = runSuccessfully("job", "init", file, "--encoding=ISO-8859-1").output();
+    assertThat(job).contains("Köln");
+    assertThat(
+            runForFailure(
+                "run", file, "--job", Files.writeString(directory.resolve("job.yaml"), job)))
+        .contains("line 3", "--encoding");
+  }
+
+  @Test
+  void raisesOnlyTheRateOfCategoriesInALongFile() throws IOException {
+    IntFunction<String> formatRow = row -> "c" + row % 3 + "," + row % 4;
+    Job shortJob =
+        JobFile.parseText(
+            runSuccessfully("job", "init", writeRows("c,x", 1000, formatRow)).output());
+    Job longJob =
+        JobFile.parseText(
+            runSuccessfully("job", "init", writeRows("c,x", 40_000, formatRow)).output());
+
+    assertThat(longJob.optimizer().learningRate())
+        .isCloseTo(3 * shortJob.optimizer().learningRate(), withinPercentage(2));
+    assertThat(longJob.features().getLast().scale())
+        .isCloseTo(3 * shortJob.features().getLast().scale(), withinPercentage(1e-9));
+  }
+
+  private static List<String> listFeatures(CommandResult result) {
+    return JobFile.parseText(result.output()).getFeatureNames();
+  }
+
+  private Path writeRows(String header, int rowCount, IntFunction<String> formatRow)
+      throws IOException {
+    Stream<String> rows =
+        IntStream.range(0, rowCount).mapToObj(row -> row % 2 + "," + formatRow.apply(row));
+    return Files.write(
+        directory.resolve("events.csv"),
+        Stream.concat(Stream.of("label," + header), rows).toList());
+  }
+}

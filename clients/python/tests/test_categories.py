@@ -1,0 +1,56 @@
+"""Text columns of frames, in the dtypes that pandas gives them."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+from local_cluster import run_command, start_cluster
+from sklearn_recipe import convert_to_sklearn, standardize_features
+
+from ecstream import Events, InvalidEventError, Producer, Subscriber
+
+
+def encode_column(column: "pd.Series[Any]") -> list[list[float]]:
+    frame = pd.DataFrame({"event_id": range(len(column)), "gate": column})
+    events = Events.convert_frame(frame, [("gate", "1"), ("gate", "12")])
+    values = np.frombuffer(events.view_features(0, len(column))).reshape(-1, 2)
+    return [list(row) for row in np.nan_to_num(values, nan=-1)]
+
+
+@pytest.mark.parametrize("dtype", ["object", "str", "string", "category", "Int64", "float32"])
+def test_every_dtype_gives_the_same_features(dtype: str) -> None:
+    column = pd.Series([12, None, 1, 5, 12], dtype=dtype)
+
+    assert encode_column(column) == [[0, 1], [-1, -1], [1, 0], [0, 0], [0, 1]]
+
+
+def test_a_boolean_among_numbers_is_no_number() -> None:
+    assert encode_column(pd.Series([True, 1, "1"], dtype=object)) == [[0, 0], [1, 0], [1, 0]]
+
+
+@pytest.mark.parametrize("value", [b"1", [1], pd.Timestamp(0)])
+def test_a_value_without_a_spelling_is_refused(value: object) -> None:
+    with pytest.raises(InvalidEventError, match=r"column 'gate' has .*, expected a string"):
+        encode_column(pd.Series([value]))
+
+
+def test_a_cluster_learns_from_a_text_column(tmp_path: Path) -> None:
+    weather = np.tile(["snow", "clear", "fog", "Snow"], 2000)
+    labels = np.char.lower(weather) == "snow"
+    frame = pd.DataFrame({"event_id": range(len(weather)), "weather": weather, "label": labels})
+    features = [{"name": "weather", "categories": ["clear", "snow"]}]
+    with start_cluster(tmp_path, features=features, optimizer={"type": "adagrad"}) as cluster:
+        config = cluster.read_config()
+        with Producer(config, "test") as producer, Subscriber(config) as subscriber:
+            producer.send(frame, timeout_seconds=120)
+            producer.send(frame[:4].drop(columns="label"), timeout_seconds=120)
+            predictions = subscriber.poll(120, min_count=len(frame) + 4).predictions[-4:]
+        model = json.loads(run_command("model", "export", "--config", cluster.config_file))
+
+    snow, clear, fog, capitalized_snow = predictions
+    assert snow == capitalized_snow > fog > clear
+    expected = convert_to_sklearn(model).predict_proba(standardize_features(model, frame[:4]))
+    np.testing.assert_allclose(predictions, expected[:, 1], rtol=1e-9)

@@ -1,0 +1,100 @@
+package io.ecstream.config.fields;
+
+import io.ecstream.config.JobDescriptions;
+import io.ecstream.core.model.LabelValues;
+import io.ecstream.protocol.v1.JobDescription;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An input column with its features: one for a numeric column, or one for each category of a text
+ * column. Immutable.
+ */
+public final class FeatureColumn {
+  private record Key(String name, boolean isCategorical) {}
+
+  /** The features that a text sets to 1, and the value of the column's other features. */
+  private record Encoding(List<Integer> matchedIndexes, double otherValue) {}
+
+  private static final Encoding MISSING = new Encoding(List.of(), Double.NaN);
+
+  private final Key key;
+  private final int[] featureIndexes;
+
+  /** The merged features of several jobs can have one category in several spellings. */
+  private final Map<String, List<Integer>> indexesByNormalizedCategory = new HashMap<>();
+
+  /** Saves the normalization of a text that is spelled as in the job. */
+  private final Map<String, Encoding> encodingsByCategory = new HashMap<>();
+
+  private FeatureColumn(JobDescription job, Key key, List<Integer> indexes) {
+    this.key = key;
+    featureIndexes = indexes.stream().mapToInt(Integer::intValue).toArray();
+    for (int index : featureIndexes) {
+      String category = LabelValues.normalizeValue(job.getFeatures(index).getCategory());
+      indexesByNormalizedCategory.computeIfAbsent(category, _ -> new ArrayList<>()).add(index);
+    }
+    for (int index : featureIndexes) {
+      String category = job.getFeatures(index).getCategory();
+      encodingsByCategory.put(category, computeEncoding(category));
+    }
+  }
+
+  /** Returns the feature columns of {@code job}, in the order of their first features. */
+  public static List<FeatureColumn> listColumns(JobDescription job) {
+    Map<Key, List<Integer>> indexesByKey = new LinkedHashMap<>();
+    for (int index = 0; index < job.getFeaturesCount(); index++) {
+      JobDescription.Feature feature = job.getFeatures(index);
+      Key key = new Key(JobDescriptions.getColumnName(feature), !feature.getCategory().isEmpty());
+      indexesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(index);
+    }
+    return indexesByKey.entrySet().stream()
+        .map(entry -> new FeatureColumn(job, entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  public String getName() {
+    return key.name();
+  }
+
+  public boolean isCategorical() {
+    return key.isCategorical();
+  }
+
+  /** Writes the feature of a numeric column into {@code features}, which has those of the job. */
+  public void encodeNumber(double value, double[] features) {
+    features[featureIndexes[0]] = value;
+  }
+
+  /**
+   * Writes the features of a text column into {@code features}: 1 for the category that {@code
+   * text} spells, and for the others 0, or NaN if it is null or a word for a missing value. No
+   * value depends on the other categories, so a job update that adds one keeps the hash of a sent
+   * file.
+   */
+  public void encodeText(@Nullable String text, double[] features) {
+    Encoding encoding = text == null ? MISSING : findEncoding(text);
+    for (int index : featureIndexes) {
+      features[index] = encoding.otherValue();
+    }
+    for (int index : encoding.matchedIndexes()) {
+      features[index] = 1;
+    }
+  }
+
+  private Encoding findEncoding(String text) {
+    Encoding encoding = encodingsByCategory.get(text);
+    return encoding != null ? encoding : computeEncoding(text);
+  }
+
+  private Encoding computeEncoding(String text) {
+    String value = LabelValues.normalizeValue(text);
+    return new Encoding(
+        indexesByNormalizedCategory.getOrDefault(value, List.of()),
+        FieldValues.isMissingWord(value) ? Double.NaN : 0);
+  }
+}
