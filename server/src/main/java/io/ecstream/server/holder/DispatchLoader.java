@@ -75,6 +75,11 @@ final class DispatchLoader {
     pool.replaceProcessors(config, environment.getNanoTime());
   }
 
+  /** Sizes the active groups by the entries that the order has just gained. */
+  void recordCommits(List<OrderedBatch> entries) {
+    pool.recordCommits(computeLoad(entries), environment.getNanoTime());
+  }
+
   boolean hasCapacity() {
     return loadingBytes + dispatcher.getComputingBytes() <= environment.getMaxQueueBytes();
   }
@@ -122,10 +127,7 @@ final class DispatchLoader {
       ProcessorPool.Choice choice) {
     Predicate<OrderedBatch> isLoaded = entry -> payloads.containsKey(entry.getRecord().getId());
     for (List<OrderedBatch> part : splitEntries(entries, isLoaded, purpose)) {
-      ProcessorPool.RunLoad load =
-          new ProcessorPool.RunLoad(
-              part.stream().mapToLong(BatchOrder::estimatePayloadBytes).sum(),
-              part.stream().mapToLong(memory::computeBytes).sum());
+      ProcessorPool.RunLoad load = computeLoad(part);
       Dispatch dispatch =
           new Dispatch(
               nextDispatchId++,
@@ -173,6 +175,12 @@ final class DispatchLoader {
       dispatcher.reportMissingBatches(missingBatches);
     }
     return parts;
+  }
+
+  private ProcessorPool.RunLoad computeLoad(List<OrderedBatch> entries) {
+    return new ProcessorPool.RunLoad(
+        entries.stream().mapToLong(BatchOrder::estimatePayloadBytes).sum(),
+        entries.stream().mapToLong(memory::computeBytes).sum());
   }
 
   /** Loads the runs that follow {@code last} and have the same first holder. */

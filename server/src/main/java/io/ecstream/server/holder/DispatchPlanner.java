@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Decides which micro-batches this holder dispatches. The first holder of a run sends it unasked at
@@ -37,6 +38,7 @@ final class DispatchPlanner {
   private final LinkedHashMap<Long, ServedAttempt> recentAttempts = new LinkedHashMap<>();
   private SinkProgress window = SinkProgress.getDefaultInstance();
   private long nextBatch;
+  private long seenEndBatch;
 
   /** The end of the order at which {@code window} was found full. */
   private long fullAtEndBatch = -1;
@@ -88,6 +90,16 @@ final class DispatchPlanner {
   @SuppressWarnings("ReferenceEquality") // Each report is another object.
   void poll() {
     BatchOrder order = replica.getState().getOrder();
+    if (seenEndBatch < order.getNextBatch()) {
+      // The first entries after a start are a backlog, and say nothing about the rate.
+      if (seenEndBatch > 0 && seenEndBatch >= order.getCheckpoint().getNextBatch()) {
+        loader.recordCommits(
+            LongStream.range(seenEndBatch, order.getNextBatch())
+                .mapToObj(order::getBatch)
+                .toList());
+      }
+      seenEndBatch = order.getNextBatch();
+    }
     SinkProgress fastest = reports.getFastest();
     if (fastest != window) {
       if (fastest.getNextBatch() < window.getNextBatch()) {

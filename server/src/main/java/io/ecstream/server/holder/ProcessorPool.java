@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Chooses the processors of each dispatch. Work goes to as few groups as it needs, counted from a
- * first group, so that their code stays compiled and their connections busy. Under light load the
- * first group advances quickly, which exercises every processor; under heavy load it is group 0
+ * Chooses the processors of each dispatch. The rate of the commits decides how many groups share
+ * the work, counted from a first group, so that their code stays compiled. A backlog drains on the
+ * same groups unless they would get over three times their share. Under light load the first group
+ * advances quickly, which exercises every processor; under heavy load it is group 0
  * (journal/active-groups.md). A group rotates its parity. A suspected member is replaced by a
  * processor of another group, so that the code regains its slack.
  */
@@ -20,15 +21,16 @@ final class ProcessorPool {
   private static final long NANOS_PER_PAYLOAD_BYTE = 62;
 
   /**
-   * 50 MB/s of unpacked rows per processor: about 15% of a core, and 50% before the JIT has run.
+   * 70 MB/s of unpacked rows per processor: about 15% of a core, and 50% before the JIT has run.
    */
-  private static final long NANOS_PER_UNPACKED_BYTE = 20;
+  private static final long NANOS_PER_UNPACKED_BYTE = 14;
 
-  private static final long NANOS_PER_DISPATCH = 2_000_000;
+  private static final double LOAD_TIME_CONSTANT_NANOS = 1e9;
 
-  /**
-   * A group takes runs until this much is charged to it, so that a burst does not wake more groups.
-   */
+  /** A group can take this multiple of the two rates above. */
+  private static final int PEAK_LOAD_FACTOR = 3;
+
+  /** A group takes runs until this much is charged to it, which its send queues can hold. */
   private static final long BURST_NANOS = 40_000_000;
 
   /** Caps a group's estimated busy time, so that it is chosen again soon after an overload. */
@@ -71,9 +73,15 @@ final class ProcessorPool {
   private final List<Group> groups = new ArrayList<>();
   private long advanceCount;
 
+  /** The number of groups that the recent commits keep busy. */
+  private double committedLoad;
+
+  private long loadNanos;
+
   ProcessorPool(ClusterConfig config, long nowNanos) {
     sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
     dataPieceCount = config.dataPieceCount();
+    loadNanos = nowNanos;
     replaceProcessors(config, nowNanos);
   }
 
@@ -84,6 +92,13 @@ final class ProcessorPool {
 
   int getGroupCount() {
     return groups.size();
+  }
+
+  /** Counts the new commits of all sources. */
+  void recordCommits(RunLoad commits, long nowNanos) {
+    committedLoad =
+        getCommittedLoad(nowNanos) + (double) computeCostNanos(commits) / LOAD_TIME_CONSTANT_NANOS;
+    loadNanos = nowNanos;
   }
 
   /** Returns whether at least k processors are available. */
@@ -124,25 +139,36 @@ final class ProcessorPool {
         }
       }
     }
-    long costNanos =
-        NANOS_PER_DISPATCH
-            + Math.max(
-                    NANOS_PER_PAYLOAD_BYTE * run.payloadBytes(),
-                    NANOS_PER_UNPACKED_BYTE * run.unpackedBytes())
-                / dataPieceCount;
     // The other sources are assumed to send as much.
-    long busyNanos = Math.max(0, group.busyEndNanos - nowNanos) + sourceCount * costNanos;
+    long busyNanos =
+        Math.max(0, group.busyEndNanos - nowNanos)
+            + sourceCount * computeCostNanos(run) / PEAK_LOAD_FACTOR;
     group.busyEndNanos = nowNanos + Math.min(MAX_BUSY_NANOS, busyNanos);
     // Suspected members get parity, whose loss costs no gradient and no decoding.
     selected.addAll(suspected.subList(0, groupSize - selected.size()));
     return selected;
   }
 
-  /** Returns the first group that is not busy, or else the one that will be free first. */
+  private long computeCostNanos(RunLoad run) {
+    return Math.max(
+            NANOS_PER_PAYLOAD_BYTE * run.payloadBytes(),
+            NANOS_PER_UNPACKED_BYTE * run.unpackedBytes())
+        / dataPieceCount;
+  }
+
+  private double getCommittedLoad(long nowNanos) {
+    return committedLoad
+        * StrictMath.exp((double) (loadNanos - nowNanos) / LOAD_TIME_CONSTANT_NANOS);
+  }
+
+  /** Returns the least busy of the active groups, unless it is full and a later one is not. */
   private int selectGroupIndex(String avoidedId, long nowNanos) {
     int bestIndex = 0;
     long bestWaitNanos = Long.MAX_VALUE;
-    for (int step = 0; step < groups.size() && bestWaitNanos > BURST_NANOS; step++) {
+    double activeCount = getCommittedLoad(nowNanos);
+    for (int step = 0;
+        step < groups.size() && (step < activeCount || bestWaitNanos > BURST_NANOS);
+        step++) {
       int index = Math.floorMod(advanceCount + step, groups.size());
       Group group = groups.get(index);
       long waitNanos = group.busyEndNanos - nowNanos;

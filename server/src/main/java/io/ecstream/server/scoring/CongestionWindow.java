@@ -19,7 +19,7 @@ final class CongestionWindow {
     return batchLimit;
   }
 
-  void recordFinishedBatch(double roundTripNanos) {
+  void recordFinishedBatch(long roundTripNanos) {
     if (roundTripNanos < MAX_ROUND_TRIP_NANOS) {
       batchLimit = Math.min(MAX_BATCH_COUNT, batchLimit + 1);
     }

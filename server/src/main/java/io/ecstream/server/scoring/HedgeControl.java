@@ -86,9 +86,10 @@ final class HedgeControl {
     expectMissingReplies(task, nowNanos);
   }
 
-  void recordFinishedBatch(long nowNanos) {
+  void recordFinishedBatch(BatchTask task, long nowNanos) {
     budgetBatches = Math.min(MAX_BUDGET_BATCHES, budgetBatches + BUDGET_PER_BATCH);
-    window.recordFinishedBatch(latency.getLatencyNanos(nowNanos));
+    // The estimate would keep the window small for a second after an outage.
+    window.recordFinishedBatch(task.findAttempt() == null ? 0 : task.getAgeNanos(nowNanos));
     lastProgressNanos = nowNanos;
   }
 

@@ -335,7 +335,7 @@ public final class ScoringPipeline {
       lastTask = window.pollFirstEntry().getValue();
       windowBytes -= lastTask.memoryBytes;
       checkpoints.recordFinishedTask(lastTask);
-      hedgeControl.recordFinishedBatch(nowNanos);
+      hedgeControl.recordFinishedBatch(lastTask, nowNanos);
       ResultBatch results = lastTask.findResults();
       if (results != null) {
         shipment.addBatches(results);

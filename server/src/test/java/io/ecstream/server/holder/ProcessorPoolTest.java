@@ -41,13 +41,24 @@ class ProcessorPoolTest {
   void heavyLoadStaysOnTheFirstGroups() {
     dispatchRuns(createRun(1), 100, 8);
 
-    assertThat(dispatchRuns(createRun(12_000), 1000, 8)).containsExactly(0, 1);
+    assertThat(dispatchRuns(createRun(18_000), 1000, 8)).containsExactly(0, 1);
   }
 
   @Test
-  void aShortBurstUsesOneGroupAndALongerOneMore() {
-    assertThat(dispatchRuns(createRun(12_000), 4, 0)).containsExactly(0);
-    assertThat(dispatchRuns(createRun(12_000), 8, 0)).containsExactly(1, 2);
+  void aBacklogDrainsOnTheGroupsThatTheCommitsKeepBusy() {
+    assertThat(dispatchRuns(createRun(36_000), 1000, 8)).containsExactlyInAnyOrder(0, 1, 2);
+
+    // A whole window at once, and then twice the rate of the commits.
+    assertThat(dispatchRuns(createRun(36_000), 13, 0, createRun(0)))
+        .containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(dispatchRuns(createRun(36_000), 1000, 4, createRun(18_000)))
+        .containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
+  void aBurstAboveTheSendQueuesUsesMoreGroups() {
+    assertThat(dispatchRuns(createRun(12_000), 17, 0, createRun(0))).containsExactly(0);
+    assertThat(dispatchRuns(createRun(12_000), 16, 0, createRun(0))).containsExactly(1);
   }
 
   @Test
@@ -74,9 +85,15 @@ class ProcessorPoolTest {
 
   /** Returns the indexes of the selected groups, in the order of their first use. */
   private Set<Integer> dispatchRuns(RunLoad run, int runCount, long intervalMillis) {
+    return dispatchRuns(run, runCount, intervalMillis, run);
+  }
+
+  private Set<Integer> dispatchRuns(
+      RunLoad run, int runCount, long intervalMillis, RunLoad commits) {
     Set<Integer> groupIndexes = new LinkedHashSet<>();
     for (int index = 0; index < runCount; index++) {
       nowNanos += MILLISECONDS.toNanos(intervalMillis);
+      pool.recordCommits(commits, nowNanos);
       List<String> processorIds =
           pool.selectProcessors(run, new ProcessorPool.Choice(_ -> true, ""), nowNanos);
       groupIndexes.add(Iterables.indexOf(groups, processorIds::containsAll));
