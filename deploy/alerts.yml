@@ -58,7 +58,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: >-
-            {{ $value | humanizePercentage }} of the records take over 200 ms from admission to result.
+            {{ $value | humanizePercentage }} of the records take over 200 ms from admission to result. The dashboard names the slow stage.
 
   - name: ecstream-redundancy
     rules:
@@ -142,6 +142,13 @@ groups:
         annotations:
           summary: >-
             The model is no better than always predicting the mean label.
+      - alert: EcstreamModelFrozen
+        expr: max by (job) (ecstream_model_frozen) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Training has been frozen for over an hour, so labels are not learned. Run `ecstream model unfreeze`.
       - alert: EcstreamPredictionsShifted
         expr: max by (job) (abs(ecstream_model_prediction_shift)) > 0.5
         for: 1m

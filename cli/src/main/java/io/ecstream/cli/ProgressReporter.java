@@ -21,7 +21,9 @@ public final class ProgressReporter implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("progress").factory());
   private volatile Supplier<String> getProblem = () -> "";
+  private volatile Supplier<String> findWaitReason = () -> "";
   private long printedCount;
+  private String printedWaitReason = "";
 
   /** Starts to print lines such as "1,000 {@code subject} (500/s)". */
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -35,6 +37,11 @@ public final class ProgressReporter implements AutoCloseable {
   /** {@code getProblem} returns what delays the work, or the empty string. */
   public void setProblemSupplier(Supplier<String> getProblem) {
     this.getProblem = getProblem;
+  }
+
+  /** {@code findWaitReason} returns why no work arrives, which is printed once per wait. */
+  public void setWaitReasonSupplier(Supplier<String> findWaitReason) {
+    this.findWaitReason = findWaitReason;
   }
 
   public void addCount(long increment) {
@@ -63,11 +70,17 @@ public final class ProgressReporter implements AutoCloseable {
       long rate = (currentCount - printedCount) / INTERVAL.toSeconds();
       errors.printf(Locale.ROOT, "%,d %s (%,d/s)%n", currentCount, subject, rate);
       printedCount = currentCount;
+      printedWaitReason = "";
       return;
     }
     String problem = getProblem.get();
     if (!problem.isEmpty()) {
       errors.printf(Locale.ROOT, "%,d %s; retrying: %s%n", currentCount, subject, problem);
+    }
+    String reason = findWaitReason.get();
+    if (!reason.isEmpty() && !reason.equals(printedWaitReason)) {
+      errors.printf(Locale.ROOT, "%,d %s; %s%n", currentCount, subject, reason);
+      printedWaitReason = reason;
     }
   }
 

@@ -1,6 +1,8 @@
 package io.ecstream.launcher;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.NodeConfig;
@@ -73,10 +75,15 @@ public final class MonitoringClient {
 
   /** Returns the nodes in the configuration that {@code sink} uses; none if it is unreachable. */
   List<String> listKnownNodeIds(NodeConfig sink) {
+    return fetchStatus(sink).path("nodes").findValuesAsText("id");
+  }
+
+  /** Returns the {@code /status} of {@code sink}, or a missing node if it is unreachable. */
+  public JsonNode fetchStatus(NodeConfig sink) {
     try (InputStream body = openConnection(sink, "/status").getInputStream()) {
-      return new ObjectMapper().readTree(body).path("nodes").findValuesAsText("id");
+      return new ObjectMapper().readTree(body);
     } catch (IOException e) {
-      return List.of();
+      return MissingNode.getInstance();
     }
   }
 

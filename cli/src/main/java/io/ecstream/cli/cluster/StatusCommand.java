@@ -20,7 +20,10 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "status",
-    description = "Show each node's state: running, unhealthy, unreachable, paused or stopped.")
+    description = {
+      "Show each node's state: running, unhealthy, unreachable, paused or stopped.",
+      "Also show the model's version, job epoch and last change, and whether it is frozen."
+    })
 final class StatusCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-15s %-11s %5s %-12s %8s  %-22s %s%n";
 
@@ -40,15 +43,18 @@ final class StatusCommand implements Callable<Integer> {
       cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, spec.commandLine().getErr()::println);
     }
     PrintWriter output = spec.commandLine().getOut();
+    List<NodeStatus> statuses = cluster.getStatus();
+    ObjectNode model = ModelStatus.fetchModel(cluster.getConfig(), statuses);
     if (printsJson) {
-      output.println(formatJson(cluster.getStatus()));
+      output.println(createDocument(statuses).<ObjectNode>set("model", model).toPrettyString());
     } else {
-      printTable(cluster.getStatus(), output);
+      printTable(statuses, output);
+      output.printf("%n%s%n", ModelStatus.formatModel(model));
     }
     return 0;
   }
 
-  private static String formatJson(List<NodeStatus> statuses) {
+  private static ObjectNode createDocument(List<NodeStatus> statuses) {
     ObjectNode root = JsonNodeFactory.instance.objectNode();
     ArrayNode nodes = root.putArray("nodes");
     for (NodeStatus status : statuses) {
@@ -65,7 +71,7 @@ final class StatusCommand implements Callable<Integer> {
           .put("group", node.group())
           .put("state", EnumNames.format(status.state()));
     }
-    return root.toPrettyString();
+    return root;
   }
 
   private static void printTable(List<NodeStatus> statuses, PrintWriter output) {

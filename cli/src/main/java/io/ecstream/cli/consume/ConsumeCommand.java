@@ -55,28 +55,31 @@ public final class ConsumeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     ClientConfig config = ClientConfigs.create(configOption.readConfig());
-    Subscription subscription = fetchSubscription(config);
-    long position = subscription.getPosition();
-    if (position > 0) {
-      getErrors()
-          .printf("Subscription '%s' continues at offset %s.%n", subscription.getName(), position);
-    }
     try (ProgressReporter progress = new ProgressReporter(getErrors(), "results written")) {
+      WaitReasons waits = new WaitReasons(config);
+      progress.setWaitReasonSupplier(waits::findReason);
+      Subscription subscription = fetchSubscription(config);
+      long position = subscription.getPosition();
+      if (position > 0) {
+        getErrors()
+            .printf(
+                "Subscription '%s' continues at offset %s.%n", subscription.getName(), position);
+      }
       if (outputFile == null || outputFile.toString().equals("-")) {
         try (PipeDescriptor pipe =
             PipeDescriptor.isPipe(Path.of("/dev/stdout"))
                 ? PipeDescriptor.duplicateStandardOutput()
                 : null) {
-          copyToStream(config, subscription, new StandardOutput(), pipe, progress);
+          copyToStream(config, subscription, new StandardOutput(), pipe, progress, waits);
         }
       } else if (Files.exists(outputFile) && !Files.isRegularFile(outputFile)) {
         try (OutputStream device = Files.newOutputStream(outputFile);
             PipeDescriptor pipe =
                 PipeDescriptor.isPipe(outputFile) ? PipeDescriptor.openPipe(outputFile) : null) {
-          copyToStream(config, subscription, device, pipe, progress);
+          copyToStream(config, subscription, device, pipe, progress, waits);
         }
       } else {
-        copyToFile(config, subscription, outputFile, progress);
+        copyToFile(config, subscription, outputFile, progress, waits);
       }
       progress.printSummary();
     }
@@ -107,7 +110,8 @@ public final class ConsumeCommand implements Callable<Integer> {
       Subscription subscription,
       OutputStream stream,
       @Nullable PipeDescriptor pipe,
-      ProgressReporter progress)
+      ProgressReporter progress,
+      WaitReasons waits)
       throws IOException, InterruptedException, ExecutionException {
     ResultOutput output = pipe == null ? new StreamOutput(stream) : new PipeOutput(stream, pipe);
     output.tryWriteRows(
@@ -115,13 +119,17 @@ public final class ConsumeCommand implements Callable<Integer> {
     try (Subscriber subscriber = openSubscriber(config, subscription);
         StopSignal stopSignal = new StopSignal()) {
       new ResultCopier(subscriber, output, getFormat())
-          .copyResults(getEndOffset(subscription), stopSignal, progress);
+          .copyResults(getEndOffset(subscription), stopSignal, progress, waits);
     }
   }
 
   /** Opens {@code path} again after each rotation. */
   private void copyToFile(
-      ClientConfig config, Subscription initialSubscription, Path path, ProgressReporter progress)
+      ClientConfig config,
+      Subscription initialSubscription,
+      Path path,
+      ProgressReporter progress,
+      WaitReasons waits)
       throws IOException, InterruptedException, ExecutionException {
     if (path.toString().endsWith(".gz")) {
       throw new IllegalArgumentException(
@@ -139,7 +147,8 @@ public final class ConsumeCommand implements Callable<Integer> {
             ResultFile file = ResultFile.tryOpen(path, state, subscription, getFormat())) {
           if (file != null) {
             ResultCopier copier = new ResultCopier(subscriber, file, getFormat());
-            boolean isAtEnd = copier.copyResults(endOffset, stopSignal, progress) >= endOffset;
+            boolean isAtEnd =
+                copier.copyResults(endOffset, stopSignal, progress, waits) >= endOffset;
             boolean isErased = file.finishWrites();
             if ((isAtEnd && !isErased) || stopSignal.isReceived()) {
               return;

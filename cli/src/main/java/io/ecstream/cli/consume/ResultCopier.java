@@ -47,15 +47,20 @@ final class ResultCopier {
    * That is below {@code endOffset} only if the output was rotated or {@code stopSignal} was
    * received.
    */
-  long copyResults(long endOffset, StopSignal stopSignal, ProgressReporter progress)
+  long copyResults(
+      long endOffset, StopSignal stopSignal, ProgressReporter progress, WaitReasons waits)
       throws IOException, InterruptedException, ExecutionException {
     Future<?> commit = startCommit();
     long commitNanos = System.nanoTime();
     long nextOffset = writtenOffset;
     while (nextOffset < endOffset && !stopSignal.isReceived()) {
+      waits.setNextOffset(nextOffset);
       int rowCount = fillBuffer(endOffset);
       if (rowCount > 0) {
-        if (!output.tryWriteRows(buffer.toByteArray(), bufferedOffset)) {
+        waits.setWriting(true);
+        boolean isWritten = output.tryWriteRows(buffer.toByteArray(), bufferedOffset);
+        waits.setWriting(false);
+        if (!isWritten) {
           break;
         }
         writtenOffset = bufferedOffset;
@@ -75,7 +80,10 @@ final class ResultCopier {
     }
     commit.get();
     while (committedOffset < writtenOffset) {
-      tryCommit(output.confirmDelivery());
+      waits.setWriting(true);
+      long deliveredOffset = output.confirmDelivery();
+      waits.setWriting(false);
+      tryCommit(deliveredOffset);
     }
     return nextOffset;
   }

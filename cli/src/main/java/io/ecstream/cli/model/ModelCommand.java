@@ -46,7 +46,16 @@ public final class ModelCommand {
       @Option(names = "--json", description = "Print JSON.") boolean printsJson)
       throws IOException, InterruptedException {
     try (AdminClient admin = configOption.createAdminClient()) {
+      long committedCount = admin.listSubscriptions().getNextBatch();
       List<ModelSummary> models = admin.listModels();
+      long unscoredCount = committedCount - models.getLast().getNextBatch();
+      if (unscoredCount > 0) {
+        spec.commandLine()
+            .getErr()
+            .printf(
+                "Scoring is stopped or behind: the list lacks the versions of %d committed micro-batches and changes.%n",
+                unscoredCount);
+      }
       StandardOutput.writeText(
           printsJson ? ModelList.formatJson(models) : ModelList.formatTable(models));
     }

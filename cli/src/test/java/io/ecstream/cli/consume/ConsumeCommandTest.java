@@ -179,7 +179,7 @@ class ConsumeCommandTest {
         ProgressReporter progress =
             new ProgressReporter(new PrintWriter(Writer.nullWriter()), "")) {
       new ResultCopier(subscriber, output, ResultFormat.DEFAULT)
-          .copyResults(firstOffset + 1, stopSignal, progress);
+          .copyResults(firstOffset + 1, stopSignal, progress, new WaitReasons(clientConfig));
     } finally {
       nodes.resumeNodes(sinkIds);
     }

@@ -69,6 +69,7 @@ class AlertRulesTest {
             "0+10x70"),
         new Failure(
             "ModelNotBetterThanBaseline", "model_rmse", "2x70", "model_baseline_rmse", "1x70"),
+        new Failure("ModelFrozen", "model_frozen", "1x70"),
         new Failure("PredictionsShifted", "model_prediction_shift", "-1x70"),
         new Failure("LabelsShifted", "model_label_shift", "1x70"),
         new Failure("FeatureDrifted", "feature_drift", "-3x70"),

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.security.auth.module.UnixSystem;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -18,12 +22,18 @@ final class Browser implements AutoCloseable {
   private final ChromeDriver driver;
 
   Browser(Path profileDirectory) {
+    this(profileDirectory, Map.of());
+  }
+
+  /** {@code profileDirectory} is also the home directory, which has the certificate database. */
+  private Browser(Path profileDirectory, Map<String, Object> preferences) {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(Executables.assumeInstalled("chromium"))
             .addArguments("--headless", "--disable-dev-shm-usage")
             .addArguments("--no-proxy-server", "--disable-background-networking")
             .addArguments("--window-size=1360,1000", "--user-data-dir=" + profileDirectory);
+    options.setExperimentalOption("prefs", preferences);
     if (new UnixSystem().getUid() == 0) {
       // Chromium's sandbox does not start as root, which CI containers use.
       options.addArguments("--no-sandbox");
@@ -32,8 +42,42 @@ final class Browser implements AutoCloseable {
         new ChromeDriver(
             new ChromeDriverService.Builder()
                 .usingDriverExecutable(Executables.assumeInstalled("chromedriver"))
+                .withEnvironment(Map.of("HOME", profileDirectory.toString()))
                 .build(),
             options);
+  }
+
+  /** Imports the cluster's authority and client certificate, as docs/security.md describes. */
+  static Browser openWithCertificate(Path profileDirectory, Path tlsDirectory)
+      throws IOException, InterruptedException {
+    String database = "sql:" + Files.createDirectories(profileDirectory.resolve(".pki/nssdb"));
+    String keyStore = profileDirectory.resolve("client.p12").toString();
+    runTool(
+        tlsDirectory,
+        "openssl",
+        "pkcs12 -export -in client.pem -inkey client.key -passout pass:test -out",
+        keyStore);
+    runTool(tlsDirectory, "certutil", "-N --empty-password -d", database);
+    runTool(tlsDirectory, "certutil", "-A -n ecstream -t C,, -i ca.pem -d", database);
+    runTool(tlsDirectory, "pk12util", "-W test -i", keyStore, "-d", database);
+    // Answers the dialog that asks for the certificate.
+    Map<String, Object> selection = Map.of("setting", Map.of("filters", List.of(Map.of())));
+    return new Browser(
+        profileDirectory,
+        Map.of(
+            "profile.content_settings.exceptions.auto_select_certificate",
+            Map.of("*,*", selection)));
+  }
+
+  private static void runTool(Path directory, String name, String options, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(Executables.assumeInstalled(name).getPath()));
+    command.addAll(List.of(options.split(" ")));
+    command.addAll(List.of(arguments));
+    Process tool =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    String output = new String(tool.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(tool.waitFor()).as(output).isZero();
   }
 
   void setViewport(int width, int height) {

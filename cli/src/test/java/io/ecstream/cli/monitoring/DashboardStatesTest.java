@@ -64,6 +64,7 @@ class DashboardStatesTest {
     showState(
         state -> {
           state.eventRate = 0;
+          state.latency = new Latency(NaN, NaN, NaN, NaN);
           state.quality = new Quality(NaN, NaN, NaN, NaN, NaN, NaN, NaN);
         });
     browser.waitForText("#input[data-severity=ok]", "None arrive now");
@@ -101,6 +102,7 @@ class DashboardStatesTest {
           state.backlogBytes = 80;
         });
     browser.waitForText("#input", "events to score");
+    browser.waitForText("#output[data-severity=warning]", "subscription has expired", "“depot”");
     assertThat(browser.readTexts("#subscriptions td")).containsExactly("depot", "5", "expired");
   }
 
@@ -157,7 +159,8 @@ class DashboardStatesTest {
   @Test
   void drawsASingleLateSampleAboveTheLatencyTarget() {
     showState(state -> state.latency = new Latency(12, 177, 369, 400));
-    browser.waitForText("#output[data-severity=warning]", "Results are late", "369 ms");
+    browser.waitForText("#output[data-severity=warning]", "Results are late", "10 s is 369 ms");
+    browser.waitForText("#latency .note", "last 10 s");
     assertThat(browser.readTexts("#latency b")).containsExactly("12 ms", "369 ms", "400 ms");
     assertThat(browser.readNumber("#latency .limit", "y1.baseVal.value"))
         .isStrictlyBetween(

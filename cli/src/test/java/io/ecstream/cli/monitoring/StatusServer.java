@@ -4,12 +4,15 @@ import com.sun.net.httpserver.HttpServer;
 import io.ecstream.server.monitoring.Dashboard;
 import io.ecstream.server.monitoring.Endpoint;
 import io.ecstream.server.status.ClusterStatus;
+import io.ecstream.server.status.ClusterStatus.Delays;
 import io.ecstream.server.status.ClusterStatus.FeatureState;
 import io.ecstream.server.status.ClusterStatus.Latency;
+import io.ecstream.server.status.ClusterStatus.ModelState;
 import io.ecstream.server.status.ClusterStatus.Node;
 import io.ecstream.server.status.ClusterStatus.Quality;
 import io.ecstream.server.status.ClusterStatus.Sample;
 import io.ecstream.server.status.ClusterStatus.Source;
+import io.ecstream.server.status.ClusterStatus.Stage;
 import io.ecstream.server.status.ClusterStatus.SubscriptionLag;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
@@ -30,6 +33,11 @@ final class StatusServer implements AutoCloseable {
     boolean hasLostResults;
     boolean isRoleThreadBlocked;
     int hostCount = 3;
+    long uptimeMs = 60_000;
+    boolean isStarting;
+    double pauseMs;
+    List<Stage> stages = List.of();
+    Set<String> slowIds = Set.of();
     String sourceFailure = "";
     String refusalReason = "";
     double eventRate = 1000;
@@ -44,7 +52,7 @@ final class StatusServer implements AutoCloseable {
   }
 
   private static final long RESULT_COUNT = 5_000_000_000L;
-  private static final List<String> NODE_IDS =
+  static final List<String> NODE_IDS =
       List.of(
           "controller-0",
           "controller-1",
@@ -60,7 +68,6 @@ final class StatusServer implements AutoCloseable {
 
   private final HttpServer server;
   private volatile State state = new State();
-  private long uptimeMs;
 
   StatusServer() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -99,7 +106,8 @@ final class StatusServer implements AutoCloseable {
   }
 
   private ClusterStatus createStatus(State current) {
-    uptimeMs += current.isRoleThreadBlocked ? 0 : 250;
+    current.uptimeMs += current.isRoleThreadBlocked ? 0 : 250;
+    long uptimeMs = current.uptimeMs;
     double rate = current.eventRate;
     List<Source> sources =
         Stream.of("source-0", "source-1")
@@ -152,7 +160,9 @@ final class StatusServer implements AutoCloseable {
         sources,
         1,
         List.of(current.subscription),
-        List.of(sample));
+        List.of(sample),
+        new Delays(10_000, current.isStarting, current.pauseMs, current.stages),
+        new ModelState(false, 0, false, null));
   }
 
   private static Node createNode(String id, State current) {
@@ -164,6 +174,7 @@ final class StatusServer implements AutoCloseable {
         role.equals("processor") ? 0 : null,
         host,
         "localhost:" + (8000 + NODE_IDS.indexOf(id)),
-        current.failedIds.contains(id) ? "down" : "up");
+        current.failedIds.contains(id) ? "down" : "up",
+        current.slowIds.contains(id) ? 300 : 0);
   }
 }

@@ -13,7 +13,9 @@ import io.ecstream.protocol.v1.ListModelsResponse;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
+import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Command;
@@ -33,11 +35,17 @@ public final class HistoryRequests {
   private record WaitingCall(
       long nextBatch, Consumer<Status> failure, Consumer<KeptModels> reader) {}
 
+  private record WaitingList(
+      long nextBatch, long startNanos, Responder<ListModelsResponse> responder) {}
+
+  private final Environment environment;
   private final MetadataReplica replica;
   private final JobCatalog jobs;
   private final Deque<WaitingCall> waitingCalls = new ArrayDeque<>();
+  private final Deque<WaitingList> waitingLists = new ArrayDeque<>();
 
-  public HistoryRequests(MetadataReplica replica) {
+  public HistoryRequests(Environment environment, MetadataReplica replica) {
+    this.environment = environment;
     this.replica = replica;
     jobs = replica.getJobs();
   }
@@ -63,17 +71,14 @@ public final class HistoryRequests {
         });
   }
 
+  /** Waits briefly for scoring, so that the list has a change that was just committed. */
   public void listModels(Responder<ListModelsResponse> responder) {
     replica.readCurrentState(
         responder::fail,
-        _ ->
-            awaitScoring(
-                responder::fail,
-                models ->
-                    responder.respond(
-                        ListModelsResponse.newBuilder()
-                            .addAllModels(models.listSummaries())
-                            .build())));
+        state ->
+            waitingLists.addLast(
+                new WaitingList(
+                    state.getOrder().getNextBatch(), environment.getNanoTime(), responder)));
   }
 
   /** Answers only when the exported version is saved in the history. */
@@ -86,10 +91,24 @@ public final class HistoryRequests {
   /** Answers the calls that wait for {@code latest}, the state after the sink's latest result. */
   public void poll(Checkpoint latest) {
     // A checkpoint from the other sink can be ahead of the replica.
+    if (!jobs.isCommitted(latest.getJobEpoch())) {
+      return;
+    }
     while (!waitingCalls.isEmpty()
-        && waitingCalls.getFirst().nextBatch() <= latest.getNextBatch()
-        && jobs.isCommitted(latest.getJobEpoch())) {
+        && waitingCalls.getFirst().nextBatch() <= latest.getNextBatch()) {
       waitingCalls.removeFirst().reader().accept(collectModels(latest));
+    }
+    while (!waitingLists.isEmpty()
+        && (waitingLists.getFirst().nextBatch() <= latest.getNextBatch()
+            || environment.getNanoTime() - waitingLists.getFirst().startNanos()
+                > Timeouts.MODEL_LIST_TIMEOUT_NANOS)) {
+      waitingLists
+          .removeFirst()
+          .responder()
+          .respond(
+              ListModelsResponse.newBuilder()
+                  .addAllModels(collectModels(latest).listSummaries())
+                  .build());
     }
   }
 

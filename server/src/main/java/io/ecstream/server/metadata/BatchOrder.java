@@ -101,13 +101,18 @@ public final class BatchOrder {
     return (long) entry.getImportedModel().getSerializedSize() + entry.getRestoredModel().size();
   }
 
-  boolean isFrozen() {
+  /** Returns the epoch of the job after the last entry. */
+  public long getJobEpoch() {
+    return batches.isEmpty() ? checkpoint.getJobEpoch() : batches.getLast().getJobEpoch();
+  }
+
+  public boolean isFrozen() {
     return batches.isEmpty() ? checkpoint.getIsFrozen() : batches.getLast().getIsFrozen();
   }
 
   /** Appends an entry, which gets its number, offset, job epoch and training state here. */
   OrderedBatch appendBatch(OrderedBatch.Builder builder) {
-    long jobEpoch = batches.isEmpty() ? checkpoint.getJobEpoch() : batches.getLast().getJobEpoch();
+    long jobEpoch = getJobEpoch();
     boolean isFrozen =
         switch (builder.getChangeKind()) {
           case CHANGE_KIND_FREEZE -> true;

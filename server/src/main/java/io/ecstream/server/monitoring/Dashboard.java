@@ -28,7 +28,16 @@ public final class Dashboard {
           .registerModule(new SimpleModule().addSerializer(double.class, new FigureSerializer()));
 
   private static final List<String> SCRIPT_NAMES =
-      List.of("dashboard.js", "charts.js", "diagnosis.js", "elements.js", "formats.js", "nodes.js");
+      List.of(
+          "dashboard.js",
+          "charts.js",
+          "delays.js",
+          "findings.js",
+          "model.js",
+          "diagnosis.js",
+          "elements.js",
+          "formats.js",
+          "nodes.js");
 
   /** Writes NaN, which JSON lacks, as null. */
   private static final class FigureSerializer extends JsonSerializer<Double> {

@@ -30,6 +30,9 @@ public final class StageTimers {
     DECODE
   }
 
+  public static final String STAGE_METRIC = "ecstream.stage";
+  public static final String SYNC_METRIC = "ecstream.source.sync";
+
   private final MeterRegistry registry;
   private final Map<Stage, Timer> timers = new EnumMap<>(Stage.class);
 
@@ -48,10 +51,16 @@ public final class StageTimers {
     }
   }
 
+  /** Registers the timer of one holder's part in {@link Stage#STORE}. */
+  public static Timer registerSyncTimer(MeterRegistry registry, String holderId) {
+    return LatencyTimers.registerRecentMaxTimer(
+        registry, SYNC_METRIC, "Time until a holder has synced a run", "holder", holderId);
+  }
+
   private Timer registerTimer(Stage stage) {
-    return LatencyTimers.registerTimer(
+    return LatencyTimers.registerRecentMaxTimer(
         registry,
-        "ecstream.stage",
+        STAGE_METRIC,
         "Time in one stage of the event path",
         "stage",
         stage.name().toLowerCase(Locale.ROOT));

@@ -62,7 +62,7 @@ public final class SinkRole implements Role {
     reporter = new CheckpointReporter(environment.getNodeId(), services.getReplica());
     requests = new SinkRequests(environment, services.getReplica());
     subscriberRequests = new SubscriberRequests(services.getReplica(), resultServer);
-    historyRequests = new HistoryRequests(services.getReplica());
+    historyRequests = new HistoryRequests(environment, services.getReplica());
     changeRequests = new ChangeRequests(environment, services.getReplica(), historyRequests);
   }
 

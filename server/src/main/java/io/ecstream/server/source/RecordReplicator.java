@@ -10,12 +10,15 @@ import io.ecstream.server.holder.CopyPlacement;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.runtime.NodeLiveness;
+import io.ecstream.server.runtime.StageTimers;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.StoreOutcome;
 import io.ecstream.server.wire.StoreRecord;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -71,6 +75,7 @@ final class RecordReplicator {
   private final HedgePolicy policy;
   private final LinkedHashMap<RecordId, PendingRecord> pendingRecords = new LinkedHashMap<>();
   private final Counter hedgeCounter;
+  private final List<Timer> syncTimers;
   private long nextIndex;
   private long lastFinishNanos;
 
@@ -83,6 +88,10 @@ final class RecordReplicator {
         candidateIds.stream().map(id -> CopyPlacement.listEligibleIds(config, id)).toList();
     policy = new HedgePolicy(candidateIds.size(), IDLE_TIME_CONSTANT_NANOS, lastFinishNanos);
     hedgeCounter = environment.getMeterRegistry().counter("ecstream.source.copy.hedges");
+    syncTimers =
+        candidateIds.stream()
+            .map(id -> StageTimers.registerSyncTimer(environment.getMeterRegistry(), id))
+            .toList();
   }
 
   /**
@@ -119,6 +128,21 @@ final class RecordReplicator {
             > REPLICATION_STALL_TIMEOUT_NANOS;
   }
 
+  /** Returns whether two nodes that may hold a record together are reachable. */
+  boolean hasReachableHolders(long nowNanos) {
+    List<Integer> nodes =
+        IntStream.range(0, candidateIds.size())
+            .filter(node -> isReachable(node, nowNanos))
+            .boxed()
+            .toList();
+    return nodes.stream()
+        .anyMatch(node -> nodes.stream().anyMatch(other -> arePartners(node, other)));
+  }
+
+  int getPendingCount() {
+    return pendingRecords.size();
+  }
+
   void poll(long nowNanos) {
     while (!pendingRecords.isEmpty()
         && tryFinishRecord(pendingRecords.firstEntry().getValue(), nowNanos)) {
@@ -138,6 +162,7 @@ final class RecordReplicator {
       policy.recordFailure(node, nowNanos);
     } else if (id.getIncarnation() == services.getReplica().getIncarnation()) {
       policy.recordProgress(node, nowNanos - sendNanos, nowNanos);
+      syncTimers.get(node).record(nowNanos - sendNanos, TimeUnit.NANOSECONDS);
     }
     PendingRecord pending = pendingRecords.get(id);
     if (pending == null || !pending.holderIds.isEmpty()) {
@@ -222,13 +247,16 @@ final class RecordReplicator {
 
   /** A node gets a record again only when the earlier send may have been lost. */
   private boolean canReceive(PendingRecord pending, int node, long nowNanos) {
-    String nodeId = candidateIds.get(node);
     Long sendNanos = pending.sendNanosByNode.get(node);
     return !pending.syncedNodes.contains(node)
         && (sendNanos == null || nowNanos - sendNanos > HedgePolicy.MAX_FAILURE_TIMEOUT_NANOS)
-        && (node == LOCAL_INDEX
-            || (environment.getNetwork().isConnected(nodeId)
-                && !services.getLiveness().hasTimedOut(nodeId, nowNanos)));
+        && isReachable(node, nowNanos);
+  }
+
+  private boolean isReachable(int node, long nowNanos) {
+    return node == LOCAL_INDEX
+        || services.getLiveness().getState(candidateIds.get(node), nowNanos)
+            == NodeLiveness.State.UP;
   }
 
   private boolean arePartners(int node, int other) {

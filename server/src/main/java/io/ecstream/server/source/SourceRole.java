@@ -185,6 +185,11 @@ public final class SourceRole implements Role {
     return findFailure().isEmpty();
   }
 
+  /** Returns the number of runs that wait for their two syncs. They are the latest runs. */
+  public int getUnsyncedRunCount() {
+    return replicator.getPendingCount();
+  }
+
   /** Returns why this source cannot commit, if it cannot. */
   public Optional<String> findFailure() {
     if (!replica.isConnected()) {
@@ -192,6 +197,9 @@ public final class SourceRole implements Role {
     }
     if (!payloadLog.isWritable()) {
       return Optional.of("its disk is full or failing");
+    }
+    if (!replicator.hasReachableHolders(environment.getNanoTime())) {
+      return Optional.of("it reaches no source or sink that may hold a second copy");
     }
     return replicator.isStalled(environment.getNanoTime())
         ? Optional.of("it cannot sync events on two nodes")

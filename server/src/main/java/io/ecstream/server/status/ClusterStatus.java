@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * observations is NaN, which is null in JSON.
  *
  * @param pendingAgeMs how long the oldest admitted event without a result has waited, or 0
- * @param latency of the events of all {@code samples}
+ * @param latency of the events of the period, {@link Delays#periodMs}
+ * @param model null until this sink has the cluster's metadata
  * @param sources those with a current report
  * @param subscriptions those with the highest lag, in descending order
  */
@@ -34,16 +35,46 @@ public record ClusterStatus(
     List<Source> sources,
     int subscriptionCount,
     List<SubscriptionLag> subscriptions,
-    List<Sample> samples) {
+    List<Sample> samples,
+    Delays delays,
+    @Nullable ModelState model) {
 
-  /** {@code state} is the lowercase name of a {@link NodeLiveness.State}. */
+  /**
+   * What explains the latency of the latest {@code periodMs}.
+   *
+   * @param isStarting this sink has not had the time to hear from the other nodes
+   * @param pauseMs the longest time between two polls of this sink's role thread
+   */
+  public record Delays(long periodMs, boolean isStarting, double pauseMs, List<Stage> stages) {}
+
+  /** The fields are those of the message {@code StageTime}. */
+  public record Stage(String name, String nodeId, double maxMs) {}
+
+  /**
+   * The state after the committed changes.
+   *
+   * @param isReplaced the model comes from an import or a rollback
+   */
+  public record ModelState(
+      boolean isFrozen, long jobEpoch, boolean isReplaced, @Nullable ModelChange lastChange) {}
+
+  /** {@code time} is an ISO 8601 instant, and null until scoring has reached {@code batch}. */
+  public record ModelChange(String kind, long batch, long firstOffset, @Nullable String time) {}
+
+  /**
+   * A node as this sink sees it.
+   *
+   * @param state the lowercase name of a {@link NodeLiveness.State}
+   * @param responseMs see {@link ResponseTimes#getMaxMs}
+   */
   public record Node(
       String id,
       String role,
       @Nullable Integer group,
       String host,
       @Nullable String httpAddress,
-      String state) {}
+      String state,
+      double responseMs) {}
 
   /** The fields are those of the message {@code SourceReport}. */
   public record Source(
@@ -95,5 +126,24 @@ public record ClusterStatus(
       @JsonUnwrapped(prefix = "latency_") Latency latency,
       double pendingAgeMs,
       long backlogBytes,
-      @JsonUnwrapped Quality quality) {}
+      @JsonUnwrapped Quality quality) {
+
+    Sample withQuality(Quality newQuality) {
+      return new Sample(
+          uptimeMs,
+          acceptedPerSecond,
+          labelsPerSecond,
+          refusedPerSecond,
+          resultsPerSecond,
+          codedUpdatesPerSecond,
+          lookaheadUpdatesPerSecond,
+          handoffUpdatesPerSecond,
+          erasuresPerSecond,
+          hedgesPerSecond,
+          latency,
+          pendingAgeMs,
+          backlogBytes,
+          newQuality);
+    }
+  }
 }

@@ -84,14 +84,14 @@ final class EventLatency {
   Latency finishPeriod() {
     periods.addLast(currentPeriod);
     periodSum.add(currentPeriod);
-    if (periods.size() > SampleHistory.MAX_SAMPLE_COUNT) {
+    if (periods.size() > LatencyTimers.RECENT_PERIOD_SECONDS) {
       periodSum.subtract(periods.removeFirst());
     }
     currentPeriod = new Histogram(SIGNIFICANT_DIGIT_COUNT);
     return describeHistogram(periods.getLast());
   }
 
-  /** Returns the latencies of the latest {@link SampleHistory#MAX_SAMPLE_COUNT} periods. */
+  /** Returns the latencies of the latest {@link LatencyTimers#RECENT_PERIOD_SECONDS} periods. */
   Latency describeRecentPeriods() {
     return describeHistogram(periodSum);
   }

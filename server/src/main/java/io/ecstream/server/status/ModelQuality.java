@@ -24,15 +24,17 @@ final class ModelQuality {
 
   private final Loss loss;
   private final SamplingBudget budget;
-  private final SamplingQueue queue = new SamplingQueue();
+  private final SamplingQueue queue;
   private final SampleWindow predictions = new SampleWindow();
   private final SampleWindow labels = new SampleWindow();
   private final SampleWindow errors = new SampleWindow();
   private final SampleWindow servedIndicators = new SampleWindow();
   private long decayNanos;
 
-  ModelQuality(Loss loss, long nowNanos) {
+  /** {@code firstOffset} is the first result of the model. */
+  ModelQuality(Loss loss, long firstOffset, long nowNanos) {
     this.loss = loss;
+    queue = new SamplingQueue(firstOffset);
     budget = new SamplingBudget(MAX_ROWS_PER_SECOND, MAX_BURST_ROW_COUNT, nowNanos);
     decayNanos = nowNanos;
   }

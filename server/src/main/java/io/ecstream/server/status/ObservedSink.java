@@ -7,17 +7,22 @@ import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.LatencyTimers;
 import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.runtime.Role;
+import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.scoring.ScoringMetrics;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.RecordAdmission;
 import io.ecstream.server.wire.SourceReport;
+import io.ecstream.server.wire.StageTime;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.distribution.TimeWindowMax;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Runs a {@link SinkRole}, measures it, and publishes a {@link ClusterStatus} for other threads.
@@ -26,11 +31,17 @@ public final class ObservedSink implements Role {
   /** A running sink fetches a gap of this size at once, so its results count as received. */
   private static final int MAX_COUNTED_GAP_RESULTS = 100_000;
 
+  /** Half of the latency target: the nodes are pinged while their delay lasts. */
+  private static final long LATE_AGE_MS = 100;
+
   private final Environment environment;
   private final ClusterConfig config;
   private final SinkRole sink;
   private final NodeLiveness liveness;
-  private final ModelQuality quality;
+  private final ResponseTimes responseTimes;
+  private final TimeWindowMax maxPauseMs;
+  private final ModelChangeTracker changes = new ModelChangeTracker();
+  private final StatusGauges gauges;
   private final ResultLatency resultLatency;
   private final EventLatency eventLatency;
   private final SourceReports sourceReports = new SourceReports();
@@ -39,7 +50,14 @@ public final class ObservedSink implements Role {
   private final SampleHistory history;
   private final Interval sampleInterval = Interval.ofMillis(1000);
   private final Interval statusInterval = Interval.ofMillis(250);
+  private final Interval pingInterval = Interval.ofMillis(250);
   private final long startNanos;
+  private ModelQuality quality;
+  private long qualityReplacementBatch = -1;
+
+  /** The latest time at which the session was not open. */
+  private long sessionStartNanos;
+
   private long lastPollNanos;
   private long countedOffset;
   private boolean hasBeenHealthy;
@@ -54,7 +72,10 @@ public final class ObservedSink implements Role {
     lastPollNanos = startNanos;
     liveness = new NodeLiveness(environment.getNetwork());
     liveness.replaceNodes(config.nodes(), startNanos);
-    quality = new ModelQuality(config.job().loss(), startNanos);
+    sessionStartNanos = startNanos;
+    responseTimes = new ResponseTimes(environment);
+    maxPauseMs = LatencyTimers.createRecentMax(registry);
+    quality = new ModelQuality(config.job().loss(), 0, startNanos);
     resultLatency = new ResultLatency(registry);
     eventLatency = new EventLatency(registry);
     subscriptions = new SubscriptionLags(registry);
@@ -64,8 +85,9 @@ public final class ObservedSink implements Role {
             .register(registry);
     history = new SampleHistory(ScoringMetrics.register(registry), resultCounter);
     status = createStatus(List.of(), startNanos);
-    new StatusGauges(registry, this::getStatus).registerGauges(config.job().loss());
-    sink.setResultListener(quality::addResults);
+    gauges = new StatusGauges(registry, this::getStatus);
+    gauges.registerGauges(config.job().loss());
+    sink.setResultListener((batch, nowNanos) -> quality.addResults(batch, nowNanos));
   }
 
   /** Returns the latest status. Thread-safe. */
@@ -86,17 +108,33 @@ public final class ObservedSink implements Role {
       recordSourceReport(senderId, message.getSourceReport());
     }
     sink.handleMessage(senderId, message);
+    if (message.hasPong()) {
+      responseTimes.recordPong(senderId, environment.getNanoTime());
+    }
   }
 
   @Override
   public long poll() {
     long nowNanos = environment.getNanoTime();
     long delayNanos = sink.poll();
+    if (!sink.isSessionOpen()) {
+      sessionStartNanos = nowNanos;
+    } else if (!isStarting(lastPollNanos)) {
+      maxPauseMs.record((nowNanos - lastPollNanos) / 1e6);
+    }
     lastPollNanos = nowNanos;
     recordProgress(nowNanos);
     quality.poll(nowNanos);
     liveness.poll(nowNanos);
-    if (statusInterval.tryRestart(nowNanos)) {
+    boolean isLate =
+        Math.max(status.pendingAgeMs(), resultLatency.getPendingAgeMs(nowNanos)) > LATE_AGE_MS;
+    if (isLate && pingInterval.tryRestart(nowNanos)) {
+      responseTimes.sendPings(liveness.getNodes(), environment.getNanoTime());
+    }
+    boolean hasChange = changes.scanOrder(sink.getMetadata().getOrder());
+    if (hasChange || statusInterval.tryRestart(nowNanos)) {
+      responseTimes.repeatPings(nowNanos);
+      followModelChanges(nowNanos);
       publishStatus(nowNanos);
     }
     return delayNanos;
@@ -105,6 +143,22 @@ public final class ObservedSink implements Role {
   @Override
   public boolean isHealthy() {
     return sink.isHealthy();
+  }
+
+  private boolean isStarting(long nowNanos) {
+    return nowNanos - sessionStartNanos < Timeouts.LIVENESS_TIMEOUT_NANOS;
+  }
+
+  /** The figures of a model end with the import or rollback that replaces it. */
+  private void followModelChanges(long nowNanos) {
+    changes.scanSavedModels(sink.getMetadata().getModelHistory().listModels());
+    changes.scanSavedModels(sink.getCheckpoint().getChangeModelsList());
+    gauges.replaceLastChange(changes.findLastChange());
+    if (changes.getReplacementBatch() > qualityReplacementBatch) {
+      qualityReplacementBatch = changes.getReplacementBatch();
+      quality = new ModelQuality(config.job().loss(), changes.getModelFirstOffset(), nowNanos);
+      history.replaceQuality(quality.computeQuality(nowNanos));
+    }
   }
 
   private void recordSourceReport(String sourceId, SourceReport report) {
@@ -182,7 +236,34 @@ public final class ObservedSink implements Role {
         sources,
         subscriptions.getTotalCount(),
         subscriptions.getHighestLags(),
-        history.listSamples());
+        history.listSamples(),
+        describeDelays(nowNanos),
+        !sink.isSessionOpen()
+            ? null
+            : new ClusterStatus.ModelState(
+                state.getOrder().isFrozen(),
+                state.getOrder().getJobEpoch(),
+                changes.getReplacementBatch() >= 0,
+                changes.findLastChange()));
+  }
+
+  private ClusterStatus.Delays describeDelays(long nowNanos) {
+    List<StageTime> ownTimes =
+        StageTimes.listTimes(
+            environment.getMeterRegistry(),
+            environment.getNodeId(),
+            "scoring",
+            (long) (resultLatency.getMaxMs(nowNanos) * 1e6));
+    return new ClusterStatus.Delays(
+        LatencyTimers.RECENT_PERIOD_SECONDS * 1000L,
+        isStarting(nowNanos),
+        maxPauseMs.poll(),
+        Stream.concat(sourceReports.streamStageTimes(nowNanos), ownTimes.stream())
+            .map(
+                time ->
+                    new ClusterStatus.Stage(
+                        time.getStage(), time.getNodeId(), time.getMaxNanos() / 1e6))
+            .toList());
   }
 
   private ClusterStatus.Node describeNode(NodeConfig node, long nowNanos) {
@@ -192,7 +273,8 @@ public final class ObservedSink implements Role {
         node.group(),
         node.getHost(),
         node.httpAddress(),
-        EnumNames.format(liveness.getState(node.id(), nowNanos)));
+        EnumNames.format(liveness.getState(node.id(), nowNanos)),
+        responseTimes.getMaxMs(node.id(), nowNanos));
   }
 
   private long getUptimeMs(long nowNanos) {

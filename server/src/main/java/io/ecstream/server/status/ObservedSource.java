@@ -17,7 +17,9 @@ import io.ecstream.server.wire.SourceReport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,10 @@ public final class ObservedSource implements Role, SourceListener {
   private final Interval sampleInterval = Interval.ofMillis(1000);
   private final SourceReport.Builder report = SourceReport.newBuilder();
   private final TreeMultiset<Long> pendingAdmissionNanos = TreeMultiset.create();
+
+  /** When each uncommitted run left the queue. */
+  private final Queue<Long> runStartNanos = new ArrayDeque<>();
+
   private long lastPollNanos;
   private long refusalNanos;
 
@@ -112,11 +118,13 @@ public final class ObservedSource implements Role, SourceListener {
   @Override
   public void handleRecordStart(long admissionNanos) {
     pendingAdmissionNanos.add(admissionNanos);
+    runStartNanos.add(environment.getNanoTime());
   }
 
   @Override
   public void handleRecordEnd(long admissionNanos, int orderedEventCount) {
     pendingAdmissionNanos.remove(admissionNanos);
+    runStartNanos.remove();
     if (orderedEventCount > 0 && report.getAdmissionsCount() < MAX_ADMISSIONS_PER_REPORT) {
       report.addAdmissions(
           RecordAdmission.newBuilder()
@@ -143,13 +151,20 @@ public final class ObservedSource implements Role, SourceListener {
     if (nowNanos - refusalNanos > REFUSAL_RETENTION_NANOS) {
       report.clearRefusalReason();
     }
+    long waitNanos =
+        pendingAdmissionNanos.isEmpty() ? 0 : nowNanos - pendingAdmissionNanos.elementSet().first();
+    boolean isOldestSynced = pendingAdmissionNanos.size() > source.getUnsyncedRunCount();
     report
         .setSendNanos(nowNanos)
         .setFailure(source.findFailure().orElse(""))
-        .setUncommittedAgeNanos(
-            pendingAdmissionNanos.isEmpty()
-                ? 0
-                : nowNanos - pendingAdmissionNanos.elementSet().first());
+        .setUncommittedAgeNanos(waitNanos)
+        .clearStageTimes()
+        .addAllStageTimes(
+            StageTimes.listTimes(
+                environment.getMeterRegistry(),
+                environment.getNodeId(),
+                isOldestSynced ? "commit" : "store",
+                runStartNanos.isEmpty() ? 0 : nowNanos - runStartNanos.element()));
     NodeMessage message = NodeMessage.newBuilder().setSourceReport(report).build();
     sinkIds.forEach(sinkId -> environment.getNetwork().send(sinkId, message));
     report.clearAdmissions();

@@ -3,6 +3,7 @@ package io.ecstream.server.status;
 import io.ecstream.server.runtime.LatencyTimers;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.TimeWindowMax;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -15,10 +16,12 @@ final class ResultLatency {
   private record PendingCommit(long nextBatch, long arrivalNanos) {}
 
   private final Timer timer;
+  private final TimeWindowMax maxMs;
   private final Deque<PendingCommit> pendingCommits = new ArrayDeque<>();
   private long trackedBatchCount;
 
   ResultLatency(MeterRegistry registry) {
+    maxMs = LatencyTimers.createRecentMax(registry);
     timer =
         LatencyTimers.registerTimer(
             registry, "ecstream.sink.result.latency", "From a commit to its results at this sink");
@@ -31,8 +34,15 @@ final class ResultLatency {
       trackedBatchCount = committedBatchCount;
     }
     while (!pendingCommits.isEmpty() && pendingCommits.getFirst().nextBatch() <= scoredBatchCount) {
-      timer.record(nowNanos - pendingCommits.removeFirst().arrivalNanos(), TimeUnit.NANOSECONDS);
+      long latencyNanos = nowNanos - pendingCommits.removeFirst().arrivalNanos();
+      timer.record(latencyNanos, TimeUnit.NANOSECONDS);
+      maxMs.record(latencyNanos / 1e6);
     }
+  }
+
+  /** Returns the longest recent latency, including that of a commit without results. */
+  double getMaxMs(long nowNanos) {
+    return Math.max(maxMs.poll(), getPendingAgeMs(nowNanos));
   }
 
   /** Returns the time since the oldest commit without results, or 0 if there is none. */

@@ -59,4 +59,11 @@ final class SampleHistory {
   List<Sample> listSamples() {
     return List.copyOf(samples);
   }
+
+  /** Sets the model's figures in every sample. */
+  void replaceQuality(Quality quality) {
+    List<Sample> replaced = samples.stream().map(sample -> sample.withQuality(quality)).toList();
+    samples.clear();
+    samples.addAll(replaced);
+  }
 }

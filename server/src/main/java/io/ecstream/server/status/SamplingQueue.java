@@ -33,6 +33,11 @@ final class SamplingQueue {
 
   private record Entry(ResultBatch batch, long arrivalNanos) {}
 
+  /** Ignores the results below {@code firstOffset}, at which a micro-batch must start. */
+  SamplingQueue(long firstOffset) {
+    nextOffset = firstOffset;
+  }
+
   void addResults(ResultBatch batch, long nowNanos) {
     if (Columns.countResults(batch) == 0
         || batch.getFirstOffset() < nextOffset

@@ -3,9 +3,11 @@ package io.ecstream.server.status;
 import io.ecstream.server.runtime.Timeouts;
 import io.ecstream.server.wire.FeatureFigures;
 import io.ecstream.server.wire.SourceReport;
+import io.ecstream.server.wire.StageTime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The latest report of each source, and the offset from its clock to that of this sink. */
 final class SourceReports {
@@ -32,13 +34,22 @@ final class SourceReports {
     return offsetNanos;
   }
 
-  /** Omits a source whose latest report is older than the liveness timeout. */
   List<ClusterStatus.Source> listSources(long nowNanos) {
-    return reportsBySource.entrySet().stream()
-        .filter(
-            entry -> nowNanos - entry.getValue().receiveNanos() < Timeouts.LIVENESS_TIMEOUT_NANOS)
+    return streamCurrent(nowNanos)
         .map(entry -> describeSource(entry.getKey(), entry.getValue().report()))
         .toList();
+  }
+
+  Stream<StageTime> streamStageTimes(long nowNanos) {
+    return streamCurrent(nowNanos)
+        .flatMap(entry -> entry.getValue().report().getStageTimesList().stream());
+  }
+
+  /** Omits a source whose latest report is older than the liveness timeout. */
+  private Stream<Map.Entry<String, Received>> streamCurrent(long nowNanos) {
+    return reportsBySource.entrySet().stream()
+        .filter(
+            entry -> nowNanos - entry.getValue().receiveNanos() < Timeouts.LIVENESS_TIMEOUT_NANOS);
   }
 
   private static ClusterStatus.Source describeSource(String sourceId, SourceReport report) {

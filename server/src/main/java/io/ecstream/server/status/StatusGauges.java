@@ -4,23 +4,34 @@ import io.ecstream.config.EnumNames;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Loss;
 import io.ecstream.server.runtime.NodeLiveness;
+import io.ecstream.server.status.ClusterStatus.ModelChange;
 import io.ecstream.server.status.ClusterStatus.Quality;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Exposes the latest {@link ClusterStatus} as gauges, which a scrape evaluates on its thread. */
 final class StatusGauges {
   private final MeterRegistry registry;
   private final Supplier<ClusterStatus> status;
+  private final NamedGauges lastChangeGauge;
 
   StatusGauges(MeterRegistry registry, Supplier<ClusterStatus> status) {
     this.registry = registry;
     this.status = status;
+    lastChangeGauge =
+        new NamedGauges(
+            registry,
+            "ecstream.model.last.change.timestamp.seconds",
+            "kind",
+            "Unix time of the latest import, rollback, job update, freeze or unfreeze");
   }
 
   void registerGauges(Loss loss) {
@@ -40,6 +51,14 @@ final class StatusGauges {
         "sink.lost.results",
         "1 while a retained result is missing on every running node",
         current -> current.hasLostResults() ? 1 : 0);
+    registerGauge(
+        "model.frozen",
+        "1 while training is stopped",
+        current -> current.model() == null ? Double.NaN : current.model().isFrozen() ? 1 : 0);
+    registerGauge(
+        "job.epoch",
+        "The number of job updates",
+        current -> current.model() == null ? Double.NaN : (double) current.model().jobEpoch());
     registerModelGauges(loss);
     for (NodeRole role : NodeRole.values()) {
       for (NodeLiveness.State state : NodeLiveness.State.values()) {
@@ -51,6 +70,14 @@ final class StatusGauges {
         "The most processors of one group that are not up",
         StatusGauges::countMaxGroupFailures);
     registerGauge("sink.parity.pieces", "The r of the code k+r", ClusterStatus::parityPieceCount);
+  }
+
+  /** Publishes {@code change} as the only series of its gauge, once it has a time. */
+  void replaceLastChange(@Nullable ModelChange change) {
+    if (change != null && change.time() != null) {
+      double seconds = Instant.parse(change.time()).toEpochMilli() / 1e3;
+      lastChangeGauge.replaceSeries(List.of(change), ModelChange::kind, _ -> seconds);
+    }
   }
 
   private void registerModelGauges(Loss loss) {

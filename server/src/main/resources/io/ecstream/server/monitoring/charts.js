@@ -1,6 +1,6 @@
 // Draws the samples of /status.
 
-import { LATENCY_TARGET_MS } from "./diagnosis.js";
+import { LATENCY_TARGET_MS } from "./delays.js";
 import { createElement, createSvgElement, replaceContent } from "./elements.js";
 import { formatBytes, formatCount, formatDuration, formatNumber, formatPercent, formatRate } from "./formats.js";
 
@@ -15,14 +15,14 @@ function describePlanShares(samples) {
   return total === 0 ? "No update in this period" : `${shares.join(", ")} in this period`;
 }
 
-/** The figures cover all samples. An event that still waits gives a lower bound of the maximum. */
-function describeLatencyChart({ latency, pending_age_ms: pendingAgeMs, samples }) {
+/** The figures cover the period of the verdict. An event that still waits gives a lower bound of the maximum. */
+function describeLatencyChart({ latency, pending_age_ms: pendingAgeMs, samples, delays }) {
   const isWaitLongest = pendingAgeMs > Math.max(LATENCY_TARGET_MS, latency.max_ms);
   const formatLatency = (value) => (value === null ? "none" : formatDuration(value));
   const lowerBound = `≥ ${formatDuration(pendingAgeMs)}`;
   const formatQuantile = (value) => (value === null && isWaitLongest ? "stalled" : formatLatency(value));
   return {
-    id: "latency", title: "Latency from admission to result", format: formatDuration, limit: LATENCY_TARGET_MS,
+    id: "latency", title: "Latency, admission to result", format: formatDuration, limit: LATENCY_TARGET_MS,
     series: { latency_p50_ms: "median", latency_p999_ms: "p99.9", latency_max_ms: "max" },
     samples: samples.map((sample) => (sample.pending_age_ms > LATENCY_TARGET_MS
       ? { ...sample, latency_max_ms: Math.max(sample.latency_max_ms, sample.pending_age_ms) }
@@ -32,7 +32,7 @@ function describeLatencyChart({ latency, pending_age_ms: pendingAgeMs, samples }
       formatQuantile(latency.p999_ms),
       isWaitLongest ? lowerBound : formatLatency(latency.max_ms),
     ],
-    note: `Events of the last minute; the red line is ${LATENCY_TARGET_MS} ms`,
+    note: `Figures of the last ${delays.period_ms / 1000} s; the red line is ${LATENCY_TARGET_MS} ms`,
   };
 }
 
@@ -58,7 +58,7 @@ function listCharts(status) {
     {
       id: "quality", title: "Model quality", format: formatNumber,
       series: { model_loss: isLogistic ? "log loss" : "RMSE", baseline_loss: isLogistic ? "base rate" : "mean label" },
-      note: `Model version ${formatCount(status.model_version)}; lower is better`,
+      note: "Lower is better",
     },
     {
       id: "means", title: "Predictions and labels", format: formatNumber,

@@ -1,9 +1,10 @@
 // Polls /status and renders it.
 
 import { renderCharts } from "./charts.js";
-import { diagnoseCluster, listFeatures } from "./diagnosis.js";
+import { diagnoseCluster } from "./diagnosis.js";
 import { createElement, replaceContent } from "./elements.js";
 import { formatCount, formatDrift, formatDuration, formatPercent } from "./formats.js";
+import { describeModel, listFeatures } from "./model.js";
 import { renderNodes } from "./nodes.js";
 
 const POLL_INTERVAL_MS = 400;
@@ -37,6 +38,7 @@ function renderTable(id, rows) {
 function renderStatus(status) {
   renderFindings(diagnoseCluster(status));
   renderIdentity(status);
+  replaceContent("model-state", describeModel(status));
   renderCharts(status);
   renderNodes(status);
   renderTable("subscriptions", status.subscriptions.toSorted((a, b) => b.is_expired - a.is_expired).map((entry) =>

@@ -1,25 +1,12 @@
-// Derives the header's findings from /status. The model's thresholds are those of deploy/alerts.yml.
+// Derives the header's findings from /status.
 
-import { formatDuration, formatList, formatNumber, formatPercent, formatQuantity, formatRate } from "./formats.js";
+import { describeSlowStage, diagnoseSink, LATENCY_TARGET_MS } from "./delays.js";
+import { createFinding, describeFailures, isFailed, MAX_LISTED_COUNT, selectRole } from "./findings.js";
+import { formatDuration, formatList, formatPercent, formatQuantity, formatRate } from "./formats.js";
+import { diagnoseModel } from "./model.js";
 
-export const LATENCY_TARGET_MS = 200;
 const STALL_TIMEOUT_MS = 1000;
-const RECENT_SAMPLE_COUNT = 5;
 const MAX_BACKLOG_RATIO = 0.7;
-const MAX_SHIFT = 0.5;
-const MAX_DRIFT = 2;
-const MAX_CLIPPED_RATIO = 0.01;
-const MAX_MISSING_RATIO = 0.99;
-const MAX_LISTED_COUNT = 4;
-
-const createFinding = (severity, title, ...sentences) =>
-  ({ severity, title, detail: sentences.filter(Boolean).map((sentence) => `${sentence}.`).join(" ") });
-
-export const isFailed = (node) => node.state !== "up";
-const selectRole = (nodes, role) => nodes.filter((node) => node.role === role);
-
-export const describeFailures = (nodes, maxCount = MAX_LISTED_COUNT) =>
-  formatList(nodes.filter(isFailed).map((node) => `${node.id} on ${node.host} is ${node.state}`), maxCount);
 
 /** Returns, by role, how many more of `nodes` are up than output needs. Processors of any group combine. */
 function countSpareNodes(status, nodes = status.nodes) {
@@ -84,10 +71,10 @@ function diagnoseInput(status) {
     rate > 0 ? `${formatRate(rate)} events/s` : "None arrive now", ...failures);
 }
 
-function findStallCause(status) {
-  const otherNodes = status.nodes.filter((node) => node.role !== "processor");
-  return findInputFailure(status) ??
-    (describeFailures(otherNodes) || describeFailures(status.nodes) || "All nodes are up; check their load and logs");
+function describeExpiredSubscriptions(status) {
+  const names = status.subscriptions.filter((entry) => entry.is_expired).map(({ name }) => `“${name}”`);
+  return names.length > 0 &&
+    `Expired and without results until deleted and created again: ${formatList(names, MAX_LISTED_COUNT)}`;
 }
 
 function diagnoseOutput(status) {
@@ -101,21 +88,26 @@ function diagnoseOutput(status) {
       `Fewer than ${status.data_piece_count} processors are up: ${describeFailures(selectRole(status.nodes, "processor"))}`, wait);
   }
   const rate = status.samples.at(-1)?.results_per_second ?? 0;
-  if (rate === 0 && (status.pending_age_ms > STALL_TIMEOUT_MS || findInputFailure(status) !== null)) {
-    return createFinding("error", "Results have stopped", findStallCause(status), wait);
+  const inputFailure = findInputFailure(status);
+  const findCauses = () => (inputFailure === null ? describeSlowStage(status) : [inputFailure]);
+  if (rate === 0 && (status.pending_age_ms > STALL_TIMEOUT_MS || inputFailure !== null)) {
+    return createFinding("error", "Results have stopped", ...findCauses(), wait);
   }
   if (rate === 0 && !status.is_healthy && !wait) {
     return createFinding("error", "Results have stopped at this sink", `${status.sink_id} reaches no controller with a quorum`);
   }
-  const recentSamples = status.samples.slice(-RECENT_SAMPLE_COUNT);
-  const latencyMs = Math.max(...recentSamples.map((sample) => sample.latency_p999_ms));
-  if (wait || latencyMs > LATENCY_TARGET_MS) {
+  const expired = describeExpiredSubscriptions(status);
+  const period = `the last ${status.delays.period_ms / 1000} s`;
+  if (wait || status.latency.p999_ms > LATENCY_TARGET_MS) {
     return createFinding("warning", "Results are late",
-      wait || `The p99.9 of a recent second was ${formatDuration(latencyMs)}`, findStallCause(status));
+      wait || `The p99.9 of ${period} is ${formatDuration(status.latency.p999_ms)}`, ...findCauses(), expired);
   }
-  return recentSamples.some((sample) => sample.results_per_second > 0)
-    ? createFinding("ok", "Results flow", `${formatRate(rate)} results/s`)
-    : createFinding("neutral", "No new results", "Every accepted event has its result");
+  const isFlowing = rate > 0 || status.latency.p999_ms !== null;
+  const summary = isFlowing ? `${formatRate(rate)} results/s` : "Every accepted event has its result";
+  if (expired) {
+    return createFinding("warning", "A subscription has expired", expired, summary);
+  }
+  return isFlowing ? createFinding("ok", "Results flow", summary) : createFinding("neutral", "No new results", summary);
 }
 
 function diagnoseTolerance(status) {
@@ -136,53 +128,19 @@ function diagnoseTolerance(status) {
     requiredHosts.length > 0 && `Output needs host ${formatList(requiredHosts, MAX_LISTED_COUNT)}`);
 }
 
-/** Above 1, a figure of the feature exceeds its threshold. */
-const computeDeviation = (feature) => Math.max(
-  Math.abs(feature.drift) / MAX_DRIFT, feature.clipped_ratio / MAX_CLIPPED_RATIO, feature.missing_ratio / MAX_MISSING_RATIO);
-
-/** Returns the features by descending deviation, each from the source at which it deviates most. */
-export function listFeatures(status) {
-  const features = status.sources.flatMap((source) => source.features)
-    .sort((a, b) => computeDeviation(b) - computeDeviation(a));
-  return [...Map.groupBy(features, (feature) => feature.name).values()].map(([highest]) => highest);
-}
-
-function listModelWarnings(status, sample) {
-  const describeShift = (subject, shift, mean) =>
-    Math.abs(shift) > MAX_SHIFT && `The ${subject} has ${shift > 0 ? "risen" : "fallen"} to ${formatNumber(mean)}`;
-  const names = listFeatures(status).filter((feature) => computeDeviation(feature) > 1).map(({ name }) => `“${name}”`);
-  return [
-    describeShift("mean prediction", sample.prediction_shift, sample.mean_prediction),
-    describeShift(status.loss === "logistic" ? "label rate" : "mean label", sample.label_shift, sample.mean_label),
-    names.length > 0 && `Deviating features: ${formatList(names, MAX_LISTED_COUNT)}`,
-  ].filter(Boolean);
-}
-
-function diagnoseModel(status) {
-  const sample = status.samples.at(-1) ?? { model_loss: null };
-  const warnings = listModelWarnings(status, sample);
-  if (sample.model_loss === null) {
-    return createFinding(warnings.length > 0 ? "warning" : "neutral", "Model quality is unknown",
-      "No label has arrived since this sink started", ...warnings);
-  }
-  const [lossName, baselineName] = status.loss === "logistic" ? ["Log loss", "base rate"] : ["RMSE", "mean label"];
-  const comparison = `${lossName} ${formatNumber(sample.model_loss)} against ${formatNumber(sample.baseline_loss)}`;
-  const subject = sample.served_ratio === 0 ? "Labels" : `${formatPercent(1 - sample.served_ratio)} of the labels`;
-  const evidence = sample.served_ratio === 1
-    ? [`${comparison}, by the served predictions`]
-    : [comparison, `${subject} carry no served prediction; if they are late, this is too optimistic`];
-  if (Number(sample.model_loss) >= Number(sample.baseline_loss)) {
-    return createFinding("warning", `Model does not beat the ${baselineName}`, ...warnings, ...evidence);
-  }
-  return warnings.length > 0
-    ? createFinding("warning", "The data has changed", ...warnings, ...evidence)
-    : createFinding(sample.served_ratio === 1 ? "ok" : "neutral", `Model beats the ${baselineName}`, ...evidence);
-}
-
 /** Returns the findings by element id. */
-export const diagnoseCluster = (status) => ({
-  input: diagnoseInput(status),
-  output: diagnoseOutput(status),
-  tolerance: diagnoseTolerance(status),
-  model: diagnoseModel(status),
-});
+export function diagnoseCluster(status) {
+  const model = diagnoseModel(status);
+  const sink = diagnoseSink(status);
+  if (sink === null) {
+    return { input: diagnoseInput(status), output: diagnoseOutput(status), tolerance: diagnoseTolerance(status), model };
+  }
+  // Such a sink misses messages, so it takes running nodes for failed ones.
+  const describeUnknown = (title) => createFinding("neutral", title, `${status.sink_id} lacks current reports`);
+  return {
+    input: findInputFailure(status) === null ? diagnoseInput(status) : describeUnknown("The input is unknown"),
+    output: sink,
+    tolerance: status.nodes.some(isFailed) ? describeUnknown("The state of the nodes is unknown") : diagnoseTolerance(status),
+    model,
+  };
+}

@@ -1,7 +1,7 @@
 // Draws the nodes of /status.
 
-import { describeFailures, isFailed } from "./diagnosis.js";
 import { createElement, replaceContent } from "./elements.js";
+import { describeFailures, isFailed } from "./findings.js";
 import { formatList } from "./formats.js";
 
 const MAX_LISTED_PROCESSOR_COUNT = 24;

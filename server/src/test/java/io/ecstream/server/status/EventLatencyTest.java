@@ -3,6 +3,7 @@ package io.ecstream.server.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.ecstream.server.runtime.LatencyTimers;
 import io.ecstream.server.wire.SourceReport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import org.junit.jupiter.api.Test;
@@ -29,14 +30,14 @@ class EventLatencyTest {
   }
 
   @Test
-  void reportsAStallWhileItLastsAndForAMinuteAfterIt() {
+  void reportsAStallWhileItLastsAndForTheRecentPeriodAfterIt() {
     latency.recordProgress(0, 0);
     latency.recordAdmission(1, 1, 0);
     assertThat(latency.getPendingAgeMs(95_000 * MILLISECOND_NANOS)).isEqualTo(95_000);
 
     latency.recordProgress(1, 100_000 * MILLISECOND_NANOS);
     assertThat(latency.getPendingAgeMs(100_000 * MILLISECOND_NANOS)).isZero();
-    for (int period = 0; period < SampleHistory.MAX_SAMPLE_COUNT; period++) {
+    for (int period = 0; period < LatencyTimers.RECENT_PERIOD_SECONDS; period++) {
       latency.finishPeriod();
       assertThat(latency.describeRecentPeriods().maxMs()).isCloseTo(100_000, withinPercentage(1));
     }

@@ -51,7 +51,7 @@ class FalseLabelsTest {
           batches.subList(start, Math.min(batches.size(), start + reorderedBatchCount)), random);
     }
 
-    ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0);
+    ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0, 0);
     long nowNanos = 0;
     for (ResultBatch batch : batches) {
       nowNanos += nanosPerRow * batch.getPredictions().size() / Double.BYTES;

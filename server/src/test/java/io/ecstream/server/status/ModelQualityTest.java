@@ -16,7 +16,7 @@ class ModelQualityTest {
 
   @Test
   void computesLogLossAndBaseRateFromLabelledResultsOnly() {
-    ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0);
+    ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0, 0);
     assertThat(quality.computeQuality(0).modelLoss()).isNaN();
 
     sampleResults(
@@ -31,7 +31,7 @@ class ModelQualityTest {
 
   @Test
   void keepsLogLossFiniteForCertainButWrongPredictions() {
-    ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0);
+    ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0, 0);
     sampleResults(quality, createBatch(0, encodeColumn(1), encodeColumn(0)), 0);
 
     assertThat(quality.computeQuality(0).modelLoss()).isFinite().isGreaterThan(30);
@@ -40,7 +40,7 @@ class ModelQualityTest {
 
   @Test
   void computesRmseOverTheLatestWindow() {
-    ModelQuality quality = new ModelQuality(Loss.SQUARED, 0);
+    ModelQuality quality = new ModelQuality(Loss.SQUARED, 0, 0);
     sampleResults(quality, createBatch(0, encodeColumn(1e6), encodeColumn(0)), 0);
     for (int batch = 1; batch <= SampleWindow.CAPACITY / 2; batch++) {
       sampleResults(
@@ -55,7 +55,7 @@ class ModelQualityTest {
 
   @Test
   void judgesALabelByItsServedPredictionIfItHasOne() {
-    ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0);
+    ModelQuality quality = new ModelQuality(Loss.LOGISTIC, 0, 0);
     ResultBatch.Builder batch =
         createBatch(0, encodeColumn(1, 1), encodeColumn(0.9, 0.8)).toBuilder();
     batch.getEventsBuilder().setServedPredictions(encodeColumn(0.1, Double.NaN));
@@ -82,7 +82,7 @@ class ModelQualityTest {
 
   @Test
   void samplesTheLatestResultsOfABurstThatExceedsTheQueueWithinTheBudget() {
-    ModelQuality quality = new ModelQuality(Loss.SQUARED, 0);
+    ModelQuality quality = new ModelQuality(Loss.SQUARED, 0, 0);
     for (int offset = 0; offset < 3 * SamplingQueue.MAX_ROW_COUNT; offset += 1000) {
       ByteString offsets =
           encodeColumn(IntStream.range(offset, offset + 1000).asDoubleStream().toArray());
@@ -99,7 +99,7 @@ class ModelQualityTest {
 
   @Test
   void samplesADuplicateOnceAndSkipsAGapAfterItsTimeout() {
-    ModelQuality quality = new ModelQuality(Loss.SQUARED, 0);
+    ModelQuality quality = new ModelQuality(Loss.SQUARED, 0, 0);
     for (int offset : new int[] {1, 1, 0, 1, 8}) {
       sampleResults(quality, createBatch(offset, encodeColumn(offset), encodeColumn(0)), 0);
     }
@@ -107,6 +107,15 @@ class ModelQualityTest {
 
     quality.poll(SamplingQueue.GAP_TIMEOUT_NANOS);
     assertThat(quality.computeQuality(0).meanLabel()).isEqualTo(3);
+  }
+
+  @Test
+  void ignoresLateResultsOfTheReplacedModel() {
+    ModelQuality quality = new ModelQuality(Loss.SQUARED, 1, 0);
+    sampleResults(quality, createBatch(0, encodeColumn(0), encodeColumn(100)), 0);
+    sampleResults(quality, createBatch(1, encodeColumn(0), encodeColumn(2)), 0);
+
+    assertThat(quality.computeQuality(0).modelLoss()).isEqualTo(2);
   }
 
   private static void sampleResults(ModelQuality quality, ResultBatch batch, long nowNanos) {
