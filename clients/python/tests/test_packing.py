@@ -14,6 +14,7 @@ from ecstream._packing.decoding import unpack_integers, unpack_matrix, unpack_te
 from ecstream._packing.floats import pack_matrices
 from ecstream._packing.integers import pack_integers
 from ecstream._packing.text import TextColumn
+from ecstream.results import ResultPart
 from ecstream.v1.ecstream_pb2 import ResultBatch
 
 VECTOR_FILE = Path(__file__).resolve().parents[3] / "packing/src/test/resources/vectors.txt"
@@ -176,11 +177,16 @@ def test_results_combine_both_encodings_and_both_kinds_of_id() -> None:
         for source in (integer_events, events, events)
     ]
     events.encode_rows(0, 80, batches[2].events)
+    parts = [ResultPart(batch) for batch in batches]
 
-    results = pickle.loads(pickle.dumps(Results(0, batches)))
+    results = pickle.loads(pickle.dumps(Results(0, parts)))
 
     assert results.event_ids.tolist() == [*range(80), *event_ids, *event_ids]
     assert results.streams == ["b"] * 80 + streams * 2
     np.testing.assert_array_equal(results.labels, [np.nan] * 80 + [1] * 160)
     np.testing.assert_array_equal(results.served_predictions, [np.nan] * 80 + served * 2)
-    assert Results(0, batches[:1]).event_ids.dtype == np.int64
+    assert Results(0, parts[:1]).event_ids.dtype == np.int64
+    remainder = Results(0, [ResultPart(batch, 77) for batch in batches[1:]])
+    assert remainder.event_ids.tolist() == event_ids[77:] * 2
+    assert remainder.streams == streams[77:] * 2
+    np.testing.assert_array_equal(remainder.served_predictions, served[77:] * 2)

@@ -123,7 +123,11 @@ class Nodes:
         self._mismatched_indexes.clear()
 
     def call_method(
-        self, method: str, request: Message, response_type: type[ResponseT]
+        self,
+        method: str,
+        request: Message,
+        response_type: type[ResponseT],
+        hedge_delay_seconds: float = _HEDGE_DELAY_SECONDS,
     ) -> ResponseT:
         """Makes an idempotent call of `method`, such as Ingest/GetJob.
 
@@ -144,7 +148,7 @@ class Nodes:
                     )
                 next_index = (next_index + 1) % len(self)
                 try:
-                    index = finished_indexes.get(timeout=_HEDGE_DELAY_SECONDS)
+                    index = finished_indexes.get(timeout=hedge_delay_seconds)
                 except queue.Empty:
                     continue
                 attempt = attempts.pop(index)

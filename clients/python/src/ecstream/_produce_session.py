@@ -31,7 +31,7 @@ class ProduceSession:
         self.refusal_count = 0
         self.failover_count = 0
         self._clock = Clock()
-        self._streams = SourceStreams(nodes, self._clock)
+        self._streams = SourceStreams(nodes)
         # With a random order, the producers of a failed source spread over all others.
         source_order = random.SystemRandom().sample(range(len(nodes)), len(nodes))
         self._sender = RequestSender(source_order, opening.committed_sequence, self._streams, self)

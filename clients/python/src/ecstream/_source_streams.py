@@ -9,7 +9,7 @@ import grpc
 from ecstream._bundles import RequestFactory, bundle_requests, prefetch_messages
 from ecstream._nodes import Nodes
 from ecstream._request_sender import PendingRequest
-from ecstream._streaming import Clock, ResponseReader
+from ecstream._streaming import ResponseReader
 from ecstream.v1.ecstream_pb2 import ProduceResponse
 
 # Two full bundles. More would only be sent in vain to a slow source.
@@ -17,9 +17,8 @@ _MAX_QUEUED_REQUESTS = 64
 
 
 class SourceStreams:
-    def __init__(self, nodes: Nodes, clock: Clock) -> None:
+    def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
-        self._clock = clock
         self._queues: dict[int, queue.SimpleQueue[RequestFactory | None]] = {}
         self._readers: dict[int, ResponseReader[ProduceResponse]] = {}
 
@@ -32,7 +31,6 @@ class SourceStreams:
         # Its queue is unbounded, but holds at most one response per request in flight.
         self._readers[index] = ResponseReader(
             produce(messages, metadata=self._nodes.call_metadata),
-            self._clock,
             lambda response: response.status == ProduceResponse.STATUS_HEARTBEAT,
             capacity=0,
         )

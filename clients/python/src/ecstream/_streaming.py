@@ -1,4 +1,4 @@
-"""Reading a response stream with a timeout, and detecting its inactivity."""
+"""Reading a response stream with a timeout."""
 
 import contextlib
 import queue
@@ -12,7 +12,6 @@ import grpc
 ResponseT = TypeVar("ResponseT")
 
 TICK_SECONDS = 0.01
-INACTIVITY_TIMEOUT_SECONDS = 0.1
 _MAX_TICK_CREDIT_SECONDS = 0.03
 
 
@@ -37,32 +36,24 @@ class ResponseReader(Generic[ResponseT]):
     """Reads a call on its own thread. It keeps the last heartbeat and queues other responses.
 
     It stops reading while `capacity` responses are queued, so flow control holds back the node.
+    The thread calls `on_activity` after each response, and at the end of the call.
     """
 
     def __init__(
         self,
         call: grpc.Call,
-        clock: Clock,
         is_heartbeat: Callable[[ResponseT], bool],
         capacity: int,
+        on_activity: Callable[[], None] = lambda: None,
     ) -> None:
         self.call = call
         self.heartbeat: ResponseT | None = None
         self.has_ended = False
-        # The time.monotonic() at which the last queued response was read.
-        self.arrival_seconds = 0.0
-        self._clock = clock
         self._is_heartbeat = is_heartbeat
-        self._opened_seconds = self._activity_seconds = clock.seconds
+        self._on_activity = on_activity
         self._responses: queue.Queue[ResponseT] = queue.Queue(capacity)
         self._is_cancelled = False
         threading.Thread(target=self._read_responses, name="ecstream-reader", daemon=True).start()
-
-    def get_age_seconds(self) -> float:
-        return self._clock.seconds - self._opened_seconds
-
-    def get_inactivity_seconds(self) -> float:
-        return self._clock.seconds - self._activity_seconds if self._responses.empty() else 0
 
     def is_exhausted(self) -> bool:
         """Returns whether the call has ended and every response is taken."""
@@ -74,7 +65,6 @@ class ResponseReader(Generic[ResponseT]):
             first = self._responses.get(timeout=timeout_seconds)
         except queue.Empty:
             return []
-        self._activity_seconds = self._clock.seconds
         return [first, *(self._responses.get() for _ in range(self._responses.qsize()))]
 
     def cancel(self) -> None:
@@ -86,12 +76,12 @@ class ResponseReader(Generic[ResponseT]):
         # The owner reads the status from the call.
         with contextlib.suppress(grpc.RpcError):
             for response in self.call:
-                self._activity_seconds = self._clock.seconds
                 if self._is_cancelled:
                     break
                 if self._is_heartbeat(response):
                     self.heartbeat = response
                 else:
-                    self.arrival_seconds = time.monotonic()
                     self._responses.put(response)
+                self._on_activity()
         self.has_ended = True
+        self._on_activity()

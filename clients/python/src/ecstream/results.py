@@ -10,17 +10,37 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from ecstream._packing.decoding import unpack_integers, unpack_matrix, unpack_text
-from ecstream.v1.ecstream_pb2 import FilteredResults, ResultBatch
-
-ResultPart = ResultBatch | FilteredResults
+from ecstream.v1.ecstream_pb2 import FilteredResults, ResultBatch, SubscribeResponse
 
 
-def count_results(part: ResultPart) -> int:
-    return len(_get_rows(part).predictions) // 8
+class ResultPart(NamedTuple):
+    """The results of `message` after the first `skipped_count`, which another sink has sent."""
+
+    message: ResultBatch | FilteredResults
+    skipped_count: int = 0
+
+    def get_rows(self) -> ResultBatch:
+        return self.message if isinstance(self.message, ResultBatch) else self.message.rows
+
+    def count_rows(self) -> int:
+        return len(self.get_rows().predictions) // 8
+
+    def count_results(self) -> int:
+        return self.count_rows() - self.skipped_count
 
 
-def _get_rows(part: ResultPart) -> ResultBatch:
-    return part if isinstance(part, ResultBatch) else part.rows
+def select_parts(response: SubscribeResponse, first_offset: int) -> list[ResultPart]:
+    """Returns the results of `response` from `first_offset` on."""
+    parts = [
+        ResultPart(batch, max(0, first_offset - batch.first_offset)) for batch in response.batches
+    ]
+    if response.filtered.HasField("rows"):
+        part = ResultPart(response.filtered)
+        if response.filtered.start_offset < first_offset:
+            offsets = unpack_integers(response.filtered.offsets, part.count_rows())
+            part = ResultPart(response.filtered, int(np.searchsorted(offsets, first_offset)))
+        parts.append(part)
+    return [part for part in parts if part.count_results() > 0]
 
 
 class Results:
@@ -32,21 +52,24 @@ class Results:
     """
 
     def __init__(self, next_offset: int, parts: Sequence[ResultPart]) -> None:
-        bounds = [0, *accumulate(map(count_results, parts))]
+        bounds = [0, *accumulate(part.count_results() for part in parts)]
         self.next_offset = next_offset
         self.offsets: NDArray[np.int64] = np.empty(bounds[-1], np.int64)
         self.batches = np.empty(len(self), np.int64)
         self.model_versions = np.empty(len(self), np.int64)
         self.predictions: NDArray[np.float64] = np.frombuffer(
-            bytearray().join(_get_rows(part).predictions for part in parts), "<f8"
+            bytearray().join(
+                part.get_rows().predictions[8 * part.skipped_count :] for part in parts
+            ),
+            "<f8",
         )
         self.event_ids: NDArray[Any] = np.empty(len(self), np.int64)
         self.labels = np.empty(len(self))
         self.served_predictions = np.full(len(self), np.nan)
         self._encoded_streams: list[_EncodedText] = []
         for part, (start, end) in zip(parts, pairwise(bounds), strict=True):
-            self._decode_order(part, start, end)
-            self._decode_events(_get_rows(part), start, end)
+            self._decode_order(part, slice(start, end))
+            self._decode_events(part, slice(start, end))
 
     def __len__(self) -> int:
         return len(self.offsets)
@@ -69,43 +92,50 @@ class Results:
             }
         )
 
-    def _decode_order(self, part: ResultPart, start: int, end: int) -> None:
-        count = end - start
-        if isinstance(part, ResultBatch):
-            self.offsets[start:end] = np.arange(part.first_offset, part.first_offset + count)
-            self.batches[start:end] = part.batch
-            self.model_versions[start:end] = part.model_version
+    def _decode_order(self, part: ResultPart, rows: slice) -> None:
+        (message, first), count = part, part.count_rows()
+        if isinstance(message, ResultBatch):
+            self.offsets[rows] = np.arange(
+                message.first_offset + first, message.first_offset + count
+            )
+            self.batches[rows] = message.batch
+            self.model_versions[rows] = message.model_version
         else:
-            self.offsets[start:end] = unpack_integers(part.offsets, count)
-            self.batches[start:end] = unpack_integers(part.batches, count)
-            self.model_versions[start:end] = unpack_integers(part.model_versions, count)
+            self.offsets[rows] = unpack_integers(message.offsets, count)[first:]
+            self.batches[rows] = unpack_integers(message.batches, count)[first:]
+            self.model_versions[rows] = unpack_integers(message.model_versions, count)[first:]
 
-    def _decode_events(self, batch: ResultBatch, start: int, end: int) -> None:
-        count = end - start
+    def _decode_events(self, part: ResultPart, rows: slice) -> None:
+        batch, first, count = part.get_rows(), part.skipped_count, part.count_rows()
         # A plain numeric column is also a valid packed one.
         events = batch.packed_events if batch.HasField("packed_events") else batch.events
-        self.event_ids[start:end] = unpack_integers(events.event_ids, count)
-        self.labels[start:end] = unpack_matrix(events.labels, count, 1)[:, 0]
+        self.event_ids[rows] = unpack_integers(events.event_ids, count)[first:]
+        self.labels[rows] = unpack_matrix(events.labels, count, 1)[first:, 0]
         if served_predictions := events.served_predictions:
-            self.served_predictions[start:end] = unpack_matrix(served_predictions, count, 1)[:, 0]
+            self.served_predictions[rows] = unpack_matrix(served_predictions, count, 1)[first:, 0]
         streams = batch.packed_events.streams or batch.events.stream_names
-        self._encoded_streams.append(_EncodedText(count, streams, batch.events.stream_lengths))
+        self._encoded_streams.append(
+            _EncodedText(first, count, streams, batch.events.stream_lengths)
+        )
         if events.text_ids:
-            encoded_ids = _EncodedText(count, events.text_ids, batch.events.text_id_lengths)
+            encoded_ids = _EncodedText(first, count, events.text_ids, batch.events.text_id_lengths)
             text_ids = np.array(encoded_ids.decode_rows(), object)
             self.event_ids = self.event_ids.astype(object, copy=False)
-            np.copyto(self.event_ids[start:end], text_ids, where=text_ids != "")
+            np.copyto(self.event_ids[rows], text_ids, where=text_ids != "")
 
 
 class _EncodedText(NamedTuple):
     """`data` is a packed column if `plain_lengths` is empty."""
 
+    skipped_count: int
     row_count: int
     data: bytes
     plain_lengths: bytes
 
     def decode_rows(self) -> list[str]:
         if not self.plain_lengths:
-            return unpack_text(self.data, self.row_count)
+            return unpack_text(self.data, self.row_count)[self.skipped_count :]
         offsets = [0, *np.frombuffer(self.plain_lengths, "<u2").cumsum().tolist()]
-        return [self.data[start:end].decode() for start, end in pairwise(offsets)]
+        return [
+            self.data[start:end].decode() for start, end in pairwise(offsets[self.skipped_count :])
+        ]

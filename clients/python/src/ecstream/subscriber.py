@@ -11,8 +11,11 @@ from ecstream._streaming import TICK_SECONDS
 from ecstream._subscribe_session import SubscribeSession
 from ecstream.config import ClientConfig
 from ecstream.errors import ClientError, UnknownSubscriptionError
-from ecstream.results import ResultPart, Results, count_results
+from ecstream.results import ResultPart, Results
 from ecstream.v1 import ecstream_pb2 as messages
+
+# A thread that waits for a commit does not poll, so a paused sink must not delay it long.
+_COMMIT_HEDGE_DELAY_SECONDS = 0.02
 
 
 class Subscriber:
@@ -32,7 +35,7 @@ class Subscriber:
     def __init__(
         self, config: ClientConfig, subscription: str = "default", first_offset: int | None = None
     ) -> None:
-        request = messages.SubscribeRequest(
+        self._request = messages.SubscribeRequest(
             subscription=subscription,
             first_offset=first_offset,
             accepts_packed_events=True,
@@ -40,7 +43,7 @@ class Subscriber:
             accepts_filtered_results=True,
         )
         self._nodes = Nodes("sink", config.sink_addresses, config)
-        self._session = SubscribeSession(self._nodes, request)
+        self._session = SubscribeSession(self._nodes, self._request)
         self._parts: list[ResultPart] = []
         self._result_count = 0
         self._is_closed = False
@@ -53,10 +56,8 @@ class Subscriber:
     @property
     def next_offset(self) -> int:
         """The offset below which `poll` has returned every result of the subscription."""
-        first = self._parts[0] if self._parts else self._session.request
-        if isinstance(first, messages.FilteredResults):
-            return first.start_offset
-        return first.first_offset
+        # Parts remain only from the constructor, until the first poll.
+        return self._session.receiver.accepted_offset if self._parts else self._request.first_offset
 
     @property
     def failover_count(self) -> int:
@@ -75,7 +76,7 @@ class Subscriber:
             self._receive_batches(min(TICK_SECONDS, remaining_seconds))
             if remaining_seconds == 0:
                 break
-        results = Results(self._session.request.first_offset, self._parts)
+        results = Results(self._request.first_offset, self._parts)
         self._parts = []
         self._result_count = 0
         return results
@@ -88,14 +89,19 @@ class Subscriber:
                 f"next_offset must be 0 to {self.next_offset}, the end of the polled results, "
                 f"found {next_offset}"
             )
-        name = self._session.request.subscription
+        name = self._request.subscription
         request = messages.CommitPositionRequest(
             subscription=name,
             next_offset=next_offset,
-            expected_creation_token=self._session.request.expected_creation_token,
+            expected_creation_token=self._request.expected_creation_token,
         )
         try:
-            self._nodes.call_method("Results/CommitPosition", request, messages.Subscription)
+            self._nodes.call_method(
+                "Results/CommitPosition",
+                request,
+                messages.Subscription,
+                _COMMIT_HEDGE_DELAY_SECONDS,
+            )
         except RejectionError as error:
             if error.code == grpc.StatusCode.NOT_FOUND:
                 raise UnknownSubscriptionError(name) from error
@@ -118,9 +124,9 @@ class Subscriber:
 
     def _receive_batches(self, timeout_seconds: float) -> None:
         try:
-            parts = self._session.receive_batches(timeout_seconds)
+            parts = self._session.receive_parts(timeout_seconds)
             self._parts += parts
-            self._result_count += sum(map(count_results, parts))
+            self._result_count += sum(part.count_results() for part in parts)
         except BaseException:
             # An interruption may have dropped received results, which would leave a gap.
             self.close()
@@ -128,10 +134,10 @@ class Subscriber:
 
     def _await_acceptance(self, timeout_seconds: float) -> None:
         deadline = time.monotonic() + timeout_seconds
-        while not self._session.is_receiving:
+        while not self._session.receiver.is_accepted:
             if time.monotonic() >= deadline:
                 raise ClientError(
-                    f"no sink accepted subscription {self._session.request.subscription!r} within "
+                    f"no sink accepted subscription {self._request.subscription!r} within "
                     f"{timeout_seconds} s; check that the cluster is running. "
                     f"{self._session.problem}"
                 )

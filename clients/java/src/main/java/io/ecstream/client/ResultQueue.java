@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.v1.ResultBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -26,17 +27,16 @@ final class ResultQueue {
     this.onSpaceFreed = onSpaceFreed;
   }
 
-  synchronized void addBatch(ResultColumns batch) {
-    batches.add(batch);
-    byteCount += batch.getMessage().getSerializedSize() + BATCH_OVERHEAD_BYTES;
-    nextOffset = batch.getNextOffset();
-    notifyAll();
-  }
-
-  /** Adds {@code runs}, which are the remaining matches below {@code scannedOffset}. */
-  synchronized void addFilteredRuns(List<ResultColumns> runs, long scannedOffset) {
-    runs.forEach(this::addBatch);
-    nextOffset = scannedOffset;
+  /** Adds {@code runs}, which are the subscription's remaining results below {@code endOffset}. */
+  synchronized void addResults(List<ResultBatch> runs, long endOffset) {
+    for (ResultBatch run : runs) {
+      batches.add(new ResultColumns(run));
+      byteCount += run.getSerializedSize() + BATCH_OVERHEAD_BYTES;
+    }
+    nextOffset = endOffset;
+    if (!runs.isEmpty()) {
+      notifyAll();
+    }
   }
 
   synchronized boolean isFull() {

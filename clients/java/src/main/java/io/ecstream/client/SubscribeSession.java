@@ -1,7 +1,6 @@
 package io.ecstream.client;
 
-import io.ecstream.client.receiving.SinkSelector;
-import io.ecstream.protocol.EventPacker;
+import io.ecstream.client.receiving.ResultReceiver;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
@@ -10,28 +9,31 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a subscriber's {@link SinkSelector} on the I/O thread, and queues the results of its calls.
+ * Runs a subscriber's {@link ResultReceiver} on the I/O thread, and queues its results.
  *
  * <p>The next response is requested only while the queue is not full, so gRPC flow control holds
- * back the sink.
+ * back the sinks.
  */
-final class SubscribeSession implements SinkSelector.Transport {
+final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubscribeSession.class);
 
   private final NodeChannels channels;
+  private final String subscription;
   private final ResultQueue queue;
-  private final SubscribeRequest.Builder request;
+  private final ResultReceiver receiver;
   private final CompletableFuture<SubscribeRequest> acceptance = new CompletableFuture<>();
-  private final SinkSelector selector;
-  private @Nullable ClientCall<SubscribeRequest, SubscribeResponse> call;
-  private int rejectionCount;
-  private boolean isReceiving;
+  private final Map<Integer, ClientCall<SubscribeRequest, SubscribeResponse>> calls =
+      new HashMap<>();
   private boolean isStopped;
   private volatile boolean isFiltered;
   private volatile long failoverCount;
@@ -39,13 +41,9 @@ final class SubscribeSession implements SinkSelector.Transport {
 
   SubscribeSession(NodeChannels channels, SubscribeRequest request) {
     this.channels = channels;
-    this.selector = new SinkSelector(channels.getNodeCount(), 0, this);
-    this.queue = new ResultQueue(() -> channels.execute(this::requestResponse));
-    this.request =
-        request.toBuilder()
-            .setAcceptsPackedEvents(true)
-            .setAcceptsTextIds(true)
-            .setAcceptsFilteredResults(true);
+    this.subscription = request.getSubscription();
+    this.receiver = new ResultReceiver(channels.getNodeCount(), request, this, this);
+    this.queue = new ResultQueue(() -> channels.execute(this::pollReceiver));
   }
 
   ResultQueue getQueue() {
@@ -69,45 +67,38 @@ final class SubscribeSession implements SinkSelector.Transport {
     return problem;
   }
 
-  void handleTick() {
+  void pollReceiver() {
     if (!isStopped) {
-      selector.poll(channels.getClockMillis());
+      receiver.poll(getNowMillis());
     }
   }
 
   void stopSession(RuntimeException failure) {
     isStopped = true;
-    cancelCall();
+    List.copyOf(calls.keySet()).forEach(this::cancelCall);
     queue.recordFailure(failure);
     acceptance.completeExceptionally(failure);
   }
 
   @Override
-  public void openCall(int sinkIndex) {
-    var newCall =
+  public void openCall(int sinkIndex, SubscribeRequest request) {
+    var call =
         channels.createCall(sinkIndex, ResultsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
-    call = newCall;
-    newCall.start(new CallListener(newCall), new Metadata());
-    newCall.sendMessage(request.build());
-    newCall.halfClose();
-    requestResponse();
+    calls.put(sinkIndex, call);
+    call.start(new CallListener(sinkIndex, call), new Metadata());
+    call.sendMessage(request);
+    call.halfClose();
   }
 
   @Override
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the I/O thread writes failoverCount.
-  public void leaveSink(int sinkIndex, String reason) {
-    problem = channels.describeNode(sinkIndex) + ": " + reason;
-    if (isReceiving) {
-      isReceiving = false;
-      failoverCount++;
-      LOGGER.info("Subscription '{}' switches sink after {}", request.getSubscription(), problem);
-    }
-    cancelCall();
+  public void cancelCall(int sinkIndex) {
+    Objects.requireNonNull(calls.remove(sinkIndex))
+        .cancel("the subscriber abandoned the call", null);
   }
 
   @Override
-  public boolean isConnected(int sinkIndex) {
-    return channels.isConnected(sinkIndex);
+  public void requestResponse(int sinkIndex) {
+    Objects.requireNonNull(calls.get(sinkIndex)).request(1);
   }
 
   @Override
@@ -115,113 +106,75 @@ final class SubscribeSession implements SinkSelector.Transport {
     channels.replaceConnection(sinkIndex);
   }
 
-  private String describeSink() {
-    return channels.describeNode(selector.getSinkIndex());
+  @Override
+  public boolean isFull() {
+    return queue.isFull();
   }
 
-  private void cancelCall() {
-    if (call != null) {
-      call.cancel("the subscriber abandoned the call", null);
-      call = null;
-    }
+  @Override
+  public void onAccepted(SubscribeRequest request, boolean isFiltered) {
+    this.isFiltered = isFiltered;
+    acceptance.complete(request);
   }
 
-  private void requestResponse() {
-    if (call != null && !queue.isFull() && selector.tryAwaitResponse(channels.getClockMillis())) {
-      call.request(1);
-    }
+  @Override
+  public void onResults(List<ResultBatch> runs, long nextOffset) {
+    queue.addResults(runs, nextOffset);
   }
 
-  private void handleResponse(SubscribeResponse response) {
-    if (SinkSelector.showsProgress(response)) {
-      acceptResponse(response);
-    } else {
-      problem = describeSink() + ": reports that it cannot make progress";
-    }
-    if (!isStopped) {
-      selector.handleResponse(
-          response, request.getFirstOffset(), queue.isFull(), channels.getClockMillis());
-      requestResponse();
+  @Override
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the I/O thread writes failoverCount.
+  public void onProblem(int sinkIndex, Status status, boolean isFailover) {
+    problem = channels.describeNode(sinkIndex) + ": " + NodeChannels.describeStatus(status);
+    if (isFailover) {
+      failoverCount++;
+      LOGGER.debug("Subscription '{}' leaves {}", subscription, problem);
     }
   }
 
-  private void acceptResponse(SubscribeResponse response) {
-    isReceiving = true;
-    rejectionCount = 0;
-    if (!request.hasFirstOffset()) {
-      request.setFirstOffset(SinkSelector.getStartOffset(response));
-    }
-    if (!request.hasExpectedCreationToken()) {
-      acceptance.complete(request.setExpectedCreationToken(response.getCreationToken()).build());
-    }
-    if (response.hasFiltered() && verifyOffset(response.getFiltered().getStartOffset())) {
-      isFiltered = true;
-      request.setFirstOffset(response.getNextOffset());
-      queue.addFilteredRuns(
-          FilteredResultsDecoder.decodeRuns(response.getFiltered()), response.getNextOffset());
-    }
-    for (ResultBatch message : response.getBatchesList()) {
-      if (!verifyOffset(message.getFirstOffset())) {
-        return;
-      }
-      ResultColumns batch = new ResultColumns(EventPacker.unpackResults(message));
-      request.setFirstOffset(batch.getNextOffset());
-      queue.addBatch(batch);
-    }
-  }
-
-  /** Stops the session and returns false unless {@code offset} is the next one. */
-  private boolean verifyOffset(long offset) {
-    if (offset != request.getFirstOffset()) {
-      stopSession(
-          new ClientException(
-              "%s sent offset %d, expected %d"
-                  .formatted(describeSink(), offset, request.getFirstOffset())));
-    }
-    return !isStopped;
-  }
-
-  /**
-   * A lagging sink may end an open call wrongly, but it rejects a new one only on current state.
-   */
-  private void handleClose(Status status) {
-    call = null;
-    String description = NodeChannels.describeStatus(status);
-    if (NodeChannels.isRetryable(status) || ++rejectionCount < channels.getNodeCount()) {
-      selector.switchSink(description, channels.getClockMillis());
-      return;
-    }
+  @Override
+  public void onStopped(int sinkIndex, Status status) {
     String message =
         "%s rejected subscription '%s': %s"
-            .formatted(describeSink(), request.getSubscription(), description);
+            .formatted(
+                channels.describeNode(sinkIndex),
+                subscription,
+                NodeChannels.describeStatus(status));
     stopSession(
         switch (status.getCode()) {
-          case NOT_FOUND -> new UnknownSubscriptionException(request.getSubscription());
+          case NOT_FOUND -> new UnknownSubscriptionException(subscription);
           case OUT_OF_RANGE -> new OffsetReleasedException(message);
           default -> new ClientException(message);
         });
   }
 
-  /** Ignores the late callbacks of a cancelled call. */
-  @SuppressWarnings("ReferenceEquality") // Calls are compared by identity.
-  private final class CallListener extends ClientCall.Listener<SubscribeResponse> {
-    private final ClientCall<SubscribeRequest, SubscribeResponse> ownCall;
+  private long getNowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(channels.getClockNanos());
+  }
 
-    CallListener(ClientCall<SubscribeRequest, SubscribeResponse> ownCall) {
-      this.ownCall = ownCall;
+  /** Ignores the late callbacks of a cancelled call. */
+  private final class CallListener extends ClientCall.Listener<SubscribeResponse> {
+    private final int sinkIndex;
+    private final ClientCall<SubscribeRequest, SubscribeResponse> call;
+
+    CallListener(int sinkIndex, ClientCall<SubscribeRequest, SubscribeResponse> call) {
+      this.sinkIndex = sinkIndex;
+      this.call = call;
     }
 
     @Override
     public void onMessage(SubscribeResponse response) {
-      if (call == ownCall) {
-        handleResponse(response);
+      if (call.equals(calls.get(sinkIndex))) {
+        receiver.handleResponse(sinkIndex, response, getNowMillis());
+        pollReceiver();
       }
     }
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-      if (call == ownCall) {
-        handleClose(status);
+      if (calls.remove(sinkIndex, call)) {
+        receiver.handleClose(sinkIndex, status, NodeChannels.isRetryable(status));
+        pollReceiver();
       }
     }
   }

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Reads results in offset order, without a gap or a repeat, from whichever sink is healthy. One
+ * Reads results in offset order, without a gap or a repeat, from whichever sink has them first. One
  * thread polls; any thread may commit or close.
  *
  * <p>Results are retained until they are committed. Commit an offset only after the results below
@@ -27,6 +27,9 @@ public final class Subscriber implements AutoCloseable {
    */
   private static final long FILTERED_COMMIT_DELAY_MILLIS = 100;
 
+  /** A thread that waits for a commit does not poll, so a paused sink must not delay it long. */
+  private static final long COMMIT_HEDGE_DELAY_MILLIS = 10;
+
   private final NodeChannels channels;
   private final SubscribeSession session;
   private final PositionCommitter committer;
@@ -38,10 +41,10 @@ public final class Subscriber implements AutoCloseable {
     this.session = new SubscribeSession(channels, request);
     this.committer =
         new PositionCommitter(
-            new UnaryCaller(channels, config.timeout(), 0),
+            new UnaryCaller(channels, config.timeout(), 0, COMMIT_HEDGE_DELAY_MILLIS),
             request.getSubscription(),
             () -> session.getAcceptance().join().getExpectedCreationToken());
-    channels.setTickListener(session::handleTick);
+    channels.setTickListener(session::pollReceiver);
   }
 
   /**
@@ -96,7 +99,7 @@ public final class Subscriber implements AutoCloseable {
     return nextOffset;
   }
 
-  /** Returns how often a sink that was delivering had to be left. */
+  /** Returns how often a sink that was delivering failed or was overtaken. */
   public long getFailoverCount() {
     return session.getFailoverCount();
   }

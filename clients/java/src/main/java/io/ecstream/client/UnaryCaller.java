@@ -24,18 +24,25 @@ final class UnaryCaller {
   static final String OLDER_RELEASE_MESSAGE =
       "the cluster runs an older release than this client; stop every node, and start them with this release";
 
-  private static final long HEDGE_DELAY_MILLIS = 200;
+  private static final long DEFAULT_HEDGE_DELAY_MILLIS = 200;
   private static final long RETRY_DELAY_MILLIS = 20;
   private static final long ATTEMPT_TIMEOUT_MILLIS = 5_000;
   private static final SecureRandom TOKEN_GENERATOR = new SecureRandom();
 
   private final NodeChannels channels;
   private final Duration timeout;
+  private final long hedgeDelayMillis;
 
   /** The node that answered last. Confined to the I/O thread, like all state of a call. */
   private int firstNodeIndex;
 
   UnaryCaller(NodeChannels channels, Duration timeout, int firstNodeIndex) {
+    this(channels, timeout, firstNodeIndex, DEFAULT_HEDGE_DELAY_MILLIS);
+  }
+
+  /** {@code hedgeDelayMillis} is rounded up to a multiple of {@link #RETRY_DELAY_MILLIS}. */
+  UnaryCaller(NodeChannels channels, Duration timeout, int firstNodeIndex, long hedgeDelayMillis) {
+    this.hedgeDelayMillis = hedgeDelayMillis;
     this.channels = channels;
     this.timeout = timeout;
     this.firstNodeIndex = firstNodeIndex;
@@ -112,7 +119,7 @@ final class UnaryCaller {
     }
 
     private void startAttempt(int nodeIndex) {
-      nextAttemptMillis = channels.getClockMillis() + HEDGE_DELAY_MILLIS;
+      nextAttemptMillis = channels.getClockMillis() + hedgeDelayMillis;
       CallOptions options =
           CallOptions.DEFAULT.withDeadlineAfter(ATTEMPT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
       ListenableFuture<R> attempt =

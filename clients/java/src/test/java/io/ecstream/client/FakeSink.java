@@ -21,7 +21,6 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -38,11 +37,10 @@ final class FakeSink extends FakeNode {
   final List<Long> importTokens = new CopyOnWriteArrayList<>();
   final List<Context> importContexts = new CopyOnWriteArrayList<>();
   final AtomicLong sentEventCount = new AtomicLong();
-  volatile CompletableFuture<Boolean> subscribeGate = CompletableFuture.completedFuture(true);
   volatile long endOffset;
 
-  /** Committed events whose results this sink lacks. */
-  volatile long pendingEventCount;
+  /** As in release 0.3.0. */
+  volatile boolean ignoresNoticesOnly;
 
   volatile long position;
   volatile long retainedOffset;
@@ -72,15 +70,18 @@ final class FakeSink extends FakeNode {
   }
 
   private void sendResults(
-      ServerCallStreamObserver<SubscribeResponse> responses, AtomicLong offset) {
+      ServerCallStreamObserver<SubscribeResponse> responses, AtomicLong offset, boolean isNotice) {
     var response =
         SubscribeResponse.newBuilder().setIsHealthy(isHealthy).setCreationToken(CREATION_TOKEN);
-    if (responses.isReady() && isHealthy && offset.get() < endOffset) {
+    if (isNotice) {
+      response.setIsNotice(true);
+      offset.set(Math.max(offset.get(), endOffset));
+    } else if (responses.isReady() && isHealthy && offset.get() < endOffset) {
       offset.compareAndSet(skippedOffset, skippedOffset + 1);
       ResultBatch batch = createBatch(offset.get());
       sentEventCount.addAndGet(Columns.countEvents(batch.getEvents()));
       offset.addAndGet(Columns.countEvents(batch.getEvents()));
-      response.addBatches(batch).setEndOffset(endOffset + pendingEventCount);
+      response.addBatches(batch).setEndOffset(endOffset);
     }
     if (responses.isReady()) {
       responses.onNext(response.setNextOffset(offset.get()).build());
@@ -97,7 +98,6 @@ final class FakeSink extends FakeNode {
   private final class ResultsService extends ResultsGrpc.ResultsImplBase {
     @Override
     public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> responses) {
-      subscribeGate.join();
       subscribeRequests.add(request);
       AtomicLong offset =
           new AtomicLong(request.hasFirstOffset() ? request.getFirstOffset() : position);
@@ -112,7 +112,11 @@ final class FakeSink extends FakeNode {
         repeatDuringCall(
             responses,
             1,
-            () -> sendResults((ServerCallStreamObserver<SubscribeResponse>) responses, offset));
+            () ->
+                sendResults(
+                    (ServerCallStreamObserver<SubscribeResponse>) responses,
+                    offset,
+                    request.getNoticesOnly() && !ignoresNoticesOnly));
       }
     }
 

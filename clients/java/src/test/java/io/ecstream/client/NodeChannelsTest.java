@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.ecstream.client.receiving.SinkSelector;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,8 +28,7 @@ class NodeChannelsTest {
             });
         await().until(() -> tickMillis.size() > 2);
 
-        assertThat(tickMillis.get(2) - tickMillis.get(1))
-            .isBetween(1L, SinkSelector.INACTIVITY_TIMEOUT_MILLIS / 2);
+        assertThat(tickMillis.get(2) - tickMillis.get(1)).isBetween(1L, 35L);
       }
     }
   }

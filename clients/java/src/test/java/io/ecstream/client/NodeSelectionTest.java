@@ -3,14 +3,13 @@ package io.ecstream.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Clients leave nodes that still work but are slow, and spread over the remaining ones. */
+/** Producers leave sources that still work but are slow, and spread over the remaining ones. */
 @Timeout(60)
 class NodeSelectionTest {
   private static final ProducerOptions OPTIONS =
@@ -19,17 +18,15 @@ class NodeSelectionTest {
   private final FakeOrder order = new FakeOrder();
   private final List<FakeSource> sources =
       Stream.generate(() -> new FakeSource(order)).limit(3).toList();
-  private final List<FakeSink> sinks = List.of(new FakeSink(), new FakeSink());
   private final ClientConfig config;
 
   NodeSelectionTest() throws IOException {
-    config = new ClientConfig(startNodes(sources), startNodes(sinks));
+    config = new ClientConfig(startNodes(sources), List.of());
   }
 
   @AfterEach
   void stopNodes() {
     sources.forEach(FakeNode::close);
-    sinks.forEach(FakeNode::close);
   }
 
   @Test
@@ -59,23 +56,6 @@ class NodeSelectionTest {
     }
 
     assertThat(others).allMatch(source -> source.requestCount.get() > 0);
-  }
-
-  @Test
-  void aSubscriberLeavesAHealthySinkThatLags() throws Exception {
-    for (FakeSink sink : sinks) {
-      sink.endOffset = 100;
-      sink.pendingEventCount = 900;
-    }
-    try (Subscriber subscriber = Subscriber.open(config, "default", 0)) {
-      assertThat(subscriber.poll(Duration.ofSeconds(20))).isNotEmpty();
-      FakeSink unusedSink = sinks.get(sinks.get(1).sentEventCount.get() == 0 ? 1 : 0);
-      unusedSink.pendingEventCount = 0;
-      unusedSink.endOffset = 1_000;
-      while (subscriber.getNextOffset() < 1_000) {
-        assertThat(subscriber.poll(Duration.ofSeconds(20))).isNotEmpty();
-      }
-    }
   }
 
   private void produceRequests(int requestCount) throws Exception {

@@ -111,31 +111,43 @@ class SubscriberTest {
   }
 
   @Test
-  void asksTheOtherSinkAfterARejection() throws Exception {
+  void outlivesARejectionByOneSink() throws Exception {
     first.retainedOffset = 50;
-    first.subscribeGate = new CompletableFuture<>();
+    second.isUnresponsive = true;
     try (NodeChannels channels = new NodeChannels("sink", config.sinkAddresses(), config)) {
       SubscribeSession session =
           new SubscribeSession(
               channels,
               SubscribeRequest.newBuilder().setSubscription("default").setFirstOffset(10).build());
 
-      // The session gets no further tick, so no inactivity timeout can make it switch sinks.
-      channels.executeAndWait(session::handleTick);
-      // After its reopen delay, it opens the next call without a tick.
-      channels.executeAndWait(
-          () -> {
-            long openedMillis = channels.getClockMillis();
-            channels.setTickListener(
-                () -> {
-                  if (channels.getClockMillis() - openedMillis >= 100) {
-                    first.subscribeGate.complete(true);
-                  }
-                });
-          });
+      // The session gets no tick, so the second sink's call cannot time out.
+      channels.executeAndWait(session::pollReceiver);
+      await().until(() -> session.getProblem().contains("OUT_OF_RANGE"));
+      second.isUnresponsive = false;
 
-      assertThat(session.getAcceptance().thenApply(SubscribeRequest::getFirstOffset).get())
-          .isEqualTo(10);
+      assertThat(session.getAcceptance().get().getFirstOffset()).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void fetchesFromWhicheverSinkHasTheResults() throws Exception {
+    try (Subscriber subscriber = Subscriber.open(config, "default", 0)) {
+      for (int step = 1; step <= 6; step++) {
+        sinks.get(step % 2).endOffset = 130L * step;
+        verifyResultsUntil(subscriber, 130L * step);
+      }
+    }
+  }
+
+  @Test
+  void dropsTheDuplicatesFromSinksThatSendNoNotices() throws Exception {
+    sinks.forEach(sink -> sink.ignoresNoticesOnly = true);
+    first.endOffset = 130;
+    try (Subscriber subscriber = Subscriber.open(config, "default", 0)) {
+      verifyResultsUntil(subscriber, 130);
+      second.endOffset = 1_000;
+      verifyResultsUntil(subscriber, 1_000);
+      readUntil(subscriber, 2_000);
     }
   }
 
@@ -168,6 +180,11 @@ class SubscriberTest {
 
   private void readUntil(Subscriber subscriber, long endOffset) throws InterruptedException {
     setEndOffset(endOffset);
+    verifyResultsUntil(subscriber, endOffset);
+  }
+
+  private static void verifyResultsUntil(Subscriber subscriber, long endOffset)
+      throws InterruptedException {
     long expectedId = subscriber.getNextOffset();
     while (expectedId < endOffset) {
       for (ResultColumns batch : subscriber.poll(Duration.ofSeconds(1))) {

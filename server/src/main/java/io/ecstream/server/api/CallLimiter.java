@@ -23,7 +23,7 @@ public final class CallLimiter implements ServerInterceptor {
   /** The buffer, and the response that exceeds it. */
   private static final int MAX_BYTES_PER_FILTERED_SUBSCRIBER = 1 << 20;
 
-  /** A Subscribe call keeps only one of these once its first response shows a filter. */
+  /** A Subscribe call keeps only one of these once a response shows a filter or a notice. */
   private static final int PERMITS_PER_CALL =
       ResultsService.MAX_BYTES_PER_SUBSCRIBER / MAX_BYTES_PER_FILTERED_SUBSCRIBER;
 
@@ -61,7 +61,7 @@ public final class CallLimiter implements ServerInterceptor {
           @Override
           public void sendMessage(ResponseT message) {
             if (message instanceof SubscribeResponse response
-                && response.hasFiltered()
+                && (response.hasFiltered() || response.getIsNotice())
                 && heldCount.compareAndSet(PERMITS_PER_CALL, 1)) {
               call.setOnReadyThreshold(FILTERED_BUFFER_BYTES);
               permits.release(PERMITS_PER_CALL - 1);

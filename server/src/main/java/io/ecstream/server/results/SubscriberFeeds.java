@@ -15,18 +15,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Sends each subscriber without a filter the results at its offset, as fast as it reads them. */
+/**
+ * Sends each subscriber without a filter the results at its offset, as fast as it reads them, or
+ * notices of how far the results reach.
+ */
 final class SubscriberFeeds {
   /** Bounds a response whose micro-batches are unpacked for the subscriber. */
   private static final int MAX_UNPACKED_RESPONSE_BYTES = 4 << 20;
+
+  private static final long NOTICE_INTERVAL_MILLIS = 5;
 
   private static final class Feed {
     final String subscription;
     final long creationToken;
     final boolean acceptsPackedEvents;
     final boolean acceptsTextIds;
+    final boolean isNoticesOnly;
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
+    final Interval noticeInterval = Interval.ofMillis(NOTICE_INTERVAL_MILLIS);
     long nextOffset;
     long endOffset;
     boolean isReading;
@@ -40,6 +47,7 @@ final class SubscriberFeeds {
       this.creationToken = creationToken;
       acceptsPackedEvents = request.getAcceptsPackedEvents();
       acceptsTextIds = request.getAcceptsTextIds();
+      isNoticesOnly = request.getNoticesOnly();
       this.nextOffset = nextOffset;
       this.stream = stream;
     }
@@ -71,24 +79,49 @@ final class SubscriberFeeds {
       long nowNanos) {
     feeds.removeIf(feed -> feed.stream.isClosed());
     for (Feed feed : feeds) {
+      // Another sink delivers the results of a feed of notices, so they may be released.
+      long readOffset =
+          feed.isNoticesOnly
+              ? Math.max(feed.nextOffset, subscriptions.getRetainedOffset())
+              : feed.nextOffset;
       Status status =
-          subscriptions.checkReadable(feed.subscription, feed.creationToken, feed.nextOffset);
+          subscriptions.checkReadable(feed.subscription, feed.creationToken, readOffset);
       if (!status.isOk()) {
         feed.stream.close(status);
-      } else {
+        continue;
+      }
+      boolean hasNotice = feed.isNoticesOnly && tryAdvanceNotice(feed, nowNanos);
+      if (!feed.isNoticesOnly) {
         feed.endOffset = endOffset;
         sendResults(feed, nowNanos);
         lostResults.findError(feed.nextOffset).ifPresent(feed.stream::close);
-        if (feed.stream.isReady() && feed.heartbeatInterval.tryRestart(nowNanos)) {
-          feed.stream.send(
-              SubscribeResponse.newBuilder()
-                  .setCreationToken(feed.creationToken)
-                  .setIsHealthy(isHealthy && (feed.isReading || feed.nextOffset >= computedOffset))
-                  .setNextOffset(feed.nextOffset)
-                  .build());
-        }
+      }
+      if (hasNotice || (feed.stream.isReady() && feed.heartbeatInterval.tryRestart(nowNanos))) {
+        boolean isAtGap =
+            !feed.isReading
+                && feed.nextOffset < computedOffset
+                && store.isOffsetMissing(feed.nextOffset);
+        feed.stream.send(
+            SubscribeResponse.newBuilder()
+                .setCreationToken(feed.creationToken)
+                .setIsHealthy(isHealthy && !isAtGap)
+                .setIsNotice(feed.isNoticesOnly)
+                .setNextOffset(feed.nextOffset)
+                .build());
       }
     }
+  }
+
+  /** Moves {@code feed} past the available results if a notice of them is due. */
+  private boolean tryAdvanceNotice(Feed feed, long nowNanos) {
+    if (store.isOffsetMissing(feed.nextOffset)
+        || !feed.stream.isReady()
+        || !feed.noticeInterval.tryRestart(nowNanos)) {
+      return false;
+    }
+    feed.nextOffset = store.findGap(feed.nextOffset);
+    feed.heartbeatInterval.restart(nowNanos);
+    return true;
   }
 
   private void sendResults(Feed feed, long nowNanos) {

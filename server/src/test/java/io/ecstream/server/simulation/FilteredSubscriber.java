@@ -1,17 +1,13 @@
 package io.ecstream.server.simulation;
 
-import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.Columns;
-import io.ecstream.protocol.EventPacker;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
-import io.ecstream.protocol.v1.FilteredResults;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.SubscribeRequest;
-import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.metadata.SubscriptionState;
 import io.ecstream.server.results.ResultStore;
@@ -19,19 +15,18 @@ import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.verify.check.Invariant;
 import io.grpc.Status;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates and reads a subscription with a filter, and compares each response with the matching rows
- * of the reference run. It commits, and reopens at, only the offset after its last result.
+ * Creates and reads a subscription with a filter, and compares what it receives with the matching
+ * rows of the reference run. It commits, and reopens at, only the offset after its last result.
  */
-final class FilteredSubscriber {
+final class FilteredSubscriber implements SimulatedReceiver.Reader {
   private static final long TICK_NANOS = 20_000_000;
-  private static final long INACTIVITY_TIMEOUT_NANOS = 100_000_000;
 
   private record Row(
       long offset,
@@ -45,14 +40,13 @@ final class FilteredSubscriber {
 
   private final SimulatedCluster cluster;
   private final CreateSubscriptionRequest options;
-  private final SubscribeRequest.Builder request;
-  private SimulatedNode sink;
-  private @Nullable ClientCall<SubscribeResponse> call;
+  private @Nullable SimulatedReceiver receiver;
+  private long nextOffset;
   private long durableOffset;
   private long committedOffset;
-  private long lastHealthyNanos;
   private boolean isReading = true;
   private boolean mayPause;
+  private boolean mayRestart = true;
   private boolean isExpired;
 
   FilteredSubscriber(
@@ -65,13 +59,7 @@ final class FilteredSubscriber {
             .setMaxLag(maxLag)
             .setStartAtEnd(maxLag > 0)
             .build();
-    request =
-        SubscribeRequest.newBuilder()
-            .setSubscription(name)
-            .setAcceptsFilteredResults(true)
-            .setAcceptsTextIds(true);
     mayPause = maxLag > 0;
-    sink = cluster.pickNode(NodeRole.SINK);
     runTick();
   }
 
@@ -81,17 +69,18 @@ final class FilteredSubscriber {
   boolean isFinished() {
     long endOffset = cluster.history.getExpectedResults().getEndOffset();
     return isExpired
-        || (request.hasFirstOffset()
-            && request.getFirstOffset() == endOffset
+        || (receiver != null
+            && nextOffset == endOffset
             && getSubscription().getPosition() == endOffset);
   }
 
   /** Reads from now on, so that a pause of its own does not count toward a time limit. */
   void stopPausing() {
     mayPause = false;
-    if (!isReading && call != null) {
+    mayRestart = false;
+    if (!isReading && receiver != null) {
       isReading = true;
-      call.setClientReading(true);
+      receiver.setReading(true);
     }
   }
 
@@ -100,17 +89,16 @@ final class FilteredSubscriber {
       return;
     }
     cluster.scheduler.schedule(TICK_NANOS, this::runTick);
-    if (!request.hasFirstOffset()) {
+    if (receiver == null) {
       createSubscription();
       return;
     }
-    if (mayPause && call != null && cluster.random.nextInt(40) == 0) {
+    if (mayPause && cluster.random.nextInt(40) == 0) {
       isReading = !isReading;
-      call.setClientReading(isReading);
+      receiver.setReading(isReading);
     }
-    if (isReading
-        && cluster.scheduler.getNowNanos() - lastHealthyNanos > INACTIVITY_TIMEOUT_NANOS) {
-      switchSink();
+    if (isReading && mayRestart && cluster.random.nextInt(100) == 0) {
+      restartReceiver();
     }
     if (isReading && durableOffset > committedOffset) {
       commitPosition();
@@ -123,9 +111,9 @@ final class FilteredSubscriber {
             cluster,
             cluster.pickNode(NodeRole.SINK),
             response -> {
-              if (!request.hasFirstOffset()) {
+              if (receiver == null) {
                 durableOffset = response.getPosition() - response.getSkippedCount();
-                request.setFirstOffset(durableOffset);
+                restartReceiver();
               }
             },
             this::handleFailure);
@@ -133,22 +121,19 @@ final class FilteredSubscriber {
         SinkRole.class, role -> role.getRequests().createSubscription(options, creation));
   }
 
-  private void switchSink() {
-    if (call != null) {
-      call.cancel();
+  private void restartReceiver() {
+    if (receiver != null) {
+      receiver.stopReceiving();
     }
-    sink = cluster.getNextNode(sink);
-    lastHealthyNanos = cluster.scheduler.getNowNanos();
-    if (cluster.random.nextInt(4) == 0) {
-      request.setFirstOffset(durableOffset);
-    }
-    SubscribeRequest message = request.build();
-    ClientCall<SubscribeResponse> newCall =
-        new ClientCall<>(cluster, sink, this::handleResponse, this::handleFailure);
-    newCall.sendToServer(
-        SinkRole.class,
-        role -> role.getSubscriberRequests().subscribe(message, new ClientConnection(), newCall));
-    call = newCall;
+    nextOffset = durableOffset;
+    receiver =
+        new SimulatedReceiver(
+            cluster,
+            SubscribeRequest.newBuilder()
+                .setSubscription(options.getName())
+                .setFirstOffset(nextOffset)
+                .build(),
+            this);
   }
 
   private void commitPosition() {
@@ -160,7 +145,7 @@ final class FilteredSubscriber {
     ClientCall<Subscription> commit =
         new ClientCall<>(
             cluster,
-            sink,
+            cluster.pickNode(NodeRole.SINK),
             _ -> committedOffset = Math.max(committedOffset, message.getNextOffset()),
             this::handleFailure);
     commit.sendToServer(
@@ -169,25 +154,25 @@ final class FilteredSubscriber {
             role.getSubscriberRequests().commitPosition(message, new ClientConnection(), commit));
   }
 
-  private void handleResponse(SubscribeResponse response) {
-    if (response.getIsHealthy()) {
-      lastHealthyNanos = cluster.scheduler.getNowNanos();
-    }
-    FilteredResults results = response.getFiltered();
-    Invariant.OFFSETS_ARE_CONSECUTIVE.requireCondition(
-        results.getStartOffset() == request.getFirstOffset() && response.getBatchesCount() == 0,
-        () ->
-            "%s got start_offset %d, expected %d"
-                .formatted(options.getName(), results.getStartOffset(), request.getFirstOffset()));
-    List<Row> actual = decodeRows(results);
-    List<Row> expected = listExpectedRows(results.getStartOffset(), response.getNextOffset());
+  @Override
+  public void onAccepted(long firstOffset) {}
+
+  @Override
+  public void onResults(List<ResultBatch> runs, long endOffset) {
+    List<Row> actual = runs.stream().flatMap(FilteredSubscriber::streamRows).toList();
+    List<Row> expected = listExpectedRows(nextOffset, endOffset);
     Invariant.RESULTS_MATCH_EVENTS.requireCondition(
         actual.equals(expected),
         () -> "%s got %s, expected %s".formatted(options.getName(), actual, expected));
-    request.setFirstOffset(response.getNextOffset()).setFilterHash(results.getFilterHash());
+    nextOffset = endOffset;
     if (!actual.isEmpty()) {
       durableOffset = actual.getLast().offset() + 1;
     }
+  }
+
+  @Override
+  public void onStopped(Status status) {
+    handleFailure(status);
   }
 
   private void handleFailure(Status status) {
@@ -224,45 +209,23 @@ final class FilteredSubscriber {
         String stream = events.getStream(row);
         if (options.getFilter().getNamesList().contains(stream)
             || options.getFilter().getPrefixesList().stream().anyMatch(stream::startsWith)) {
-          rows.add(readRow(batch, events, row, offset, batch.getBatch(), batch.getModelVersion()));
+          rows.add(readRow(batch, events, row));
         }
       }
     }
     return rows;
   }
 
-  private static List<Row> decodeRows(FilteredResults results) {
-    if (!results.hasRows()) {
-      return List.of();
-    }
-    int rowCount = Columns.countResults(results.getRows());
-    LongBuffer offsets = unpackIntegers(results.getOffsets(), rowCount);
-    LongBuffer batches = unpackIntegers(results.getBatches(), rowCount);
-    LongBuffer versions = unpackIntegers(results.getModelVersions(), rowCount);
-    EventView events = new EventView(results.getRows().getEvents());
-    return IntStream.range(0, rowCount)
-        .mapToObj(
-            row ->
-                readRow(
-                    results.getRows(),
-                    events,
-                    row,
-                    offsets.get(row),
-                    batches.get(row),
-                    versions.get(row)))
-        .toList();
+  private static Stream<Row> streamRows(ResultBatch run) {
+    EventView events = new EventView(run.getEvents());
+    return IntStream.range(0, Columns.countResults(run)).mapToObj(row -> readRow(run, events, row));
   }
 
-  private static LongBuffer unpackIntegers(ByteString packed, int rowCount) {
-    return Columns.viewColumn(EventPacker.unpackIntegers(packed, rowCount)).asLongBuffer();
-  }
-
-  private static Row readRow(
-      ResultBatch rows, EventView events, int row, long offset, long batch, long modelVersion) {
+  private static Row readRow(ResultBatch rows, EventView events, int row) {
     return new Row(
-        offset,
-        batch,
-        modelVersion,
+        rows.getFirstOffset() + row,
+        rows.getBatch(),
+        rows.getModelVersion(),
         events.getStream(row),
         events.formatId(row),
         events.getLabel(row),

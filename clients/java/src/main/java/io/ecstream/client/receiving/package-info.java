@@ -1,6 +1,6 @@
 /**
- * The subscriber's choice of a sink, without I/O. It is public only for ecstream's own simulation,
- * and not part of the client's API.
+ * The subscriber's state machine, without I/O. It is public only for ecstream's own simulation, and
+ * not part of the client's API.
  */
 @NullMarked
 package io.ecstream.client.receiving;

@@ -1,0 +1,92 @@
+package io.ecstream.client.receiving;
+
+import io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link ResultReceiver} knows of one sink and of its latest Subscribe call. */
+final class SinkCall {
+  private static final long REOPEN_DELAY_MILLIS = 50;
+
+  /** After this much inactivity, a new connection recovers sooner than TCP retransmission. */
+  private static final long CONNECTION_TIMEOUT_MILLIS = 2_000;
+
+  private static final long MAX_LAG_MILLIS = 250;
+
+  final int sinkIndex;
+  boolean isOpen;
+  boolean isNoticesOnly;
+
+  /** The next_offset of the last response, or the call's first offset. */
+  long offset;
+
+  boolean hasResponse;
+  boolean hasDelivered;
+
+  /** The last call has failed, or the last response says that the sink cannot make progress. */
+  boolean isUnavailable;
+
+  /** The status with which the sink has refused to start at the subscriber's next offset. */
+  @Nullable Status rejection;
+
+  private boolean isAwaitingResponse;
+  private long requestedMillis;
+  private long reopenMillis = Long.MIN_VALUE;
+  private long lagTargetOffset;
+  private long lagStartMillis;
+
+  SinkCall(int sinkIndex) {
+    this.sinkIndex = sinkIndex;
+  }
+
+  void recordOpen(long firstOffset, boolean isNoticesOnly, long nowMillis) {
+    this.isNoticesOnly = isNoticesOnly;
+    isOpen = true;
+    offset = firstOffset;
+    hasResponse = false;
+    hasDelivered = false;
+    isAwaitingResponse = false;
+    reopenMillis = nowMillis + REOPEN_DELAY_MILLIS;
+    lagTargetOffset = firstOffset;
+  }
+
+  void recordResponse() {
+    hasResponse = true;
+    isAwaitingResponse = false;
+  }
+
+  boolean isReopenDue(long nowMillis) {
+    return !isOpen && nowMillis >= reopenMillis;
+  }
+
+  boolean isAvailable() {
+    return isOpen && !isUnavailable;
+  }
+
+  /** Returns whether the sink is unavailable, and no new call awaits its first response. */
+  boolean hasFailed() {
+    return isUnavailable && (!isOpen || hasResponse);
+  }
+
+  /** Starts to await a response, and returns false if one is awaited or no call is open. */
+  boolean tryAwaitResponse(long nowMillis) {
+    if (!isOpen || isAwaitingResponse) {
+      return false;
+    }
+    isAwaitingResponse = true;
+    requestedMillis = nowMillis;
+    return true;
+  }
+
+  boolean hasTimedOut(long nowMillis) {
+    return isOpen && isAwaitingResponse && nowMillis - requestedMillis >= CONNECTION_TIMEOUT_MILLIS;
+  }
+
+  /** Returns whether the call is below an offset that the subscriber had reached 250 ms ago. */
+  boolean checkLag(long subscriberOffset, long nowMillis) {
+    if (offset >= lagTargetOffset) {
+      lagTargetOffset = subscriberOffset;
+      lagStartMillis = nowMillis;
+    }
+    return nowMillis - lagStartMillis >= MAX_LAG_MILLIS;
+  }
+}
