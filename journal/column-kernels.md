@@ -7,6 +7,8 @@ processors, against a target of 6 million. Every stage unpacked a micro-batch to
 copied it, and gathered its columns again. **The nodes' stages are now 1.7 to 3.8 times faster alone, but the
 cluster has not been shown to be faster, and the target is missed.**
 
+[unpacking.md](unpacking.md) continues this work.
+
 ## Rooflines
 
 For 40 features and 8+2, at 3 GHz. The rooflines are estimates from instruction counts.
