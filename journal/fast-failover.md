@@ -66,3 +66,13 @@ Ratis repeats a forced election that times out without a pre-vote. A candidate w
 was connected but silent, so raised the term every 150 ms, and each of its requests restarted the timer of the only controller that
 could win. That stopped commits for 1.8 s in a test of a slow link. The requests of a forced election now fail after 100 ms,
 before Ratis's timeout, which makes the candidate a follower (`ForcedElectionTest`).
+
+`bench` with 10 processors, 300,000 `freight` events/s and a label share of 0.02, on ext4, with the leader killed twice. These
+builds precede the send times and the end of forced elections. No result was wrong. Other work loaded the machine so much that
+only the first row says anything about 200 ms; a third pair and the runs with pauses were saturated before any fault.
+
+| Build | Load average | Worst latency before the faults, ms | First kill | Second kill |
+| --- | --- | --- | --- | --- |
+| Own transport, alone | 47 | 94 | 156 | 121 |
+| gRPC; own transport, side by side | 56 | 88; 84 | 213; 210 | 318; 293 |
+| The same | 67 | 189; 199 | 623; 368 | 612; 581 |
