@@ -25,3 +25,22 @@ Holders dispatch at the commit, and everything that a sink needs goes to both si
   Two sources both hold every run, so under `handoff` neither rows nor models have to move before the pieces do. With that as their plan, none of the 20 exceeded 200 ms.
 - **A shared link carries each reply twice.** The tests whose one link stands for all processors' output now have half the capacity. `OverloadTest`'s link was doubled, to keep carrying half of the load;
   `FloodTest` is unchanged ([fairness.md](fairness.md#credits-replace-the-throttles)).
+
+## The fault matrix in the simulation
+
+`FaultMatrixTest`: 6,700 events/s from 16 producers, with the real Java state machines of producers and subscriber. The worst latency of 8 seeds, in ms,
+through a fault of 2 s and the 2 s after it. Most seeds have 17 ms without a fault. No sink's fault paused the output for 50 ms.
+
+| Fault | Source | Sink |
+| --- | --- | --- |
+| Kill and restart | 88 | 38 |
+| Pause of 100 ms | 112 | 32 |
+| Pause of 2 s | 113 | 32 |
+| Stutter of 50 ms in 100 | 87 | 31 |
+| Partition | 116 | 39 |
+| 1% of the messages stall their link for 200 ms | 140 | 36 |
+| Input at about a tenth of its need | 98 | 32 |
+| Output at about a tenth of its need | 124 | 28 |
+| Disk delay of 500 ms | 75 | 17 |
+
+A source's fault costs two timeouts in sequence: the producer's hedge, and then the other source's hedge of the copy that it sent to the failed one.

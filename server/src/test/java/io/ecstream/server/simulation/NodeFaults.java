@@ -77,7 +77,7 @@ final class NodeFaults {
     return new Fault("set " + conditions, () -> cluster.network.setConditions(Conditions.HEALTHY));
   }
 
-  private Fault pauseNode(SimulatedNode node) {
+  Fault pauseNode(SimulatedNode node) {
     Optional<SimulatedProcess> process = node.findInstance().map(SimulatedNode.Instance::process);
     process.ifPresent(target -> target.setPaused(true));
     return new Fault("pause " + node, () -> process.ifPresent(target -> target.setPaused(false)));

@@ -1,0 +1,143 @@
+package io.ecstream.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.protocol.EventView;
+import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ResultBatch;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * P8: no result is later than 200 ms through any fault of one source or sink, or through its
+ * return. The controllers are left out, because the simulation replaces their elections.
+ */
+final class FaultMatrixTest {
+  private static final long MAX_LATENCY_MILLIS = 200;
+  private static final long MAX_SINK_GAP_MILLIS = 50;
+  private static final int PRODUCER_COUNT = 16;
+  private static final long MEAN_REQUEST_GAP_NANOS = 25_000_000;
+
+  /** About a tenth of what the load of 6,700 events/s needs. */
+  private static final long SLOW_LINK_BYTES_PER_SECOND = 100_000;
+
+  enum Kind {
+    KILL,
+    SHORT_PAUSE,
+    PAUSE,
+    STUTTER,
+    PARTITION,
+    LOSS,
+    SLOW_INPUT,
+    SLOW_OUTPUT,
+    SLOW_DISK
+  }
+
+  private final NavigableMap<Long, Long> creationNanosByFirstId = new TreeMap<>();
+  private long checkedOffset;
+  private long maxLatencyNanos;
+
+  static Stream<Arguments> listCases() {
+    return Stream.of("source-0", "sink-0")
+        .flatMap(nodeId -> Stream.of(Kind.values()).map(kind -> Arguments.of(nodeId, kind, 1)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void keepsEveryResultWithin200Millis(String nodeId, Kind kind, long seed) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(new SplittableRandom(seed), CongestionTest.createScenario());
+    TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
+    ModelSubscriber subscriber =
+        new ModelSubscriber(
+            cluster,
+            "default",
+            () -> {
+              timing.recordOutput("default");
+              recordLatency(cluster);
+            });
+    startProducers(cluster, seed);
+    cluster.getAllNodes().forEach(SimulatedNode::start);
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    maxLatencyNanos = 0;
+    timing.startChecking();
+
+    Fault fault = startFault(cluster, cluster.getNode(nodeId), kind);
+    cluster.scheduler.runFor(Duration.ofMillis(kind == Kind.SHORT_PAUSE ? 100 : 2000));
+    fault.repair().run();
+    long endOffset = cluster.history.getExpectedResults().getEndOffset();
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+
+    timing.finishChecking();
+    assertThat(subscriber.getDurableOffset()).isGreaterThan(endOffset);
+    assertThat(maxLatencyNanos / 1_000_000).as("latency").isBetween(1L, MAX_LATENCY_MILLIS);
+    if (nodeId.startsWith("sink")) {
+      assertThat(timing.getLongestGapNanos() / 1_000_000).as("gap").isLessThan(MAX_SINK_GAP_MILLIS);
+    }
+  }
+
+  private void startProducers(SimulatedCluster cluster, long seed) {
+    EventGenerator generator =
+        new EventGenerator(new SplittableRandom(seed), cluster.config.job()) {
+          @Override
+          EventColumns createEvents() {
+            EventColumns events = super.createEvents();
+            creationNanosByFirstId.put(getFirstId(events), cluster.scheduler.getNowNanos());
+            return events;
+          }
+        };
+    TimingChecker acknowledgements = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
+    for (int index = 0; index < PRODUCER_COUNT; index++) {
+      var _ =
+          new ModelProducer(
+              cluster, "producer-" + index, generator, acknowledgements, MEAN_REQUEST_GAP_NANOS);
+    }
+  }
+
+  /** The subscriber has just checked the micro-batch at {@code checkedOffset}. */
+  private void recordLatency(SimulatedCluster cluster) {
+    ResultBatch batch = cluster.history.getExpectedResults().getBatchAt(checkedOffset);
+    EventView events = new EventView(batch.getEvents());
+    int eventCount = batch.getPredictions().size() / Double.BYTES;
+    for (int row = 0; row < eventCount; row++) {
+      long creationNanos =
+          creationNanosByFirstId.floorEntry(Long.parseLong(events.formatId(row))).getValue();
+      maxLatencyNanos = Math.max(maxLatencyNanos, cluster.scheduler.getNowNanos() - creationNanos);
+    }
+    checkedOffset += eventCount;
+  }
+
+  private static long getFirstId(EventColumns events) {
+    return Long.parseLong(new EventView(events).formatId(0));
+  }
+
+  private static Fault startFault(SimulatedCluster cluster, SimulatedNode node, Kind kind) {
+    String nodeId = node.config.id();
+    BiPredicate<String, String> input = (_, receiverId) -> receiverId.equals(nodeId);
+    BiPredicate<String, String> output = (senderId, _) -> senderId.equals(nodeId);
+    GrayFaults grayFaults = new GrayFaults(cluster);
+    Duration stutter = Duration.ofMillis(50);
+    return switch (kind) {
+      case KILL -> new NodeFaults(cluster).killNode(node);
+      case SHORT_PAUSE, PAUSE -> new NodeFaults(cluster).pauseNode(node);
+      case STUTTER -> grayFaults.pauseInDutyCycle(node, stutter, stutter);
+      case PARTITION ->
+          new Fault("isolate " + node, cluster.network.addPartition(input.or(output)));
+      case LOSS -> {
+        cluster.network.setRetransmissionStalls(input.or(output), 0.01);
+        yield new Fault(
+            "lose packets of " + node, () -> cluster.network.setRetransmissionStalls(input, 0));
+      }
+      case SLOW_INPUT -> grayFaults.limitLink(input, SLOW_LINK_BYTES_PER_SECOND);
+      case SLOW_OUTPUT -> grayFaults.limitLink(output, SLOW_LINK_BYTES_PER_SECOND);
+      case SLOW_DISK -> grayFaults.delayDisk(node, Duration.ofMillis(500));
+    };
+  }
+}
