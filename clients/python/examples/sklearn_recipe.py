@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 from sklearn.linear_model import LogisticRegression
 
 
@@ -13,13 +13,15 @@ def standardize_features(model: dict[str, Any], frame: pd.DataFrame) -> NDArray[
     return np.column_stack([_standardize_feature(feature, frame) for feature in model["features"]])
 
 
-def _standardize_feature(feature: dict[str, Any], frame: pd.DataFrame) -> Any:
+def _standardize_feature(feature: dict[str, Any], frame: pd.DataFrame) -> ArrayLike:
     if "category" not in feature:
-        return ((frame[feature["name"]] - feature["offset"]) / feature["scale"]).fillna(0)
+        return np.asarray(
+            ((frame[feature["name"]] - feature["offset"]) / feature["scale"]).fillna(0)
+        )
     column, category = frame[feature["column"]], feature["category"]
     if column.dtype.kind in "iuf":
-        return (column == pd.to_numeric(category, errors="coerce")).fillna(False).astype(float)
-    return (column.astype(str).str.strip().str.lower() == category.lower()).astype(float)
+        return np.asarray((column == pd.to_numeric(category, errors="coerce")).fillna(False), float)
+    return np.asarray(column.astype(str).str.strip().str.lower() == category.lower(), float)
 
 
 def convert_to_sklearn(model: dict[str, Any]) -> LogisticRegression:

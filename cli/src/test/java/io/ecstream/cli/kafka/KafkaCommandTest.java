@@ -31,6 +31,9 @@ class KafkaCommandTest {
   class ImportLoss extends ImportLossCases {}
 
   @Nested
+  class Categories extends CategoryCases {}
+
+  @Nested
   class Export extends ExportCases {}
 
   @Nested

@@ -1,0 +1,64 @@
+package io.ecstream.cli.kafka;
+
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.ecstream.cli.SmallCluster;
+import io.ecstream.config.JobFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Records with a text column. */
+abstract class CategoryCases extends JoinFixture {
+  @BeforeEach
+  void addCategories() throws IOException {
+    updateJob(
+        """
+        features: [{name: x}, {name: y, offset: 5, scale: 2}, {name: gate, categories: [A, 7]}]
+        initial_model: {weights: [0, 0, 1, 2]}
+        """);
+  }
+
+  @AfterEach
+  void removeCategories() throws IOException {
+    updateJob(JobFile.format(SmallCluster.JOB));
+  }
+
+  @Test
+  void importsTheCategoryOfEachRecord() throws Exception {
+    for (String gate : new String[] {"null", "'a'", "7", "'B'"}) {
+      sendRecord(inputTopic, 0, "kiel", "{'event_id':1,'x':0,'y':5,'gate':%s}".formatted(gate));
+    }
+    runSuccessfully(listImportArguments("--until-end"));
+
+    double[] margins =
+        exportRemainingResults().stream()
+            .mapToDouble(result -> result.get("probability").asDouble())
+            .map(probability -> Math.log(probability / (1 - probability)))
+            .toArray();
+    double base = margins[0];
+    assertThat(margins).containsExactly(new double[] {base, base + 1, base + 2, base}, within(1e-9));
+  }
+
+  @Test
+  void joinsALabelWithTheTextOfItsEvent() throws Exception {
+    sendRecord(inputTopic, 0, "kiel", "{'event_id':1,'x':null,'y':null,'gate':'A'}");
+    sendResult("kiel", 1, 0.25);
+    sendLabel(0, "kiel", 1, 1);
+
+    try (var _ = startJoin()) {
+      assertThat(waitForOutput(1)).containsExactly("1 none 1 0.25");
+    }
+    assertThat(readValues(listPartitions(labelledTopic)).getFirst().get("gate").asText()).isEqualTo("A");
+  }
+
+  private void updateJob(String job) throws IOException {
+    Path file = Files.writeString(directory.resolve("categories.yaml"), job);
+    runSuccessfully("job", "update", cluster.getConfigOption(), file);
+  }
+}
