@@ -42,7 +42,8 @@ abstract class CategoryCases extends JoinFixture {
             .map(probability -> Math.log(probability / (1 - probability)))
             .toArray();
     double base = margins[0];
-    assertThat(margins).containsExactly(new double[] {base, base + 1, base + 2, base}, within(1e-9));
+    assertThat(margins)
+        .containsExactly(new double[] {base, base + 1, base + 2, base}, within(1e-9));
   }
 
   @Test
@@ -54,7 +55,8 @@ abstract class CategoryCases extends JoinFixture {
     try (var _ = startJoin()) {
       assertThat(waitForOutput(1)).containsExactly("1 none 1 0.25");
     }
-    assertThat(readValues(listPartitions(labelledTopic)).getFirst().get("gate").asText()).isEqualTo("A");
+    assertThat(readValues(listPartitions(labelledTopic)).getFirst().get("gate").asText())
+        .isEqualTo("A");
   }
 
   private void updateJob(String job) throws IOException {
