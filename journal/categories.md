@@ -50,6 +50,17 @@ The chosen rule is in bold. No single k serves: 3 makes taxi worse than a consta
 - The peers get the job's scaling, and River gained from k: with k = 1 it had 0.5188 on the route.
 - The limits of 10 rows and 256 categories were not tuned. With 256, a job of up to 792 numeric features keeps micro-batches of 500.
 
+## Cost
+
+The route file, repeated to 3,367,760 rows, was sent to two local clusters in turn, after one warm-up each. The load average was 110 to 420 on 22 cores.
+
+| Job | Wall time, s | CPU time of `produce`, s | CPU time of the nodes, s |
+| --- | --- | --- | --- |
+| 2 numeric features | 13.8, 11.7, 15.4 | 19.2, 16.5, 19.2 | 21.2, 17.1, 18.5 |
+| With 121 categories | 82.4, 36.0, 35.7 | 67.5, 41.7, 45.0 | 40.4, 51.2, 45.2 |
+
+The Kafka figure is the thread CPU time of `EventDecoder` on 100,000 flat records without labels, as the best of 10 rounds.
+
 ## The held-out group
 
 It had been run once for the earlier defaults, and gained four files with text columns. docs/model.md has the result. One rule changed after its first run here:
