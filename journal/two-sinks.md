@@ -43,4 +43,4 @@ through a fault of 2 s and the 2 s after it. Most seeds have 17 ms without a fau
 | Output at about a tenth of its need | 124 | 28 |
 | Disk delay of 500 ms | 75 | 17 |
 
-A source's fault costs two timeouts in sequence: the producer's hedge, and then the other source's hedge of the copy that it sent to the failed one.
+Most of a source's figure is the producers' hedge timeout: 25 ms plus twice their baseline latency, which starts at 25 ms.
