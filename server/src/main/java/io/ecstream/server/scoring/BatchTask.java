@@ -7,14 +7,12 @@ import io.ecstream.core.model.Model;
 import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ResultBatch;
-import io.ecstream.server.runtime.StageTimers;
 import io.ecstream.server.wire.Manifest;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PackedRows;
 import io.ecstream.server.wire.PieceReply;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +39,8 @@ final class BatchTask {
   /** See {@code BatchMemory}. */
   final long memoryBytes;
 
-  private final long commitNanos;
+  final TaskTimes times;
+
   private final @Nullable PieceReply[] replies;
   private List<String> holderIds;
   private Stage stage;
@@ -50,12 +49,11 @@ final class BatchTask {
   private int failedAttemptCount;
   private @Nullable Attempt attempt;
   private long waitStartNanos;
-  private long dispatchNanos;
-  private long decodeStartNanos;
+
   private boolean isModelSent;
   private boolean isHandoffSent;
   private boolean isDiscarded;
-  private OptionalLong firstModelSentNanos = OptionalLong.empty();
+
   private @Nullable PackedEvents events;
   private @Nullable ResultBatch results;
   private @Nullable PackedRows trainingRows;
@@ -65,7 +63,7 @@ final class BatchTask {
 
   BatchTask(OrderedBatch entry, long memoryBytes, ErasureCode code, long commitNanos) {
     this.entry = entry;
-    this.commitNanos = commitNanos;
+    times = new TaskTimes(commitNanos);
     this.memoryBytes = memoryBytes;
     holderIds = entry.getRecord().getHolderIdsList();
     replies = new PieceReply[code.getPieceCount()];
@@ -114,11 +112,6 @@ final class BatchTask {
   /** Returns whether the processors of the latest attempt have been sent the scoring model. */
   boolean isModelSent() {
     return isModelSent;
-  }
-
-  /** Returns the time since any attempt first sent the scoring model, or 0 if none has. */
-  long getModelAgeNanos(long nowNanos) {
-    return nowNanos - firstModelSentNanos.orElse(nowNanos);
   }
 
   int getPieceCount() {
@@ -198,11 +191,6 @@ final class BatchTask {
     return !wasSent;
   }
 
-  /** Returns the time since the first attempt started. */
-  long getAgeNanos(long nowNanos) {
-    return nowNanos - dispatchNanos;
-  }
-
   boolean isFinished() {
     return stage == Stage.DECODED && nextModel != null;
   }
@@ -210,7 +198,7 @@ final class BatchTask {
   void startAttempt(Attempt newAttempt, long nowNanos) {
     if (attemptCount++ == 0) {
       enterStage(Stage.UNDISPATCHED, Stage.DISPATCHED);
-      dispatchNanos = nowNanos;
+      times.recordDispatch(nowNanos);
     } else if (getAttempt().plan != Plan.CODED
         || !getAttempt().hasManifests()
         || scoringModel != null) {
@@ -234,7 +222,7 @@ final class BatchTask {
 
   void recordModelSent(long nowNanos) {
     isModelSent = true;
-    firstModelSentNanos = OptionalLong.of(firstModelSentNanos.orElse(nowNanos));
+    times.recordModelSent(nowNanos);
     waitStartNanos = nowNanos;
   }
 
@@ -273,7 +261,7 @@ final class BatchTask {
 
   void startDecoding(long nowNanos) {
     enterStage(Stage.DISPATCHED, Stage.DECODING);
-    decodeStartNanos = nowNanos;
+    times.recordDecodeStart(nowNanos);
     waitStartNanos = nowNanos;
   }
 
@@ -293,15 +281,6 @@ final class BatchTask {
     }
     ByteString gradient = ByteString.copyFrom(reply.getGradient().asReadOnlyByteBuffer());
     return PieceReply.newBuilder().setGradient(gradient).build();
-  }
-
-  /** Call when the results of this micro-batch leave the pipeline. */
-  void recordStageTimes(StageTimers timers, long nowNanos) {
-    long modelNanos = firstModelSentNanos.orElse(dispatchNanos);
-    timers.recordTime(StageTimers.Stage.SCHEDULE, dispatchNanos - commitNanos);
-    timers.recordTime(StageTimers.Stage.TRAIN, modelNanos - dispatchNanos);
-    timers.recordTime(StageTimers.Stage.PROCESS, decodeStartNanos - modelNanos);
-    timers.recordTime(StageTimers.Stage.DECODE, nowNanos - decodeStartNanos);
   }
 
   void setScoringModel(Model model) {

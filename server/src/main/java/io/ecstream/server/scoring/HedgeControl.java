@@ -89,7 +89,7 @@ final class HedgeControl {
   void recordFinishedBatch(BatchTask task, long nowNanos) {
     budgetBatches = Math.min(MAX_BUDGET_BATCHES, budgetBatches + BUDGET_PER_BATCH);
     // The estimate would keep the window small for a second after an outage.
-    window.recordFinishedBatch(task.findAttempt() == null ? 0 : task.getAgeNanos(nowNanos));
+    window.recordFinishedBatch(task.findAttempt() == null ? 0 : task.times.getAgeNanos(nowNanos));
     lastProgressNanos = nowNanos;
   }
 

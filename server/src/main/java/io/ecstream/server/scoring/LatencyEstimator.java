@@ -44,7 +44,7 @@ final class LatencyEstimator {
             ? 0
             : attempt.holderId.equals(holderId)
                 ? task.getWaitNanos(nowNanos)
-                : task.getAgeNanos(nowNanos);
+                : task.times.getAgeNanos(nowNanos);
     manifestLatencyNanos = addSample(manifestLatencyNanos, waitNanos, nowNanos);
   }
 
@@ -54,7 +54,7 @@ final class LatencyEstimator {
     long waitNanos =
         task.getAttempt().hasReplies
             ? task.getWaitNanos(nowNanos)
-            : task.getModelAgeNanos(nowNanos);
+            : task.times.getModelAgeNanos(nowNanos);
     roundTripNanos = addSample(roundTripNanos, waitNanos, nowNanos);
   }
 

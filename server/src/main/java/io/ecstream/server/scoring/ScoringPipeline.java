@@ -1,6 +1,5 @@
 package io.ecstream.server.scoring;
 
-import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.coding.ErasureCode;
@@ -15,22 +14,16 @@ import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.StageTimers;
 import io.ecstream.server.wire.Checkpoint;
-import io.ecstream.server.wire.Manifest;
-import io.ecstream.server.wire.Manifests;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.PieceReplies;
-import io.ecstream.server.wire.PieceReply;
 import io.ecstream.server.wire.ResultShipment;
 import io.ecstream.server.wire.SinkProgress;
-import io.ecstream.server.wire.TrainedModels;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the committed order into results, from a checkpoint on. A bounded window of micro-batches
@@ -54,7 +47,7 @@ public final class ScoringPipeline {
   private final ErasureCode code;
   private final JobCatalog jobs;
   private final BatchMemory memory;
-  private final EarlyInputs earlyInputs;
+  private final InputRouter inputs;
   private final ModelSender models;
   private final ScoringMetrics metrics;
   private final PlanSelector planSelector;
@@ -99,10 +92,20 @@ public final class ScoringPipeline {
             environment.getNanoTime());
     decoder = new ResultDecoder(environment, code, learner, metrics);
     memory = new BatchMemory(jobs, dataPieceCount);
-    earlyInputs = new EarlyInputs(environment.getMaxQueueBytes() / 4);
+
     models = new ModelSender(environment.getNetwork());
     sender = new AttemptSender(environment.getNetwork(), config, peers, models, this::selectPlan);
     hedgeControl = new HedgeControl(config, peers, sender, metrics, environment.getNanoTime());
+    inputs =
+        new InputRouter(
+            environment,
+            code,
+            window,
+            () -> nextBatch,
+            models,
+            hedgeControl,
+            planSelector,
+            decoder);
     chain =
         new UpdateChain(
             jobs::getLearner, ModelCodec.readModel(start, learner), dataPieceCount, metrics);
@@ -155,11 +158,16 @@ public final class ScoringPipeline {
   /** Takes a message from a holder. */
   public void handleMessage(String senderId, NodeMessage message) {
     switch (message.getKindCase()) {
-      case MANIFESTS -> handleManifests(senderId, message.getManifests());
-      case TRAINED_MODELS -> handleTrainedModels(message.getTrainedModels());
+      case MANIFESTS -> inputs.handleManifests(senderId, message.getManifests());
+      case TRAINED_MODELS -> inputs.handleTrainedModels(message.getTrainedModels());
 
       default -> throw new IllegalArgumentException("unexpected message " + message.getKindCase());
     }
+  }
+
+  /** Returns whether a reply was new to a micro-batch of the window. */
+  public boolean handleReplies(PieceReplies replies) {
+    return inputs.handleReplies(replies);
   }
 
   /**
@@ -188,75 +196,6 @@ public final class ScoringPipeline {
     }
     models.poll(environment.getNanoTime());
     return finished;
-  }
-
-  private void handleManifests(String holderId, Manifests manifests) {
-    if (manifests.getMissingBatchesList().stream()
-        .anyMatch(batch -> batch >= nextBatch || window.containsKey(batch))) {
-      hedgeControl.penalizeHolder(holderId, environment.getNanoTime());
-    }
-    Attempt attempt =
-        manifests.getProcessorIdsCount() == code.getPieceCount()
-            ? Attempt.fromManifests(holderId, manifests)
-            : null;
-    for (Manifest manifest : manifests.getManifestsList()) {
-      deliverInput(
-          manifest.getBatch(),
-          manifest.getSerializedSize(),
-          task -> addManifest(task, manifest, attempt));
-    }
-  }
-
-  private void addManifest(BatchTask task, Manifest manifest, @Nullable Attempt attempt) {
-    if (attempt != null) {
-      hedgeControl.recordManifest(task, attempt.holderId, environment.getNanoTime());
-      task.joinAttempt(attempt, environment.getNanoTime());
-      if (attempt.tasks.size() == 1) {
-        models.addAttempt(attempt);
-      }
-    }
-    task.addManifest(manifest);
-    queueIfDecodable(task);
-  }
-
-  private void handleTrainedModels(TrainedModels trained) {
-    for (int index = 0; index < trained.getNextModelsCount(); index++) {
-      ByteString model = trained.getNextModels(index);
-      deliverInput(
-          trained.getFirstBatch() + index, model.size(), task -> task.addTrainedModel(model));
-    }
-  }
-
-  /** Returns whether a reply was new to a micro-batch of the window. */
-  public boolean handleReplies(PieceReplies replies) {
-    if (replies.getDataPieceCount() != code.getDataPieceCount()
-        || replies.getPieceIndex() >= code.getPieceCount()) {
-      return false;
-    }
-    boolean[] hasNewReply = {false};
-    for (PieceReply reply : replies.getRepliesList()) {
-      deliverInput(
-          reply.getBatch(),
-          reply.getProducts().size() + reply.getGradient().size(),
-          task -> {
-            Attempt attempt = task.findAttempt();
-            if (task.addReply(replies.getPieceIndex(), reply) && attempt != null) {
-              attempt.hasReplies |= attempt.dispatchId == replies.getDispatchId();
-              queueIfDecodable(task);
-              hasNewReply[0] = true;
-            }
-          });
-    }
-    return hasNewReply[0];
-  }
-
-  private void deliverInput(long batch, int byteCount, Consumer<BatchTask> handler) {
-    BatchTask task = window.get(batch);
-    if (task != null) {
-      handler.accept(task);
-    } else if (batch >= nextBatch) {
-      earlyInputs.addInput(batch, byteCount, handler);
-    }
   }
 
   private void updateHolders(BatchOrder order) {
@@ -294,7 +233,7 @@ public final class ScoringPipeline {
         undispatchedTasks.add(task);
         metrics.dispatchedBatches().increment();
       }
-      earlyInputs.applyInputs(task);
+      inputs.applyEarlyInputs(task);
     }
   }
 
@@ -317,17 +256,6 @@ public final class ScoringPipeline {
     }
   }
 
-  private void queueIfDecodable(BatchTask task) {
-    if (task.isDecodable(code.getDataPieceCount())) {
-      long nowNanos = environment.getNanoTime();
-      if (task.getAttemptCount() == 1 && task.isModelSent()) {
-        planSelector.recordRoundTrip(task.getWaitNanos(nowNanos), nowNanos);
-      }
-      hedgeControl.recordDecodable(task, nowNanos);
-      decoder.queueTask(task, nowNanos);
-    }
-  }
-
   private Optional<ResultShipment> takeFinishedResults(BatchOrder order, long nowNanos) {
     ResultShipment.Builder shipment = ResultShipment.newBuilder();
     BatchTask lastTask = null;
@@ -339,7 +267,7 @@ public final class ScoringPipeline {
       ResultBatch results = lastTask.findResults();
       if (results != null) {
         shipment.addBatches(results);
-        lastTask.recordStageTimes(stages, nowNanos);
+        lastTask.times.recordStageTimes(stages, nowNanos);
       }
     }
     if (lastTask == null) {

@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.v1.PackedEvents;
-import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.payload.PayloadFormat.Segment;
-import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.wire.ProducerRange;
-import io.grpc.Status;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -125,7 +122,7 @@ final class RunBuilderTest {
     PackedEvents events =
         PackedEvents.newBuilder().setFeatures(ByteString.copyFrom(new byte[featureBytes])).build();
     ProduceCall call =
-        calls.computeIfAbsent(producerId, _ -> new ProduceCall(new DiscardingStream()));
+        calls.computeIfAbsent(producerId, _ -> new ProduceCall(new RecordingStream()));
     PreparedRequest prepared = new PreparedRequest(range, new Segment(events, 0), null);
     for (int index = 0; index < requestCount; index++) {
       builder.addRequest(
@@ -149,23 +146,5 @@ final class RunBuilderTest {
 
   private static String getProducerId(PendingRequest request) {
     return request.getRange().getProducerId();
-  }
-
-  private static final class DiscardingStream implements ResponseStream<ProduceResponse> {
-    @Override
-    public boolean isReady() {
-      return true;
-    }
-
-    @Override
-    public boolean isClosed() {
-      return false;
-    }
-
-    @Override
-    public void send(ProduceResponse response) {}
-
-    @Override
-    public void close(Status status) {}
   }
 }

@@ -1,0 +1,135 @@
+package io.ecstream.server.scoring;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.core.coding.ErasureCode;
+import io.ecstream.core.plan.PlanSelector;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.wire.Manifest;
+import io.ecstream.server.wire.Manifests;
+import io.ecstream.server.wire.PieceReplies;
+import io.ecstream.server.wire.PieceReply;
+import io.ecstream.server.wire.TrainedModels;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the tasks of a window what the holders and processors send, and starts their decoding. */
+final class InputRouter {
+  private final Environment environment;
+  private final ErasureCode code;
+  private final Map<Long, BatchTask> window;
+  private final ModelSender models;
+  private final HedgeControl hedgeControl;
+  private final PlanSelector planSelector;
+  private final ResultDecoder decoder;
+  private final EarlyInputs earlyInputs;
+
+  /** The first micro-batch beyond the window. */
+  private final LongSupplier endBatch;
+
+  InputRouter(
+      Environment environment,
+      ErasureCode code,
+      Map<Long, BatchTask> window,
+      LongSupplier endBatch,
+      ModelSender models,
+      HedgeControl hedgeControl,
+      PlanSelector planSelector,
+      ResultDecoder decoder) {
+    this.environment = environment;
+    this.code = code;
+    this.window = window;
+    this.endBatch = endBatch;
+    this.models = models;
+    this.hedgeControl = hedgeControl;
+    this.planSelector = planSelector;
+    this.decoder = decoder;
+    earlyInputs = new EarlyInputs(environment.getMaxQueueBytes() / 4);
+  }
+
+  /** Call when {@code task} has entered the window. */
+  void applyEarlyInputs(BatchTask task) {
+    earlyInputs.applyInputs(task);
+  }
+
+  void handleManifests(String holderId, Manifests manifests) {
+    if (manifests.getMissingBatchesList().stream()
+        .anyMatch(batch -> batch >= endBatch.getAsLong() || window.containsKey(batch))) {
+      hedgeControl.penalizeHolder(holderId, environment.getNanoTime());
+    }
+    Attempt attempt =
+        manifests.getProcessorIdsCount() == code.getPieceCount()
+            ? Attempt.fromManifests(holderId, manifests)
+            : null;
+    for (Manifest manifest : manifests.getManifestsList()) {
+      deliverInput(
+          manifest.getBatch(),
+          manifest.getSerializedSize(),
+          task -> addManifest(task, manifest, attempt));
+    }
+  }
+
+  private void addManifest(BatchTask task, Manifest manifest, @Nullable Attempt attempt) {
+    if (attempt != null) {
+      hedgeControl.recordManifest(task, attempt.holderId, environment.getNanoTime());
+      task.joinAttempt(attempt, environment.getNanoTime());
+      if (attempt.tasks.size() == 1) {
+        models.addAttempt(attempt);
+      }
+    }
+    task.addManifest(manifest);
+    queueIfDecodable(task);
+  }
+
+  void handleTrainedModels(TrainedModels trained) {
+    for (int index = 0; index < trained.getNextModelsCount(); index++) {
+      ByteString model = trained.getNextModels(index);
+      deliverInput(
+          trained.getFirstBatch() + index, model.size(), task -> task.addTrainedModel(model));
+    }
+  }
+
+  /** Returns whether a reply was new to a micro-batch of the window. */
+  boolean handleReplies(PieceReplies replies) {
+    if (replies.getDataPieceCount() != code.getDataPieceCount()
+        || replies.getPieceIndex() >= code.getPieceCount()) {
+      return false;
+    }
+    boolean[] hasNewReply = {false};
+    for (PieceReply reply : replies.getRepliesList()) {
+      deliverInput(
+          reply.getBatch(),
+          reply.getProducts().size() + reply.getGradient().size(),
+          task -> {
+            Attempt attempt = task.findAttempt();
+            if (task.addReply(replies.getPieceIndex(), reply) && attempt != null) {
+              attempt.hasReplies |= attempt.dispatchId == replies.getDispatchId();
+              queueIfDecodable(task);
+              hasNewReply[0] = true;
+            }
+          });
+    }
+    return hasNewReply[0];
+  }
+
+  private void deliverInput(long batch, int byteCount, Consumer<BatchTask> handler) {
+    BatchTask task = window.get(batch);
+    if (task != null) {
+      handler.accept(task);
+    } else if (batch >= endBatch.getAsLong()) {
+      earlyInputs.addInput(batch, byteCount, handler);
+    }
+  }
+
+  private void queueIfDecodable(BatchTask task) {
+    if (task.isDecodable(code.getDataPieceCount())) {
+      long nowNanos = environment.getNanoTime();
+      if (task.getAttemptCount() == 1 && task.isModelSent()) {
+        planSelector.recordRoundTrip(task.getWaitNanos(nowNanos), nowNanos);
+      }
+      hedgeControl.recordDecodable(task, nowNanos);
+      decoder.queueTask(task, nowNanos);
+    }
+  }
+}
