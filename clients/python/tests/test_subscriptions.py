@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterator
+from math import nan
 from unittest.mock import patch
 
 import pandas as pd
@@ -58,9 +59,23 @@ def test_filter_returns_matching_results_and_advances_past_the_others(config: Cl
             assert subscriber.poll(TIMEOUT_SECONDS).offsets.tolist() == [2100]
 
 
-def test_empty_stream_list_is_rejected(config: ClientConfig) -> None:
+def test_unlabelled_only_omits_the_results_of_labelled_events(config: ClientConfig) -> None:
+    frame = generate_frame(4, seed=1).assign(label=[nan, 1, 0, nan], event_id=[1, 1, 2, 3])
+    with AdminClient(config) as admin:
+        admin.create_subscription("dispatch", start_at_end=True, unlabelled_only=True)
+        assert admin.describe_subscription("dispatch").unlabelled_only
+        with Producer(config, "producer") as producer:
+            producer.send(frame)
+        with Subscriber(config, "dispatch") as subscriber:
+            results = subscriber.poll(TIMEOUT_SECONDS, min_count=2).to_frame()
+        assert results["event_id"].tolist() == [1, 3]
+        admin.delete_subscription("dispatch")
+
+
+@pytest.mark.parametrize("unlabelled_only", [False, True])
+def test_empty_stream_list_is_rejected(config: ClientConfig, unlabelled_only: bool) -> None:
     with AdminClient(config) as admin, pytest.raises(ClientError, match="filter has 0 names"):
-        admin.create_subscription("empty", streams=[])
+        admin.create_subscription("empty", streams=[], unlabelled_only=unlabelled_only)
 
 
 def test_expired_subscription_fails_when_it_is_opened(config: ClientConfig) -> None:

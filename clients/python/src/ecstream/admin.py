@@ -32,6 +32,7 @@ class SubscriptionOptions(NamedTuple):
     stream_prefixes: list[str]
     max_lag: int
     is_expired: bool
+    unlabelled_only: bool = False
 
 
 class ProducerDescription(NamedTuple):
@@ -64,7 +65,9 @@ class AdminClient:
     def describe_subscription(self, name: str) -> SubscriptionOptions:
         message = self._fetch_subscription(name)
         streams, prefixes = list(message.filter.names), list(message.filter.prefixes)
-        return SubscriptionOptions(streams, prefixes, message.max_lag, message.is_expired)
+        return SubscriptionOptions(
+            streams, prefixes, message.max_lag, message.is_expired, message.filter.unlabelled_only
+        )
 
     def create_subscription(
         self,
@@ -73,12 +76,14 @@ class AdminClient:
         *,
         streams: str | Iterable[str] | None = None,
         stream_prefixes: str | Iterable[str] | None = None,
+        unlabelled_only: bool = False,
         max_lag: int = 0,
     ) -> Subscription:
         """Creates a subscription at the first retained offset, or returns the existing one.
 
         Args:
             streams: with this or `stream_prefixes`, it has only the results of matching streams.
+            unlabelled_only: it omits the results of labelled events.
             max_lag: unless 0, it expires once it is more than this many offsets behind.
 
         Raises:
@@ -88,9 +93,15 @@ class AdminClient:
             name=name, start_at_end=start_at_end, max_lag=max_lag, creation_token=create_token()
         )
         if streams is not None or stream_prefixes is not None:
-            request.filter.SetInParent()
             request.filter.names.extend(_list_names(streams))
             request.filter.prefixes.extend(_list_names(stream_prefixes))
+            if not request.filter.names and not request.filter.prefixes:
+                raise ClientError(
+                    "filter has 0 names and prefixes; omit streams and stream_prefixes to read "
+                    "every stream"
+                )
+        if unlabelled_only:
+            request.filter.unlabelled_only = True
         request.min_creation_count = self._fetch_subscriptions().creation_count
         return _convert_subscription(
             self._nodes.call_method("Admin/CreateSubscription", request, messages.Subscription)

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -69,6 +70,32 @@ class SubscriptionCommandsTest {
   }
 
   @Test
+  void unlabelledOnlyOmitsLabelledResultsAndDoesNotRetainThem() throws Exception {
+    runSuccessfully("subscription", "create", config, "--at-end", "--unlabelled-only", "dispatch");
+    runSuccessfully(
+        "subscription", "create", config, "--at-end", "--unlabelled-only", "--stream=hub", "hub");
+    assertThat(runForFailure("subscription", "create", config, "dispatch"))
+        .contains("unlabelled_only");
+    assertThat(runSuccessfully("subscription", "list", config).output())
+        .contains("unlabelled only");
+    double[] features = {1, 2};
+    try (Producer producer = cluster.openProducer("producer")) {
+      EventColumnsBuilder events = new EventColumnsBuilder();
+      events.addEvent(Event.createUnlabelled("hub", 1, features));
+      events.addEvent(Event.createLabelled("hub", 1, 0, features));
+      events.addEvent(Event.createUnlabelled("", 2, features));
+      producer.send(events.takeColumns()).get();
+      producer.send(Event.createLabelled("", 2, 1, features)).get();
+    }
+
+    assertThat(readEvents(consumeResults("dispatch", "dispatch.csv", "--until-end")))
+        .containsExactly("hub,1,", ",2,");
+    assertThat(readEvents(consumeResults("hub", "hub.csv", "--until-end")))
+        .containsExactly("hub,1,");
+    await().atMost(TIMEOUT).until(() -> cluster.getPosition("dispatch") == cluster.countEvents());
+  }
+
+  @Test
   void reportsAnExpiredSubscriptionUntilItIsDeleted() throws Exception {
     runSuccessfully("subscription", "create", config, "--at-end", "--max-lag=2", "limited");
     produceStreams("a", "b", "c");
@@ -95,6 +122,14 @@ class SubscriptionCommandsTest {
           .contains("[2J\\u009by")
           .doesNotContain("\033", "\233");
     }
+  }
+
+  /** Returns the stream, id and label of each result. */
+  private static List<String> readEvents(Path output) throws IOException {
+    return Files.readAllLines(output).stream()
+        .skip(1)
+        .map(line -> String.join(",", List.of(line.split(",")).subList(3, 6)))
+        .toList();
   }
 
   private Path consumeResults(String subscription, String fileName, String endOption) {

@@ -1,9 +1,11 @@
 package io.ecstream.config;
 
 import io.ecstream.core.model.Job;
+import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param parityPieceCount r of the erasure code
  * @param subscriptions the subscriptions that exist from offset 0
  * @param tlsDirectory the certificates for mutual TLS, or null for plaintext
+ * @param subscriptionOptions by name, for those of {@code subscriptions} with a filter or lag limit
  */
 public record ClusterConfig(
     String clusterId,
@@ -27,7 +30,30 @@ public record ClusterConfig(
     List<String> subscriptions,
     Settings settings,
     @Nullable Path tlsDirectory,
-    List<NodeConfig> nodes) {
+    List<NodeConfig> nodes,
+    Map<String, CreateSubscriptionRequest> subscriptionOptions) {
+
+  /** Creates a configuration whose subscriptions have no options. */
+  public ClusterConfig(
+      String clusterId,
+      Job job,
+      int dataPieceCount,
+      int parityPieceCount,
+      List<String> subscriptions,
+      Settings settings,
+      @Nullable Path tlsDirectory,
+      List<NodeConfig> nodes) {
+    this(
+        clusterId,
+        job,
+        dataPieceCount,
+        parityPieceCount,
+        subscriptions,
+        settings,
+        tlsDirectory,
+        nodes,
+        Map.of());
+  }
 
   /**
    * Returns the node with {@code nodeId}.
@@ -85,6 +111,7 @@ public record ClusterConfig(
         subscriptions,
         settings,
         tlsDirectory,
-        newNodes);
+        newNodes,
+        subscriptionOptions);
   }
 }

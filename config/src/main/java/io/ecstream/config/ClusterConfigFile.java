@@ -1,6 +1,7 @@
 package io.ecstream.config;
 
 import io.ecstream.files.FileSync;
+import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -58,21 +59,29 @@ public final class ClusterConfigFile {
           "this release reads version " + FORMAT_VERSION + ", found " + version.asInt());
     }
     YamlMapping code = root.getRequired("code").asMapping(List.of("data_pieces", "parity_pieces"));
+    List<CreateSubscriptionRequest> subscriptions =
+        root.getOptional("subscriptions").map(YamlValue::asList).orElse(List.of()).stream()
+            .map(SubscriptionRequests::parseEntry)
+            .toList();
+    Map<String, CreateSubscriptionRequest> subscriptionOptions = new LinkedHashMap<>();
+    subscriptions.stream()
+        .filter(SubscriptionRequests::hasOptions)
+        .forEach(request -> subscriptionOptions.put(request.getName(), request));
     ClusterConfig config =
         new ClusterConfig(
             root.getRequired("cluster_id").asText(),
             JobFile.parseJob(root.getRequired("job")),
             code.getRequired("data_pieces").asInt(),
             code.getRequired("parity_pieces").asInt(),
-            root.getOptional("subscriptions")
-                .map(names -> names.asList().stream().map(YamlValue::asText).toList())
-                .filter(names -> !names.isEmpty())
-                .orElse(DEFAULT_SUBSCRIPTIONS),
+            subscriptions.isEmpty()
+                ? DEFAULT_SUBSCRIPTIONS
+                : subscriptions.stream().map(CreateSubscriptionRequest::getName).toList(),
             root.getOptional("settings")
                 .map(ClusterConfigFile::parseSettings)
                 .orElse(Settings.DEFAULTS),
             root.getOptional("tls_directory").map(YamlValue::asPath).orElse(null),
-            root.getRequired("nodes").asList().stream().map(ClusterConfigFile::parseNode).toList());
+            root.getRequired("nodes").asList().stream().map(ClusterConfigFile::parseNode).toList(),
+            subscriptionOptions);
     try {
       ClusterConfigValidator.validate(config);
     } catch (ConfigException e) {
@@ -162,7 +171,9 @@ public final class ClusterConfigFile {
     document.put("format_version", FORMAT_VERSION);
     document.put("cluster_id", config.clusterId());
     document.put("code", code);
-    document.put("subscriptions", config.subscriptions());
+    document.put(
+        "subscriptions",
+        config.subscriptions().stream().map(name -> toSubscriptionEntry(config, name)).toList());
     document.put("settings", SettingsFormat.toDocument(config.settings()));
     if (config.tlsDirectory() != null) {
       document.put("tls_directory", formatPath(config.tlsDirectory(), directory));
@@ -173,6 +184,11 @@ public final class ClusterConfigFile {
     document.put("job", JobFile.toDocument(config.job()));
     document.put("nodes", config.nodes().stream().map(node -> toEntry(node, directory)).toList());
     return document;
+  }
+
+  private static Object toSubscriptionEntry(ClusterConfig config, String name) {
+    CreateSubscriptionRequest options = config.subscriptionOptions().get(name);
+    return options == null ? name : SubscriptionRequests.toEntry(options);
   }
 
   private static Map<String, @Nullable Object> toEntry(NodeConfig node, Path directory) {

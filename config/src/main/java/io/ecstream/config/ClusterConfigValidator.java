@@ -167,6 +167,15 @@ public final class ClusterConfigValidator {
           Names.MAX_NAME_BYTES);
       requireCondition(names.add(name), "subscription '%s' is listed twice", name);
     }
+    long filterBytes =
+        config.subscriptionOptions().values().stream()
+            .mapToLong(options -> SubscriptionRequests.computeCharge(options.getFilter()))
+            .sum();
+    requireCondition(
+        filterBytes <= SubscriptionRequests.MAX_FILTER_BYTES,
+        "the filters of the subscriptions count %d bytes, but the limit is %d; use prefixes",
+        filterBytes,
+        SubscriptionRequests.MAX_FILTER_BYTES);
   }
 
   private static void validateBacklog(ClusterConfig config) {

@@ -95,6 +95,10 @@ record YamlValue(Path file, String keyPath, Node node) {
     return new YamlMapping(this, entries);
   }
 
+  boolean isMapping() {
+    return node instanceof MappingNode;
+  }
+
   List<YamlValue> asList() {
     if (!(node instanceof SequenceNode sequence)) {
       throw createError("expected a list");
@@ -131,6 +135,14 @@ record YamlValue(Path file, String keyPath, Node node) {
       return Integer.parseInt(asText());
     } catch (NumberFormatException e) {
       throw createError("expected a 32-bit integer, found '" + asText() + "'");
+    }
+  }
+
+  long asLong() {
+    try {
+      return Long.parseLong(asText());
+    } catch (NumberFormatException e) {
+      throw createError("expected a 64-bit integer, found '" + asText() + "'");
     }
   }
 

@@ -2,6 +2,7 @@ package io.ecstream.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.ecstream.core.plan.Plan;
 import java.io.IOException;
@@ -46,6 +47,30 @@ class ClusterConfigFileTest {
     assertThat(config.settings().maxBacklogBytes()).isEqualTo(64 << 20);
     assertThat(config.settings().plan()).isEqualTo(Plan.CODED);
     assertThat(config.settings().maxHedgeDelay()).isEqualTo(Settings.DEFAULTS.maxHedgeDelay());
+  }
+
+  @Test
+  void readsAndWritesTheOptionsOfSubscriptions() throws IOException {
+    ClusterConfig config =
+        readConfig(
+            VALID_TEXT
+                + "subscriptions: [all, {name: a, unlabelled_only: true},"
+                + " {name: b, streams: ['no'], stream_prefixes: [nl-], max_lag: 5000000000}]");
+    Path file = directory.resolve("written.yaml");
+    ClusterConfigFile.write(config, file);
+
+    assertThat(ClusterConfigFile.read(file)).isEqualTo(config);
+    assertThat(config.subscriptions()).containsExactly("all", "a", "b");
+    assertThat(config.subscriptionOptions().values())
+        .extracting(
+            options -> options.getFilter().getUnlabelledOnly(),
+            options -> SubscriptionRequests.countEntries(options.getFilter()),
+            options -> options.getMaxLag())
+        .containsExactly(tuple(true, 0, 0L), tuple(false, 2, 5_000_000_000L));
+    assertThatThrownBy(() -> readConfig(VALID_TEXT + "subscriptions: [{name: a, streams: []}]"))
+        .hasMessageContaining("subscriptions[0].streams");
+    assertThatThrownBy(() -> readConfig(VALID_TEXT + "subscriptions: [{name: a, max_lag: -1}]"))
+        .hasMessageContainingAll("subscriptions[0]", "max_lag must be");
   }
 
   @Test

@@ -6,8 +6,13 @@ import org.jspecify.annotations.Nullable;
  * The choices of a {@link KafkaExporter}.
  *
  * @param subscription null for the export's own
+ * @param isUnlabelledOnly the subscription must omit the results of labelled events
  * @param endOffset return once the results below this offset are in Kafka
  * @param reconciles replace the position in Kafka with a {@link Reconciler}, and return
  */
 public record ExportOptions(
-    String topic, @Nullable String subscription, long endOffset, boolean reconciles) {}
+    String topic,
+    @Nullable String subscription,
+    boolean isUnlabelledOnly,
+    long endOffset,
+    boolean reconciles) {}

@@ -4,6 +4,7 @@ import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
+import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.Subscription;
@@ -64,6 +65,7 @@ public final class KafkaExporter {
       String name = selector.selectSubscription(client.listSubscriptions(), lastResult != null);
       ListSubscriptionsResponse listing = client.listSubscriptions();
       Subscription subscription = findSubscription(listing, name);
+      selector.checkFilter(subscription);
       if (options.reconciles()) {
         if (lastResult != null) {
           reportGap(subscription, ResultJson.decodeOffset(lastResult) + 1);
@@ -99,9 +101,10 @@ public final class KafkaExporter {
     return subscription.getPosition() - subscription.getSkippedCount();
   }
 
-  /** Returns the first offset to export. Subscriptions with filters may share a topic. */
+  /** Returns the first offset to export. Subscriptions of some streams may share a topic. */
   private long checkFirstStart(Subscription subscription, PositionTopic.Position position) {
-    if (!subscription.hasFilter() && position.otherEndOffset() > subscription.getPosition()) {
+    if (SubscriptionRequests.countEntries(subscription.getFilter()) == 0
+        && position.otherEndOffset() > subscription.getPosition()) {
       throw new IllegalArgumentException(
           "topic '%s' has the results of another subscription through offset %d, and '%s' starts at offset %d; to write only the results that the topic lacks, run the export once with --reconcile"
               .formatted(

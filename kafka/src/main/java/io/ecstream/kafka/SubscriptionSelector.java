@@ -3,6 +3,7 @@ package io.ecstream.kafka;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
+import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.Subscription;
 import java.util.List;
@@ -58,13 +59,27 @@ record SubscriptionSelector(
     return ownName;
   }
 
+  /** Throws IllegalArgumentException if {@code subscription} has results that the options omit. */
+  void checkFilter(Subscription subscription) {
+    if (options.isUnlabelledOnly() && !subscription.getFilter().getUnlabelledOnly()) {
+      throw new IllegalArgumentException(
+          "--unlabelled-only: subscription '%s' has the results of labelled events, and its filter cannot change; run 'ecstream subscription create --unlabelled-only NAME', export with --subscription NAME, the first time with --reconcile, and delete '%s'"
+              .formatted(subscription.getName(), subscription.getName()));
+    }
+  }
+
   private long createSubscription(String name) throws InterruptedException {
     try (AdminClient admin = new AdminClient(adminConfig.get())) {
-      return admin.createSubscription(name, false).getPosition();
+      CreateSubscriptionRequest.Builder request =
+          CreateSubscriptionRequest.newBuilder().setName(name);
+      if (options.isUnlabelledOnly()) {
+        request.getFilterBuilder().setUnlabelledOnly(true);
+      }
+      return admin.createSubscription(request.build()).getPosition();
     } catch (ClientException e) {
       throw new IllegalArgumentException(
-          "cannot create the export's subscription; run 'ecstream subscription create %s' with the admin certificate"
-              .formatted(name),
+          "cannot create the export's subscription; run 'ecstream subscription create %s%s' with the admin certificate"
+              .formatted(options.isUnlabelledOnly() ? "--unlabelled-only " : "", name),
           e);
     }
   }

@@ -121,7 +121,8 @@ public final class LocalCluster {
             config.subscriptions(),
             settings,
             config.tlsDirectory(),
-            config.nodes()),
+            config.nodes(),
+            config.subscriptionOptions()),
         getConfigFile());
   }
 

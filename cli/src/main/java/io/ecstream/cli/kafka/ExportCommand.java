@@ -37,6 +37,12 @@ final class ExportCommand implements Callable<Integer> {
   private @Nullable String subscription;
 
   @Option(
+      names = "--unlabelled-only",
+      description =
+          "Omit the results of labelled events. The first start creates export:TOPIC with this option.")
+  private boolean isUnlabelledOnly;
+
+  @Option(
       names = "--count",
       paramLabel = "N",
       description =
@@ -61,7 +67,8 @@ final class ExportCommand implements Callable<Integer> {
       new KafkaExporter(
               ClientConfigs.create(config),
               () -> ClientConfigs.createAdmin(config),
-              new ExportOptions(kafkaOptions.topic, subscription, endOffset, reconciles),
+              new ExportOptions(
+                  kafkaOptions.topic, subscription, isUnlabelledOnly, endOffset, reconciles),
               new PrintingListener(progress, errors))
           .exportResults(kafkaOptions.createClients());
       progress.printSummary();

@@ -66,6 +66,11 @@ public final class SubscriptionCommand {
               description = "Deliver the results of streams that start with TEXT. Repeatable.")
           @Nullable List<String> prefixes,
       @Option(
+              names = "--unlabelled-only",
+              description =
+                  "Omit the results of labelled events, so that a late label gives no second result.")
+          boolean isUnlabelledOnly,
+      @Option(
               names = "--max-lag",
               paramLabel = "N",
               defaultValue = "0",
@@ -84,6 +89,9 @@ public final class SubscriptionCommand {
     }
     if (prefixes != null) {
       request.getFilterBuilder().addAllPrefixes(prefixes);
+    }
+    if (isUnlabelledOnly) {
+      request.getFilterBuilder().setUnlabelledOnly(true);
     }
     try (AdminClient admin = openAdminClient(configOption)) {
       StandardOutput.writeText(formatTable(List.of(admin.createSubscription(request.build()))));
@@ -128,6 +136,7 @@ public final class SubscriptionCommand {
   private static String formatOptions(Subscription subscription) {
     return formatEntries("streams", subscription.getFilter().getNamesList())
         + formatEntries("prefixes", subscription.getFilter().getPrefixesList())
+        + (subscription.getFilter().getUnlabelledOnly() ? "  unlabelled only" : "")
         + (subscription.getMaxLag() == 0 ? "" : "  max lag: " + subscription.getMaxLag());
   }
 
@@ -162,6 +171,7 @@ public final class SubscriptionCommand {
       if (subscription.hasFilter()) {
         subscription.getFilter().getNamesList().forEach(entry.putArray("streams")::add);
         subscription.getFilter().getPrefixesList().forEach(entry.putArray("stream_prefixes")::add);
+        entry.put("unlabelled_only", subscription.getFilter().getUnlabelledOnly());
       }
       if (subscription.getMaxLag() > 0) {
         entry

@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.client.Event;
+import io.ecstream.client.Producer;
 import io.ecstream.client.Result;
 import io.ecstream.kafka.format.ResultJson;
 import java.nio.file.Path;
@@ -44,6 +46,29 @@ abstract class ExportSafetyCases extends KafkaFixture {
 
     assertThat(readEventIds()).containsExactly(0L, 1L, 2L);
     assertThat(cluster.getPosition("export:" + outputTopic)).isEqualTo(firstOffset + 3);
+  }
+
+  @Test
+  void omitsLabelledResultsOnlyFromASubscriptionWithThatOption() throws Exception {
+    try (Producer client = cluster.openProducer("kafka-" + inputTopic)) {
+      client.send(Event.createLabelled("stream-0", 7, 1, new double[] {0, 0})).get();
+    }
+    produceEvents(2, ByteString.EMPTY);
+    String count = "--count=" + cluster.countEvents();
+
+    runSuccessfully(listArguments("export", outputTopic, "--unlabelled-only", count));
+
+    assertThat(readEventIds()).containsExactly(0L, 1L);
+    assertThat(
+            runForFailure(
+                listArguments(
+                    "export", outputTopic, "--unlabelled-only", "--subscription=default", count)))
+        .contains("subscription 'default' has the results of labelled events");
+    runSuccessfully(
+        "subscription", "create", cluster.getConfigOption(), "--unlabelled-only", "second");
+    assertThat(runForFailure(listArguments("export", outputTopic, "--subscription=second", count)))
+        .contains("--reconcile");
+    runSuccessfully("subscription", "delete", cluster.getConfigOption(), "second");
   }
 
   @Test

@@ -74,6 +74,7 @@ final class CommandChannel {
             .setHistoryId(environment.getRandom().nextLong())
             .setJobFingerprint(config.job().computeFingerprint())
             .addAllSubscriptions(config.subscriptions())
+            .putAllSubscriptionOptions(config.subscriptionOptions())
             .build();
   }
 

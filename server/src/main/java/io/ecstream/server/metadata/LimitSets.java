@@ -1,5 +1,6 @@
 package io.ecstream.server.metadata;
 
+import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.server.wire.HistoryTier;
 import io.ecstream.server.wire.MetadataLimits;
 import io.grpc.Status;
@@ -17,7 +18,6 @@ final class LimitSets {
   private static final long MAX_PRODUCER_BYTES = 20 << 20;
   private static final int MAX_DELETED_PRODUCERS = 1_000_000;
   private static final int MAX_SUBSCRIPTIONS = 1024;
-  private static final long MAX_FILTER_BYTES = 2 << 20;
   private static final long MAX_IMPORT_BYTES = 8 << 20;
   private static final int MAX_CHANGE_RECEIPTS = 1024;
   private static final int MAX_RECENT_TOKENS = 4096;
@@ -40,6 +40,12 @@ final class LimitSets {
           .setResultSpanBytes(64 << 10)
           .build();
 
+  /**
+   * Applies to the configured subscriptions, which the configuration has limited. Never change it.
+   */
+  static final MetadataLimits DEFINITION =
+      FORMAT_1.toBuilder().setMaxFilterBytes(Long.MAX_VALUE).build();
+
   private LimitSets() {}
 
   /** Returns the limits that this release proposes. */
@@ -49,7 +55,7 @@ final class LimitSets {
         .setMaxProducerBytes(MAX_PRODUCER_BYTES)
         .setMaxDeletedProducers(MAX_DELETED_PRODUCERS)
         .setMaxSubscriptions(MAX_SUBSCRIPTIONS)
-        .setMaxFilterBytes(MAX_FILTER_BYTES)
+        .setMaxFilterBytes(SubscriptionRequests.MAX_FILTER_BYTES)
         .setMaxImportBytes(MAX_IMPORT_BYTES)
         .setMaxBatchesAtImport(BatchOrder.MAX_RETAINED_BATCHES)
         .setMaxBacklogBytesAtImport(maxBacklogBytes)

@@ -188,7 +188,10 @@ public final class MetadataState {
       definition = request.getDefinition();
       for (String name : definition.getSubscriptionsList()) {
         subscriptions.createSubscription(
-            CreateSubscriptionRequest.newBuilder().setName(name).build(), LimitSets.FORMAT_1, 0);
+            definition.getSubscriptionOptionsOrDefault(
+                name, CreateSubscriptionRequest.newBuilder().setName(name).build()),
+            LimitSets.DEFINITION,
+            0);
       }
     }
     if (request.getExpectedIncarnation() == getSession(nodeId).getIncarnation()

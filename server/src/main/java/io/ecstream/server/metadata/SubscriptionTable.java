@@ -243,7 +243,7 @@ public final class SubscriptionTable {
         || (requested.getMaxLag() != 0 && requested.getMaxLag() != existing.getMaxLag())) {
       return new Outcome.Failed(
           Status.ALREADY_EXISTS.withDescription(
-              "subscription '%s' exists with another stream filter or max_lag; delete it, or choose another name"
+              "subscription '%s' exists with another stream filter, unlabelled_only or max_lag; delete it, or choose another name"
                   .formatted(existing.getName())));
     }
     return new Outcome.Answered(describeSubscription(existing).build());

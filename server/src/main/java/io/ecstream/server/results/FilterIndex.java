@@ -3,6 +3,7 @@ package io.ecstream.server.results;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.server.metadata.SubscriptionFilter;
 import java.util.HashMap;
@@ -26,6 +27,9 @@ final class FilterIndex {
     for (int index = 0; index < filters.size(); index++) {
       StreamFilter filter = filters.get(index).getMessage();
       int[] indexes = {index};
+      if (SubscriptionRequests.countEntries(filter) == 0) {
+        indexesByPrefix.merge(ByteString.EMPTY, indexes, Ints::concat);
+      }
       filter
           .getNamesList()
           .forEach(

@@ -32,6 +32,7 @@ final class FilterScan {
    */
   private final long[] nextOffsets;
 
+  private final boolean[] isUnlabelledOnly;
   private final boolean[] isStopped;
   private final long[] selectionBytes;
   private long totalBytes;
@@ -46,6 +47,11 @@ final class FilterScan {
     nextOffsets = queries.stream().mapToLong(Query::startOffset).toArray();
     isStopped = new boolean[queries.size()];
     selectionBytes = new long[queries.size()];
+    isUnlabelledOnly = new boolean[queries.size()];
+    for (int index = 0; index < queries.size(); index++) {
+      isUnlabelledOnly[index] =
+          filterIndex.getFilters().get(index).getMessage().getUnlabelledOnly();
+    }
   }
 
   /** Returns a selection for each query. Call it once. */
@@ -74,7 +80,7 @@ final class FilterScan {
         .anyMatch(index -> !isStopped[index] && nextOffsets[index] < endOffset);
   }
 
-  /** Matches each distinct stream once, and unpacks the other columns only if a row is selected. */
+  /** Matches each distinct stream once, and unpacks the other columns only if a stream matches. */
   private void scanBatch(ResultBatch batch) {
     PackedEvents events =
         batch.hasPackedEvents()
@@ -93,6 +99,12 @@ final class FilterScan {
       for (int index : matchesByEntry[streams.getEntryIndex(row)]) {
         if (isStopped[index] || offset < nextOffsets[index]) {
           continue;
+        }
+        if (isUnlabelledOnly[index]) {
+          rows = rows == null ? new FilteredResultsBuilder.SourceRows(batch) : rows;
+          if (rows.isLabelled(row)) {
+            continue;
+          }
         }
         if (queries.get(index).stopsAtMatch()) {
           isStopped[index] = true;

@@ -41,6 +41,10 @@ final class FilteredResultsBuilder {
       servedPredictions = Columns.viewColumn(events.getServedPredictions());
       predictions = Columns.viewColumn(batch.getPredictions());
     }
+
+    boolean isLabelled(int row) {
+      return !Double.isNaN(labels.getDouble(row * Double.BYTES));
+    }
   }
 
   /** A growing little-endian array. */

@@ -1,6 +1,7 @@
 package io.ecstream.server.sink;
 
 import io.ecstream.config.Names;
+import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteProducerRequest;
 import io.ecstream.protocol.v1.DeleteProducerResponse;
@@ -15,7 +16,6 @@ import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.metadata.SubscriptionErrors;
-import io.ecstream.server.metadata.SubscriptionFilter;
 import io.ecstream.server.metadata.SubscriptionState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
@@ -49,7 +49,7 @@ public final class SinkRequests {
 
   public void createSubscription(
       CreateSubscriptionRequest request, Responder<Subscription> responder) {
-    if (responder.validateRequest(() -> validateCreation(request))) {
+    if (responder.validateRequest(() -> SubscriptionRequests.validateRequest(request))) {
       CallGate.runUnlessCancelled(
           replica, responder, state -> submitCreation(request, state, responder));
     }
@@ -97,17 +97,6 @@ public final class SinkRequests {
   private static void validateOptionalName(String field, String name) {
     if (!name.isEmpty()) {
       Names.validateName(field, name);
-    }
-  }
-
-  private static void validateCreation(CreateSubscriptionRequest request) {
-    Names.validateName("name", request.getName());
-    if (request.hasFilter()) {
-      SubscriptionFilter.validateFilter(request.getFilter());
-    }
-    if (request.getMaxLag() < 0) {
-      throw new IllegalArgumentException(
-          "max_lag must be 0 to 2^63 - 1, found " + request.getMaxLag());
     }
   }
 
