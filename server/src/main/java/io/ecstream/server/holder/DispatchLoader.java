@@ -2,9 +2,9 @@ package io.ecstream.server.holder;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.server.metadata.BatchMemory;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
-import io.ecstream.server.payload.BatchMemory;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;

@@ -30,7 +30,7 @@ public final class NodeServices {
     this.environment = environment;
     this.storage = storage;
     replica = new MetadataReplica(environment, config, storage.historyLog());
-    holder = new PayloadHolder(environment, replica, storage.payloadLog());
+    holder = new PayloadHolder(environment, replica, storage.payloadLog(), sinkReports);
     dispatcher = new Dispatcher(environment, config, replica.getJobs());
     loader = new DispatchLoader(environment, config, replica, holder.getStore(), dispatcher);
     planner =

@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Payloads in memory. A <em>due</em> one awaits its dispatch from this node, and stays until then,
- * because under a backlog the oldest is needed first. A <em>spare</em> one is a copy or has been
- * dispatched, so only a hedge needs it, and the oldest is evicted (journal/runs.md).
+ * Payloads in memory. A <em>due</em> one awaits its dispatch or training on this node, and stays
+ * until then, because under a backlog the oldest is needed first. A <em>spare</em> one is any other
+ * copy or has been used, so only a hedge needs it, and the oldest is evicted (journal/runs.md).
  */
 final class PayloadCache {
   private static final class Tier {

@@ -14,6 +14,7 @@ import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.StoreOutcome;
 import io.ecstream.server.wire.StoreRecord;
+import io.ecstream.server.wire.Trainer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -32,6 +33,7 @@ public final class PayloadHolder {
 
   private final Environment environment;
   private final MetadataReplica replica;
+  private final SinkReports sinkReports;
   private final PayloadStore store;
   private final PayloadRepair repair;
 
@@ -45,7 +47,9 @@ public final class PayloadHolder {
   private long nextBatch;
   private long holderAdditionCount;
 
-  public PayloadHolder(Environment environment, MetadataReplica replica, RecordLog log) {
+  public PayloadHolder(
+      Environment environment, MetadataReplica replica, RecordLog log, SinkReports sinkReports) {
+    this.sinkReports = sinkReports;
 
     this.environment = environment;
     this.replica = replica;
@@ -63,7 +67,11 @@ public final class PayloadHolder {
     if (committed == null) {
       unorderedIds.add(id);
     }
-    store.storeRecord(record, id.getSourceId().equals(environment.getNodeId()), completion);
+    // Under handoff, the holder of a copy trains on it.
+    boolean isDue =
+        id.getSourceId().equals(environment.getNodeId())
+            || sinkReports.getFastest().getTrainer() == Trainer.TRAINER_HOLDER;
+    store.storeRecord(record, isDue, completion);
     if (committed != null && store.containsRecord(committed)) {
       repair.removeRecord(id);
     }

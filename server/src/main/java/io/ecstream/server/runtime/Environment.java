@@ -43,6 +43,11 @@ public interface Environment {
    */
   <T> void compute(Supplier<T> task, Consumer<T> completion);
 
+  /** Like {@link #compute}, for a step of the update chain, which waits behind no other task. */
+  default <T> void computeUpdates(Supplier<T> task, Consumer<T> completion) {
+    compute(task, completion);
+  }
+
   /** Like {@link #compute}, for a task that blocks on the disk. */
   <T> void runBlocking(Supplier<T> task, Consumer<T> completion);
 }

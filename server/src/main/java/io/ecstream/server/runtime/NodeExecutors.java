@@ -11,9 +11,11 @@ import java.util.concurrent.ThreadFactory;
  * The threads behind a {@link ProcessEnvironment}. They last as long as the process.
  *
  * @param compute runs CPU-bound tasks
+ * @param updates runs the serial update chain
  * @param blocking runs tasks that block on the disk
  */
-public record NodeExecutors(RoleExecutor role, Executor compute, Executor blocking) {
+public record NodeExecutors(
+    RoleExecutor role, Executor compute, Executor updates, Executor blocking) {
   /**
    * Enough for 10 GB/s of encoding. Workers take turns, so more of them only have colder caches.
    */
@@ -27,6 +29,7 @@ public record NodeExecutors(RoleExecutor role, Executor compute, Executor blocki
         Executors.newFixedThreadPool(
             Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors()),
             createThreadFactory("worker", failureHandler)),
+        Executors.newSingleThreadExecutor(createThreadFactory("trainer", failureHandler)),
         createBlockingExecutor(failureHandler));
   }
 
@@ -34,7 +37,7 @@ public record NodeExecutors(RoleExecutor role, Executor compute, Executor blocki
   public static NodeExecutors createOnEventLoop(
       UncaughtExceptionHandler failureHandler, EventExecutor eventLoop) {
     RoleExecutor executor = new EventLoopRoleExecutor(eventLoop, failureHandler);
-    return new NodeExecutors(executor, executor, createBlockingExecutor(failureHandler));
+    return new NodeExecutors(executor, executor, executor, createBlockingExecutor(failureHandler));
   }
 
   private static Executor createBlockingExecutor(UncaughtExceptionHandler failureHandler) {

@@ -64,6 +64,11 @@ public final class ProcessEnvironment implements Environment {
   }
 
   @Override
+  public <T> void computeUpdates(Supplier<T> task, Consumer<T> completion) {
+    runThenComplete(executors.updates(), task, completion);
+  }
+
+  @Override
   public <T> void runBlocking(Supplier<T> task, Consumer<T> completion) {
     runThenComplete(executors.blocking(), task, completion);
   }

@@ -58,7 +58,7 @@ public final class HandoffTrainer {
     if (startModel == null) {
       return false;
     }
-    environment.compute(
+    environment.computeUpdates(
         () -> trainRun(run, Model.fromBytes(startModel.asReadOnlyByteBuffer())),
         trained -> {
           addModel(trained.next());

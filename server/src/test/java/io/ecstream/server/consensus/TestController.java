@@ -30,7 +30,7 @@ final class TestController implements Role, AutoCloseable {
     SimpleMeterRegistry registry = new SimpleMeterRegistry();
     roleThread = new RoleThread(Thread.ofPlatform().daemon().factory(), registry);
     Executor workers = Thread.ofPlatform().daemon()::start;
-    NodeExecutors executors = new NodeExecutors(roleThread, workers, workers);
+    NodeExecutors executors = new NodeExecutors(roleThread, workers, workers, workers);
     consensus =
         new RatisConsensus(
             new ProcessEnvironment(settings.nodeId(), executors, network, registry), settings);

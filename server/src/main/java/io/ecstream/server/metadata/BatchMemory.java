@@ -1,7 +1,5 @@
-package io.ecstream.server.payload;
+package io.ecstream.server.metadata;
 
-import io.ecstream.server.metadata.BatchOrder;
-import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.wire.OrderedBatch;
 
 /** What a micro-batch in flight counts against a sink's window and a holder's dispatch. */
