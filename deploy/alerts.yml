@@ -60,6 +60,52 @@ groups:
           summary: >-
             {{ $value | humanizePercentage }} of the records take over 200 ms from admission to result. The dashboard names the slow stage.
 
+  - name: ecstream-input-and-kafka
+    rules:
+      - alert: EcstreamNoInput
+        expr: >-
+          sum by (job) (increase(ecstream_source_committed_events_total[2m])) == 0
+          and sum by (job) (increase(ecstream_source_committed_events_total[7d])) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            No event has been accepted for 3 minutes. Check the producers and `ecstream kafka import`.
+      - alert: EcstreamConnectorDown
+        expr: >-
+          group by (job, command, topic) (last_over_time(ecstream_kafka_healthy[1d]))
+          unless on (job, command, topic) ecstream_kafka_healthy == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            No healthy process runs `kafka {{ $labels.command }}` for topic {{ $labels.topic }}. Check its log, Kafka and the cluster.
+      - alert: EcstreamConnectorLagging
+        expr: >-
+          max by (job, command, topic) (ecstream_kafka_lag_records) > 1000
+          unless max by (job, command, topic) (ecstream_kafka_lag_records)
+          < 30 * max by (job, command, topic) (deriv(ecstream_kafka_position_records[2m]))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            `kafka {{ $labels.command }}` for topic {{ $labels.topic }} is {{ $value | humanize }} records behind, which is over 30 s of its work.
+      - alert: EcstreamConnectorSkipsRecords
+        expr: sum by (job, command, topic) (increase(ecstream_kafka_invalid_records_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            `kafka {{ $labels.command }}` for topic {{ $labels.topic }} skips invalid records. Its log names them.
+      - alert: EcstreamJoinWritesNothing
+        expr: >-
+          delta((sum by (job, topic) (ecstream_kafka_join_unmatched_labels + ecstream_kafka_join_expired_labels))[30m:1m]) > 0
+          and delta((sum by (job, topic) (ecstream_kafka_join_labelled_events))[30m:1m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The join for topic {{ $labels.topic }} drops every label. Check the labels' ids and streams, and --window.
+
   - name: ecstream-redundancy
     rules:
       - alert: EcstreamNodeFailed

@@ -23,7 +23,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** The plain Kafka clients of measure.sh. */
 final class KafkaLoad {
-  private static final String BROKER = System.getenv("BROKER");
+  static final String BROKER = System.getenv("BROKER");
   private static final int FEATURE_COUNT = 40;
   private static final int ROW_COUNT = 200_000;
 
@@ -34,13 +34,19 @@ final class KafkaLoad {
           Files.writeString(
               Path.of(name), JobFile.format(parseData(arguments[2]).createJob(FEATURE_COUNT)));
       case "create" -> createTopics(name.split(","), Integer.parseInt(arguments[2]));
+      case "delete" -> {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", BROKER))) {
+          admin.deleteTopics(List.of(name.split(","))).all().get();
+        }
+      }
       case "consume" -> consumeRecords(name, Integer.parseInt(arguments[2]));
       case "events" ->
-          produceEvents(
-              name,
+          produceRecords(
               Integer.parseInt(arguments[2]),
-              parseData(arguments[3]),
-              Integer.parseInt(arguments[4]));
+              prepareEvents(name, parseData(arguments[3]), Integer.parseInt(arguments[4])));
+      case "latency" ->
+          new LatencyRun(Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]))
+              .measureLatency(name, arguments[2]);
       case "labels" ->
           produceRecords(
               Integer.parseInt(arguments[2]),
@@ -68,7 +74,9 @@ final class KafkaLoad {
     }
   }
 
-  private static void produceEvents(String topic, int count, SyntheticData data, int labelPercent) {
+  /** Returns a function from an event id to its record. */
+  static IntFunction<ProducerRecord<byte[], byte[]>> prepareEvents(
+      String topic, SyntheticData data, int labelPercent) {
     var job = data.createJob(FEATURE_COUNT);
     var rows = data.createRows(job, 1, ROW_COUNT);
     var view = new EventView(rows);
@@ -82,13 +90,9 @@ final class KafkaLoad {
       }
       fields[row] = json + "}";
     }
-    produceRecords(
-        count,
-        id ->
-            createRecord(
-                topic,
-                view.getStream(id % ROW_COUNT),
-                "{\"event_id\":" + id + fields[id % ROW_COUNT]));
+    return id ->
+        createRecord(
+            topic, view.getStream(id % ROW_COUNT), "{\"event_id\":" + id + fields[id % ROW_COUNT]);
   }
 
   private static String formatNumber(double value) {
@@ -103,13 +107,20 @@ final class KafkaLoad {
     return new ProducerRecord<>(topic, key.getBytes(UTF_8), value.getBytes(UTF_8));
   }
 
+  static KafkaProducer<byte[], byte[]> createProducer() {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers", BROKER,
+            "batch.size", 256 << 10,
+            "send.buffer.bytes", -1,
+            "compression.type", System.getenv().getOrDefault("COMPRESSION", "none"));
+    return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
   private static void produceRecords(
       int count, IntFunction<ProducerRecord<byte[], byte[]>> createRecord) {
-    Map<String, Object> settings =
-        Map.of("bootstrap.servers", BROKER, "batch.size", 256 << 10, "send.buffer.bytes", -1);
     long startNanos = System.nanoTime();
-    try (var producer =
-        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+    try (var producer = createProducer()) {
       IntStream.range(0, count).forEach(id -> producer.send(createRecord.apply(id)));
     }
     printRate("producer, " + createRecord.apply(0).value().length + " bytes", count, startNanos);

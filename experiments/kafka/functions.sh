@@ -28,6 +28,7 @@ group.initial.rebalance.delay.ms=0
 offsets.topic.replication.factor=1
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
+${BROKER_SETTINGS:-}
 END
   local java=("$JAVA_HOME/bin/java" -Xmx2g -cp 'target/broker/*')
   "${java[@]}" kafka.tools.StorageTool format -t test -c "$work_directory/broker.properties" \

@@ -63,6 +63,21 @@ public final class GroupInputs {
     return descriptions;
   }
 
+  /** Returns how far the group {@code groupId} has committed its inputs. */
+  public Progress fetchProgress(String groupId) throws InterruptedException {
+    var committedOffsets =
+        KafkaClients.awaitResult(
+            admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata());
+    long position = 0;
+    long endOffset = 0;
+    for (Map.Entry<TopicPartition, Long> end : fetchOffsets(OffsetSpec.latest()).entrySet()) {
+      var committed = committedOffsets.get(end.getKey());
+      position += committed == null ? getStartOffset(end.getKey()) : committed.offset();
+      endOffset += end.getValue();
+    }
+    return new Progress(position, endOffset);
+  }
+
   /** Returns an offset for each current partition, including uncommitted records. */
   Map<TopicPartition, Long> fetchOffsets(OffsetSpec specification) throws InterruptedException {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();

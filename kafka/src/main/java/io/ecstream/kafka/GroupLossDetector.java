@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -62,7 +63,7 @@ public final class GroupLossDetector {
     fetchGroupOffsets(groupId, partitionCount).forEach(position::setNextOffset);
     fetchGroupOffsets(backlogGroupId, partitionCount).forEach(position::setBacklogEnd);
     Map<Integer, OffsetAndMetadata> endOffsets =
-        KafkaClients.awaitResult(inspector.requestEndOffsets(partitionCount));
+        KafkaClients.awaitResult(inspector.requestEndOffsets(IntStream.range(0, partitionCount)));
     endOffsets.forEach(new BacklogCheck(kafka, topic, position, losses)::checkBacklog);
     Map<TopicPartition, OffsetAndMetadata> update = new HashMap<>();
     endOffsets.forEach((partition, end) -> update.put(new TopicPartition(topic, partition), end));

@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param request the events of the offsets that the step passes, or null if they hold none
  * @param nextOffsets the new position of each partition that the step concerns
- * @param skippedRecords describes each invalid record that the step passes
+ * @param skippedRecords the invalid records that the step passes
  * @param failure ends the import after this step
  */
 record ImportStep(
     @Nullable PreparedRequest request,
     Map<Integer, OffsetAndMetadata> nextOffsets,
-    List<String> skippedRecords,
+    List<DeadLetters.Letter> skippedRecords,
     @Nullable KafkaException failure) {
 
   static ImportStep createAdvance(int partition, OffsetAndMetadata nextOffset) {

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -39,6 +40,14 @@ public final class KafkaClients {
 
   private static final int FETCH_BYTES = 2 << 20;
 
+  /** Kafka's default of buffer.memory. */
+  private static final int MAX_COPY_BYTES = 32 << 20;
+
+  /** A takeover retries while the broker aborts the open transaction. The default is 100. */
+  private static final long FIRST_RETRY_BACKOFF_MILLIS = 10;
+
+  private static final int SEEKING_FETCH_WAIT_MILLIS = 5;
+
   /** Lets the kernel size a socket's buffer, which Kafka otherwise fixes at 64 or 128 KiB. */
   private static final int AUTOMATIC_SOCKET_BUFFER = -1;
 
@@ -59,7 +68,17 @@ public final class KafkaClients {
 
   /** Returns a consumer of committed records, which belongs to no group and never resets. */
   Consumer<byte[], byte[]> createConsumer() {
+    return createConsumer(copyProperties());
+  }
+
+  /** Returns a consumer that seeks often. Each seek waits for the end of a pending fetch. */
+  Consumer<byte[], byte[]> createSeekingConsumer() {
     Map<String, Object> settings = copyProperties();
+    settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, SEEKING_FETCH_WAIT_MILLIS);
+    return createConsumer(settings);
+  }
+
+  private static Consumer<byte[], byte[]> createConsumer(Map<String, Object> settings) {
     settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
     settings.putIfAbsent(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, FETCH_BYTES);
     settings.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, FETCH_BYTES);
@@ -70,6 +89,16 @@ public final class KafkaClients {
     settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
     return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  /** The consumer has nothing to commit, and would otherwise wait for its pending fetch. */
+  static void closeConsumer(Consumer<byte[], byte[]> consumer) {
+    // With the thread's interrupt status set, close logs errors and throws.
+    boolean isInterrupted = Thread.interrupted();
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    if (isInterrupted) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Without the leaders, {@code seek} defers the validation of a leader epoch to a poll. */
@@ -87,11 +116,24 @@ public final class KafkaClients {
     return records;
   }
 
+  /** Returns a producer without transactions, for copies of records that a broker has accepted. */
+  Producer<byte[], byte[]> createProducer() {
+    Map<String, Object> settings = copyProperties();
+    settings.putIfAbsent(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_COPY_BYTES);
+    settings.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
+    return createDurableProducer(settings);
+  }
+
   Producer<byte[], byte[]> createTransactionalProducer(String transactionalId) {
     Map<String, Object> settings = copyProperties();
     settings.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
     settings.putIfAbsent(ProducerConfig.SEND_BUFFER_CONFIG, AUTOMATIC_SOCKET_BUFFER);
+    settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+    return createDurableProducer(settings);
+  }
+
+  private static Producer<byte[], byte[]> createDurableProducer(Map<String, Object> settings) {
     settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
     settings.put(ProducerConfig.ACKS_CONFIG, "all");
     return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());

@@ -1,187 +1,159 @@
 package io.ecstream.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
-import io.ecstream.client.ResultColumns;
+import io.ecstream.client.ClientException;
+import io.ecstream.client.OffsetReleasedException;
 import io.ecstream.client.Subscriber;
-import io.ecstream.config.SubscriptionRequests;
-import io.ecstream.kafka.format.ResultJson;
+import io.ecstream.kafka.sharing.GroupId;
+import io.ecstream.kafka.sharing.ShardScheduler;
+import io.ecstream.kafka.sharing.ShardedTask;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.Subscription;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a subscription's results to a topic, exactly once for {@code read_committed} consumers.
- * Each transaction also writes its last result to the {@link PositionTopic}. The subscription is
- * committed afterwards, so after a kill it is at or before the position in Kafka.
+ * One process of an export. Of the processes with the same topic and subscription, one has an
+ * {@link ExportRun}, and the others stand by.
  */
-public final class KafkaExporter {
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+public final class KafkaExporter implements AutoCloseable {
+  private static final Duration PREPARATION_POLL_TIMEOUT = Duration.ofMillis(100);
 
+  private final KafkaClients kafka;
   private final ClientConfig cluster;
   private final ExportOptions options;
   private final SubscriptionSelector selector;
   private final PositionTopic positionTopic;
   private final ConnectorListener listener;
+  private final Admin admin;
+  private final AdminClient client;
+
+  /** Reads the position, for one run at a time. */
+  private final Consumer<byte[], byte[]> consumer;
+
+  private final AtomicReference<@Nullable TransactionWriter> firstWriter = new AtomicReference<>();
 
   /** {@code adminConfig} is called only if the export must create its subscription. */
   public KafkaExporter(
+      KafkaClients kafka,
       ClientConfig cluster,
       Supplier<ClientConfig> adminConfig,
       ExportOptions options,
       ConnectorListener listener) {
+    this.kafka = kafka;
     this.cluster = cluster;
     this.options = options;
     this.selector = new SubscriptionSelector(options, adminConfig, listener);
     this.positionTopic = new PositionTopic(options.topic(), selector.getPositionName());
     this.listener = listener;
+    this.admin = kafka.createAdmin();
+    this.consumer = kafka.createSeekingConsumer();
+    this.client = new AdminClient(cluster);
   }
 
-  /** Fences earlier exporters, and returns once the results below the end offset are in Kafka. */
-  public void exportResults(KafkaClients kafka) throws InterruptedException {
-    try (Admin admin = kafka.createAdmin();
-        TransactionWriter writer =
-            new TransactionWriter(
-                kafka,
-                KafkaClients.describeTopic(admin, options.topic()),
-                selector.getPositionName(),
-                positionTopic);
-        AdminClient client = new AdminClient(cluster)) {
-      CompactionCheck compactionCheck = new CompactionCheck(admin, options.topic());
-      compactionCheck.checkTopic();
-      PositionTopic.Position position;
-      try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
-        positionTopic.prepareTopic(admin, listener);
-        writer.fenceEarlierWriters();
-        position = positionTopic.readPosition(admin, consumer);
+  /** Returns once the results below the end offset are in Kafka. */
+  public void exportResults() throws InterruptedException {
+    prepareFirstRun();
+    if (options.reconciles()) {
+      runExport();
+      return;
+    }
+    String name = "kafka-export-" + options.topic();
+    long token =
+        Hashing.farmHashFingerprint64()
+            .hashString(options.topic() + ":" + selector.getPositionName(), UTF_8)
+            .asLong();
+    new ShardScheduler(new SingleShard(), listener).runShards(cluster, new GroupId(name, token));
+  }
+
+  /** Returns the progress of whichever process is active. Thread-safe. */
+  public Progress fetchProgress() throws InterruptedException {
+    KafkaClients.describeTopic(admin, options.topic()); // Fails without a broker.
+    ListSubscriptionsResponse listing = client.listSubscriptions();
+    return new Progress(
+        selector.findSubscription(listing).map(Subscription::getPosition).orElse(0L),
+        listing.getNextOffset());
+  }
+
+  @Override
+  public void close() {
+    try (client;
+        var _ = firstWriter.getAndSet(null)) {
+      KafkaClients.closeConsumer(consumer);
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  /** Loads the classes and metadata that a takeover needs, and fails where that would. */
+  private void prepareFirstRun() throws InterruptedException {
+    TransactionWriter writer = createWriter();
+    firstWriter.set(writer);
+    new CompactionCheck(admin, options.topic()).checkTopic();
+    positionTopic.prepareTopic(admin, listener);
+    positionTopic.readLastRecords(consumer);
+    writer.loadMetadata();
+    Optional<Subscription> subscription = selector.findSubscription(client.listSubscriptions());
+    if (subscription.isPresent()) {
+      try (Subscriber subscriber = Subscriber.open(cluster, subscription.get().getName())) {
+        new ResultRecords(subscriber, options.topic(), Long.MAX_VALUE, _ -> false)
+            .pollRecords(PREPARATION_POLL_TIMEOUT);
+      } catch (ClientException _) {
+        // The active process has released the results, or the run reports the problem.
       }
-      byte[] lastResult = position.lastResult();
-      String name = selector.selectSubscription(client.listSubscriptions(), lastResult != null);
-      ListSubscriptionsResponse listing = client.listSubscriptions();
-      Subscription subscription = findSubscription(listing, name);
-      selector.checkFilter(subscription);
-      if (options.reconciles()) {
-        if (lastResult != null) {
-          reportGap(subscription, ResultJson.decodeOffset(lastResult) + 1);
+    }
+  }
+
+  private TransactionWriter createWriter() throws InterruptedException {
+    return new TransactionWriter(
+        kafka,
+        KafkaClients.describeTopic(admin, options.topic()),
+        selector.getPositionName(),
+        positionTopic);
+  }
+
+  private void runExport() throws InterruptedException {
+    TransactionWriter prepared = firstWriter.getAndSet(null);
+    try (TransactionWriter writer = prepared != null ? prepared : createWriter()) {
+      new ExportRun(cluster, selector, positionTopic, writer)
+          .exportResults(kafka, admin, client, consumer);
+    }
+  }
+
+  private final class SingleShard implements ShardedTask {
+    @Override
+    public int getShardCount() {
+      return 1;
+    }
+
+    @Override
+    public boolean runShard(int shard) throws InterruptedException {
+      try {
+        runExport();
+        return true;
+      } catch (KafkaException | IllegalStateException | OffsetReleasedException e) {
+        // A later run releases the results. If something else did, the next run reports that.
+        if (!(e instanceof OffsetReleasedException) && !TransactionWriter.isFencing(e)) {
+          throw e;
         }
-        long endOffset = Math.min(options.endOffset(), listing.getNextOffset());
-        new Reconciler(cluster, name, options.topic(), getCommittedOffset(subscription), endOffset)
-            .reconcileTopic(kafka, admin, writer, listener);
-        return;
-      }
-      long firstOffset =
-          lastResult == null
-              ? checkFirstStart(subscription, position)
-              : checkPosition(subscription, listing.getNextOffset(), lastResult);
-      try (Subscriber subscriber = Subscriber.open(cluster, name, firstOffset)) {
-        copyResults(subscriber, writer, compactionCheck);
+        listener.onWarning("the export was fenced, and continues at its position in Kafka");
+        return false;
       }
     }
-  }
 
-  private static Subscription findSubscription(ListSubscriptionsResponse listing, String name) {
-    return listing.getSubscriptionsList().stream()
-        .filter(subscription -> subscription.getName().equals(name))
-        .findAny()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "subscription '%s' does not exist; see 'ecstream subscription list|create'"
-                        .formatted(name)));
-  }
-
-  /** Returns the position without the offsets that the cluster skipped for a stream filter. */
-  private static long getCommittedOffset(Subscription subscription) {
-    return subscription.getPosition() - subscription.getSkippedCount();
-  }
-
-  /** Returns the first offset to export. Subscriptions of some streams may share a topic. */
-  private long checkFirstStart(Subscription subscription, PositionTopic.Position position) {
-    if (SubscriptionRequests.countEntries(subscription.getFilter()) == 0
-        && position.otherEndOffset() > subscription.getPosition()) {
-      throw new IllegalArgumentException(
-          "topic '%s' has the results of another subscription through offset %d, and '%s' starts at offset %d; to write only the results that the topic lacks, run the export once with --reconcile"
-              .formatted(
-                  options.topic(),
-                  position.otherEndOffset() - 1,
-                  subscription.getName(),
-                  subscription.getPosition()));
+    @Override
+    public boolean isShardComplete(int shard) throws InterruptedException {
+      return options.endOffset() != Long.MAX_VALUE
+          && fetchProgress().position() >= options.endOffset();
     }
-    return subscription.getPosition();
-  }
-
-  /** Returns the first offset to export. */
-  private long checkPosition(Subscription subscription, long resultCount, byte[] lastResult)
-      throws InterruptedException {
-    long lastOffset = ResultJson.decodeOffset(lastResult);
-    long committedOffset = getCommittedOffset(subscription);
-    String restoreRemedy =
-        "After a restore, send the lost events again, and then run the export once with --reconcile. For a new cluster, do that before it has events";
-    String problem = null;
-    if (committedOffset > lastOffset + 1) {
-      problem =
-          "another consumer has advanced the subscription to offset %d. To continue without the results in between, run the export once with --reconcile"
-              .formatted(subscription.getPosition());
-    } else if (resultCount <= lastOffset) {
-      problem = "the cluster has only %d results. %s".formatted(resultCount, restoreRemedy);
-    } else if (committedOffset <= lastOffset
-        && !Arrays.equals(readResult(subscription.getName(), lastOffset), lastResult)) {
-      problem = "that result differs from the cluster's. " + restoreRemedy;
-    }
-    if (problem != null) {
-      throw new IllegalArgumentException(
-          "topic '%s' has the results of subscription '%s' through offset %d, but %s"
-              .formatted(options.topic(), subscription.getName(), lastOffset, problem));
-    }
-    return lastOffset + 1;
-  }
-
-  private void reportGap(Subscription subscription, long nextOffset) {
-    if (getCommittedOffset(subscription) > nextOffset) {
-      listener.onSkip(
-          "offsets %d to %d, which another consumer of subscription '%s' has read"
-              .formatted(nextOffset, getCommittedOffset(subscription) - 1, subscription.getName()));
-    }
-  }
-
-  /** Returns the subscription's first result from {@code offset} on, or null if none is there. */
-  private byte @Nullable [] readResult(String subscription, long offset)
-      throws InterruptedException {
-    try (Subscriber subscriber = Subscriber.open(cluster, subscription, offset)) {
-      while (subscriber.getNextOffset() <= offset) {
-        List<ResultColumns> batches = subscriber.poll(POLL_TIMEOUT);
-        if (!batches.isEmpty()) {
-          return ResultJson.encodeResult(batches.getFirst().getResult(0));
-        }
-      }
-      return null;
-    }
-  }
-
-  // A lost commit of the subscription only delays the release of results until the next one.
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void copyResults(
-      Subscriber subscriber, TransactionWriter writer, CompactionCheck compactionCheck)
-      throws InterruptedException {
-    long nextOffset = subscriber.getNextOffset();
-    subscriber.commitAsync(nextOffset);
-    ResultRecords records =
-        new ResultRecords(subscriber, options.topic(), options.endOffset(), _ -> false);
-    while (!records.isExhausted()) {
-      compactionCheck.checkTopicPeriodically();
-      if (records.pollRecords(POLL_TIMEOUT)) {
-        TransactionWriter.Transaction transaction = writer.writeTransaction(records, true);
-        nextOffset = ResultJson.decodeOffset(transaction.lastRecord().value()) + 1;
-        listener.onCommit(transaction.recordCount());
-        subscriber.commitAsync(nextOffset);
-      }
-    }
-    subscriber.commit(nextOffset);
   }
 }

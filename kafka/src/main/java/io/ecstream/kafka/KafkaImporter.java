@@ -1,145 +1,160 @@
 package io.ecstream.kafka;
 
-import com.google.protobuf.ByteString;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Producer;
+import io.ecstream.client.ProducerFencedException;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.client.ProducerOptions;
+import io.ecstream.kafka.sharing.ShardScheduler;
+import io.ecstream.kafka.sharing.ShardedTask;
 import io.ecstream.protocol.v1.JobDescription;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.KafkaException;
 
 /**
- * Sends the records of a topic as events, exactly once. The offsets of all partitions are the
- * cursor of each request, so the cluster commits them atomically with the events. Offsets that
- * follow the last event, such as those of an aborted transaction, are committed by themselves.
+ * One process of an import, which sends the records of a topic as events, exactly once. Processes
+ * with the same producer id share the shards of its {@link ImportCursors}.
  */
-public final class KafkaImporter {
-  private static final Duration CURSOR_COMMIT_INTERVAL = Duration.ofSeconds(1);
+public final class KafkaImporter implements AutoCloseable {
+  private static final long SHARD_WINDOW_BYTES = 16 << 20;
 
-  private final Producer producer;
-  private final TopicPosition position;
+  private final KafkaClients kafka;
+  private final ClientConfig cluster;
+  private final ImportOptions options;
   private final ConnectorListener listener;
-  private ByteString sentCursor;
-  private long sentCursorNanos = System.nanoTime();
+  private final Admin admin;
+  private final ImportCursors cursors;
+  private final ProducerInspector inspector;
+  private final SharedCall<JobDescription> latestJob;
+  private final Set<Producer> openProducers = ConcurrentHashMap.newKeySet();
 
-  private KafkaImporter(Producer producer, TopicPosition position, ConnectorListener listener) {
-    this.producer = producer;
-    this.position = position;
+  public KafkaImporter(
+      KafkaClients kafka, ClientConfig cluster, ImportOptions options, ConnectorListener listener)
+      throws InterruptedException {
+    this.kafka = kafka;
+    this.cluster = cluster;
+    this.options = options;
     this.listener = listener;
-    this.sentCursor = producer.getCursor();
+    this.admin = kafka.createAdmin();
+    try {
+      this.cursors = new ImportCursors(cluster, admin, options.topic(), options.producerId());
+    } catch (RuntimeException | InterruptedException e) {
+      admin.close(Duration.ZERO);
+      throw e;
+    }
+    this.inspector = new ProducerInspector(cluster);
+    this.latestJob = new SharedCall<>(inspector::fetchLatestJob);
   }
 
-  /**
-   * Continues at the cursor of the producer id, and opens it again for each job update that changes
-   * the fields.
-   *
-   * @param onOpen gets each producer that is opened
-   */
-  public static void importTopic(
-      KafkaClients kafka,
-      ClientConfig cluster,
-      ImportOptions options,
-      ConnectorListener listener,
-      Consumer<Producer> onOpen)
-      throws InterruptedException {
-    try (ProducerInspector inspector = new ProducerInspector(cluster)) {
-      boolean isComplete = false;
-      while (!isComplete) {
-        List<JobDescription> jobs = inspector.fetchJobs();
-        ProducerOptions producerOptions =
-            ProducerOptions.DEFAULTS.withJobEpoch(jobs.getLast().getJobEpoch());
-        try (Producer producer = Producer.open(cluster, options.producerId(), producerOptions)) {
-          onOpen.accept(producer);
-          StepDecoder decoder =
-              new StepDecoder(producer, options.createFormat().apply(jobs), options, listener);
-          JobWatcher jobWatcher = new JobWatcher(inspector, jobs.getLast(), listener);
-          isComplete = importUnderJob(kafka, producer, options, decoder, jobWatcher, listener);
-        }
-      }
+  /** Runs until the import fails or, if the options say so, has reached the end. */
+  public void importTopic() throws InterruptedException {
+    try (DeadLetters deadLetters =
+        DeadLetters.openTopic(kafka, admin, options.deadLetterTopic(), List.of(options.topic()))) {
+      ImportOrigin origin = cursors.prepareOrigin(options.start(), listener);
+      // Loads the consumer's classes before the other processes stop reading this one's shards.
+      kafka.createConsumer().close();
+      List<Long> endOffsets = options.stopsAtEnd() ? cursors.fetchEndOffsets() : List.of();
+      new ShardScheduler(new Shards(origin, deadLetters, endOffsets), listener)
+          .runShards(cluster, cursors.getGroupId(origin));
     }
   }
 
-  /** Returns true at the end of the import, and false after a job update. */
-  private static boolean importUnderJob(
-      KafkaClients kafka,
-      Producer producer,
-      ImportOptions options,
-      StepDecoder decoder,
-      JobWatcher jobWatcher,
-      ConnectorListener listener)
-      throws InterruptedException {
-    try (Admin admin = kafka.createAdmin()) {
-      TopicPosition position =
-          new TopicPosition(KafkaClients.describeTopic(admin, options.topic()).topicId());
-      if (!position.loadCursor(producer.getCursor()) && producer.getCommittedSequence() > 0) {
-        throw new IllegalArgumentException(
-            "the producer id has committed %d events of another input, or of an earlier topic named '%s'; pass an unused --producer-id"
-                .formatted(producer.getCommittedSequence(), options.topic()));
+  /** Returns the progress of all processes of the import. Thread-safe. */
+  public Progress fetchProgress() throws InterruptedException {
+    long position = cursors.fetchNextOffsets().stream().mapToLong(Long::longValue).sum();
+    return new Progress(
+        position, cursors.fetchEndOffsets().stream().mapToLong(Long::longValue).sum());
+  }
+
+  /** Returns what delays a producer, or the empty string. Thread-safe. */
+  public String getProblem() {
+    return openProducers.stream()
+        .map(producer -> producer.getStatus().problem())
+        .filter(problem -> !problem.isEmpty())
+        .findAny()
+        .orElse("");
+  }
+
+  @Override
+  public void close() {
+    try (cursors;
+        inspector) {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  private final class Shards implements ShardedTask {
+    private final ImportOrigin origin;
+    private final DeadLetters deadLetters;
+    private final List<Long> initialEndOffsets;
+    private final Set<String> reportedNotices = ConcurrentHashMap.newKeySet();
+
+    Shards(ImportOrigin origin, DeadLetters deadLetters, List<Long> initialEndOffsets) {
+      this.origin = origin;
+      this.deadLetters = deadLetters;
+      this.initialEndOffsets = initialEndOffsets;
+    }
+
+    @Override
+    public int getShardCount() {
+      return ImportCursors.SHARD_COUNT;
+    }
+
+    /** Also returns false after a job update that changes the fields. */
+    @Override
+    public boolean runShard(int shard) throws InterruptedException {
+      List<JobDescription> jobs = inspector.fetchJobs();
+      ProducerOptions producerOptions =
+          ProducerOptions.DEFAULTS
+              .withJobEpoch(jobs.getLast().getJobEpoch())
+              .withMaxWindowBytes(SHARD_WINDOW_BYTES);
+      String producerId = cursors.getGroupId(origin).getShardProducerId(shard);
+      try (Producer producer = Producer.open(cluster, producerId, producerOptions)) {
+        openProducers.add(producer);
+        try {
+          return sendShard(shard, producer, jobs);
+        } finally {
+          openProducers.remove(producer);
+        }
+      } catch (ProducerFencedException _) {
+        return false;
       }
-      try (TopicReader reader =
-          new TopicReader(kafka, admin, options, position, decoder, jobWatcher, listener)) {
+    }
+
+    @Override
+    public boolean isShardComplete(int shard) throws InterruptedException {
+      if (!options.stopsAtEnd()) {
+        return false;
+      }
+      List<Long> nextOffsets = cursors.fetchNextOffsets();
+      // A truncation lowers an end offset.
+      List<Long> endOffsets = cursors.fetchEndOffsets();
+      return IntStream.range(0, initialEndOffsets.size())
+          .filter(partition -> partition % ImportCursors.SHARD_COUNT == shard)
+          .allMatch(
+              partition ->
+                  nextOffsets.get(partition)
+                      >= Math.min(initialEndOffsets.get(partition), endOffsets.get(partition)));
+    }
+
+    private boolean sendShard(int shard, Producer producer, List<JobDescription> jobs)
+        throws InterruptedException {
+      TopicPosition position = cursors.loadShardPosition(origin, producer.getCursor());
+      StepDecoder decoder =
+          new StepDecoder(
+              producer, options.createFormat().apply(jobs), options, listener, reportedNotices);
+      JobWatcher jobWatcher = new JobWatcher(latestJob, jobs.getLast(), listener);
+      ImportServices services =
+          new ImportServices(kafka, cursors.getTopic(), options, deadLetters, listener);
+      try (TopicReader reader = new TopicReader(services, shard, position, decoder, jobWatcher)) {
         reader.startReaders();
-        new KafkaImporter(producer, position, listener).sendRecords(reader, options.stopsAtEnd());
+        new StepSender(producer, position, listener).sendRecords(reader, options.stopsAtEnd());
         return !reader.isJobOutdated();
       }
     }
-  }
-
-  private void sendRecords(TopicReader reader, boolean stopsAtEnd) throws InterruptedException {
-    try {
-      while (!reader.isJobOutdated() && !(stopsAtEnd && reader.hasReachedInitialEnd())) {
-        Optional<ImportStep> step = reader.pollStep();
-        if (step.isPresent()) {
-          sendStep(step.get());
-        }
-        if (System.nanoTime() - sentCursorNanos > CURSOR_COMMIT_INTERVAL.toNanos()) {
-          commitPosition();
-        }
-      }
-    } catch (KafkaException e) {
-      commitPosition();
-      throw e;
-    }
-    if (reader.isJobOutdated()) {
-      // This fails if a later import has fenced this one, which must then not open the id again.
-      producer.commitCursor(updateSentCursor());
-    } else {
-      commitPosition();
-    }
-  }
-
-  // The next call of the producer throws the failure of any of its futures.
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void sendStep(ImportStep step) throws InterruptedException {
-    step.skippedRecords().forEach(listener::onSkip);
-    if (step.request() != null) {
-      int eventCount = step.request().getEventCount();
-      producer
-          .send(step.request(), updateSentCursor())
-          .thenRun(() -> listener.onCommit(eventCount));
-    }
-    if (step.failure() != null) {
-      throw step.failure();
-    }
-  }
-
-  /** Returns once the position and every event before it are committed. */
-  private void commitPosition() throws InterruptedException {
-    if (position.toCursor().equals(sentCursor)) {
-      producer.flush();
-    } else {
-      producer.commitCursor(updateSentCursor());
-    }
-  }
-
-  private ByteString updateSentCursor() {
-    sentCursor = position.toCursor();
-    sentCursorNanos = System.nanoTime();
-    return sentCursor;
   }
 }

@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -63,8 +62,7 @@ final class PartitionReader implements AutoCloseable {
   public void close() {
     executor.shutdownNow();
     executor.close();
-    // The consumer has nothing to commit, and would otherwise wait for its pending fetch.
-    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    KafkaClients.closeConsumer(consumer);
   }
 
   private void readRecords() {

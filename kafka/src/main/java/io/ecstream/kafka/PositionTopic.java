@@ -33,7 +33,7 @@ final class PositionTopic {
 
   private static final int MIN_IN_SYNC_REPLICA_COUNT = 2;
 
-  private static final long FIRST_SCAN_OFFSET_COUNT = 1_000;
+  private static final long FIRST_SCAN_OFFSET_COUNT = 10;
 
   /**
    * What Kafka has committed.
@@ -88,11 +88,25 @@ final class PositionTopic {
     return new NewTopic(partition.topic(), 1, (short) replicaCount).configs(settings);
   }
 
+  String getName() {
+    return partition.topic();
+  }
+
   ProducerRecord<byte[], byte[]> createRecord(byte[] lastResult) {
     return new ProducerRecord<>(partition.topic(), partition.partition(), key, lastResult);
   }
 
-  /** Call this after fencing the earlier exporters. */
+  /** Reads the end of the topic. Unlike {@link #readPosition}, it waits for no transaction. */
+  void readLastRecords(Consumer<byte[], byte[]> consumer) {
+    consumer.assign(List.of(partition));
+    consumer.seekToBeginning(List.of(partition));
+    long firstOffset = consumer.position(partition);
+    consumer.seekToEnd(List.of(partition));
+    long endOffset = consumer.position(partition);
+    scanRecords(consumer, Math.max(firstOffset, endOffset - FIRST_SCAN_OFFSET_COUNT), endOffset);
+  }
+
+  /** The position is final only after the earlier exporters are fenced. */
   Position readPosition(Admin admin, Consumer<byte[], byte[]> consumer)
       throws InterruptedException {
     consumer.assign(List.of(partition));

@@ -57,7 +57,8 @@ final class Reconciler {
       KafkaClients kafka, Admin admin, TransactionWriter writer, ConnectorListener listener)
       throws InterruptedException {
     byte[] lastResult = hashClusterResults();
-    long topicCount = countExportedResults(kafka, admin);
+    // A cluster without events is new, so none of the topic's results are its own.
+    long topicCount = endOffset == 0 ? 0 : countExportedResults(kafka, admin);
     try (Subscriber subscriber = Subscriber.open(cluster, subscription, firstOffset)) {
       ResultRecords records = new ResultRecords(subscriber, topic, endOffset, this::skipIfExported);
       while (!records.isExhausted()) {

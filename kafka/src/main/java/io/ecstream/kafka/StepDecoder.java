@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -23,16 +22,22 @@ final class StepDecoder {
   private final EventDecoder decoder;
   private final boolean skipsInvalidRecords;
   private final ConnectorListener listener;
-  private final Set<String> reportedFeatures = ConcurrentHashMap.newKeySet();
-  private final AtomicBoolean hasReportedTombstone = new AtomicBoolean();
+  private final Set<String> reportedNotices;
+  private final Set<String> absentFeatures = ConcurrentHashMap.newKeySet();
 
   // The builders' buffers are reused for as long as the import runs.
   @SuppressWarnings("ThreadLocalUsage")
   private final ThreadLocal<EventColumnsBuilder> builders =
       ThreadLocal.withInitial(EventColumnsBuilder::new);
 
+  /** {@code reportedNotices} is the concurrent set of what the process reports only once. */
   StepDecoder(
-      Producer producer, EventFormat format, ImportOptions options, ConnectorListener listener) {
+      Producer producer,
+      EventFormat format,
+      ImportOptions options,
+      ConnectorListener listener,
+      Set<String> reportedNotices) {
+    this.reportedNotices = reportedNotices;
     this.producer = producer;
     this.listener = listener;
     this.decoder = new EventDecoder(format, this::reportAbsentFeature);
@@ -45,14 +50,14 @@ final class StepDecoder {
 
   ImportStep decodeRecords(List<ConsumerRecord<byte[], byte[]>> records) {
     EventColumnsBuilder events = builders.get();
-    List<String> skippedRecords = new ArrayList<>();
+    List<DeadLetters.Letter> skippedRecords = new ArrayList<>();
     KafkaException failure = null;
     int passedCount = 0;
     for (ConsumerRecord<byte[], byte[]> record : records) {
       try {
         if (record.value() != null) {
           events.addEvent(decoder.decodeEvent(record.key(), record.value()));
-        } else if (!hasReportedTombstone.getAndSet(true)) {
+        } else if (reportedNotices.add("tombstone")) {
           listener.onSkip(
               "topic '%s', partition %d, offset %d, and any further tombstone, which holds no event"
                   .formatted(record.topic(), record.partition(), record.offset()));
@@ -65,7 +70,7 @@ final class StepDecoder {
           failure = invalid.createException();
           break;
         }
-        skippedRecords.add(invalid.describeProblem());
+        skippedRecords.add(new DeadLetters.Letter(record, invalid.describeProblem()));
       }
       passedCount++;
     }
@@ -77,7 +82,9 @@ final class StepDecoder {
   }
 
   private void reportAbsentFeature(String name) {
-    if (!reportedFeatures.contains(name) && reportedFeatures.add(name)) {
+    if (!absentFeatures.contains(name)
+        && absentFeatures.add(name)
+        && reportedNotices.add("feature " + name)) {
       listener.onWarning(
           "a record has the features of an earlier job and lacks '%s', which is missing in all such records"
               .formatted(name));

@@ -16,7 +16,7 @@ import org.apache.kafka.common.KafkaException;
  * every core while they wait, and each reader's steps keep their order. Thread-safe.
  */
 final class StepQueue {
-  private static final int MAX_QUEUED_BYTES = 64 << 20;
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
   private static final int MAX_STEP_BYTES = 4 << 20;
 
   /** About the heap size of a record or a step without its value. */

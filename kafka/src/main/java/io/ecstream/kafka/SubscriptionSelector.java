@@ -7,7 +7,9 @@ import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.Subscription;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Selects the subscription of an export. Without a name in the options, that is "export:TOPIC",
@@ -28,13 +30,24 @@ record SubscriptionSelector(
     return name == null ? DEFAULT_NAME : name;
   }
 
+  /** Returns the subscription that a running export reads, if it exists. */
+  Optional<Subscription> findSubscription(ListSubscriptionsResponse listing) {
+    String name = options.subscription();
+    return (name == null ? Stream.of(getOwnName(), DEFAULT_NAME) : Stream.of(name))
+        .flatMap(
+            candidate ->
+                listing.getSubscriptionsList().stream()
+                    .filter(subscription -> subscription.getName().equals(candidate)))
+        .findFirst();
+  }
+
   String selectSubscription(ListSubscriptionsResponse listing, boolean hasPosition)
       throws InterruptedException {
     String name = options.subscription();
     if (name != null) {
       return name;
     }
-    String ownName = "export:" + options.topic();
+    String ownName = getOwnName();
     List<String> names =
         listing.getSubscriptionsList().stream().map(Subscription::getName).toList();
     if (names.contains(ownName)) {
@@ -66,6 +79,10 @@ record SubscriptionSelector(
           "--unlabelled-only: subscription '%s' has the results of labelled events, and its filter cannot change; run 'ecstream subscription create --unlabelled-only NAME', export with --subscription NAME, the first time with --reconcile, and delete '%s'"
               .formatted(subscription.getName(), subscription.getName()));
     }
+  }
+
+  private String getOwnName() {
+    return "export:" + options.topic();
   }
 
   private long createSubscription(String name) throws InterruptedException {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -24,6 +25,7 @@ final class TopicInspector {
   private final Admin admin;
   private final String topic;
   private final Uuid topicId;
+  private final SharedCall<TopicDescription> descriptions;
   private boolean isCompacted;
   private long policyExpiryNanos = System.nanoTime();
 
@@ -31,11 +33,31 @@ final class TopicInspector {
     this.admin = admin;
     this.topic = topic;
     this.topicId = topicId;
+    this.descriptions = new SharedCall<>(() -> KafkaClients.describeTopic(admin, topic));
+  }
+
+  String getName() {
+    return topic;
+  }
+
+  Uuid getTopicId() {
+    return topicId;
+  }
+
+  /** Like {@link #describeSameTopic}, and throws if an import's cursor cannot hold the count. */
+  int fetchPartitionCount() throws InterruptedException {
+    int partitionCount = describeSameTopic().partitions().size();
+    if (partitionCount > TopicPosition.MAX_PARTITION_COUNT) {
+      throw new KafkaException(
+          "topic '%s' has %d partitions, the limit is %d"
+              .formatted(topic, partitionCount, TopicPosition.MAX_PARTITION_COUNT));
+    }
+    return partitionCount;
   }
 
   /** Throws if the name now belongs to a topic with another id. */
   TopicDescription describeSameTopic() throws InterruptedException {
-    TopicDescription description = KafkaClients.describeTopic(admin, topic);
+    TopicDescription description = descriptions.fetchValue();
     if (!description.topicId().equals(topicId)) {
       throw new KafkaException(
           "topic '%s' was deleted and created again; import it under a new --producer-id"
@@ -62,11 +84,9 @@ final class TopicInspector {
   }
 
   /** Requests the high watermark of each partition, with its current leader epoch. */
-  Future<Map<Integer, OffsetAndMetadata>> requestEndOffsets(int partitionCount) {
+  Future<Map<Integer, OffsetAndMetadata>> requestEndOffsets(IntStream partitions) {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    for (int partition = 0; partition < partitionCount; partition++) {
-      request.put(new TopicPartition(topic, partition), OffsetSpec.latest());
-    }
+    partitions.forEach(index -> request.put(new TopicPartition(topic, index), OffsetSpec.latest()));
     return admin.listOffsets(request).all().thenApply(TopicInspector::convertOffsets);
   }
 

@@ -42,8 +42,8 @@ final class TopicPosition {
   static final int MAX_PARTITION_COUNT = 500;
 
   private static final byte FORMAT = 5;
-  private static final byte FORMAT_WITHOUT_EPOCHS = 2;
-  private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
+  static final byte FORMAT_WITHOUT_EPOCHS = 2;
+  static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
   private static final int MAX_BACKLOG_END_BYTES = 2 + 10 + 5;
 
   private final Uuid topicId;
@@ -64,9 +64,7 @@ final class TopicPosition {
     if (!cursor.isEmpty()
         && cursor.byteAt(0) != FORMAT
         && cursor.byteAt(0) != FORMAT_WITHOUT_EPOCHS) {
-      throw new IllegalArgumentException(
-          "the producer id has a cursor of format version %d, which this release of kafka import cannot read, so it is unknown which records are committed. Nothing was sent. Continue with the release or program that wrote the cursor"
-              .formatted(Byte.toUnsignedInt(cursor.byteAt(0))));
+      throw createFormatException(Byte.toUnsignedInt(cursor.byteAt(0)));
     }
     if (cursor.startsWith(createHeader(FORMAT_WITHOUT_EPOCHS))) {
       LongBuffer offsets = cursor.substring(HEADER_BYTES).asReadOnlyByteBuffer().asLongBuffer();
@@ -93,8 +91,18 @@ final class TopicPosition {
     return true;
   }
 
+  static IllegalArgumentException createFormatException(long format) {
+    return new IllegalArgumentException(
+        "the producer id has a cursor of format version %d, which this release of kafka import cannot read, so it is unknown which records are committed. Nothing was sent. Continue with the release or program that wrote the cursor"
+            .formatted(format));
+  }
+
   ByteString toCursor() {
-    byte[] cursor = new byte[Producer.MAX_CURSOR_BYTES];
+    return toCursor(Producer.MAX_CURSOR_BYTES);
+  }
+
+  ByteString toCursor(int maxBytes) {
+    byte[] cursor = new byte[maxBytes];
     CodedOutputStream output = CodedOutputStream.newInstance(cursor);
     try {
       output.writeRawBytes(createHeader(FORMAT));
@@ -115,10 +123,6 @@ final class TopicPosition {
           e);
     }
     return ByteString.copyFrom(cursor, 0, output.getTotalBytesWritten());
-  }
-
-  Uuid getTopicId() {
-    return topicId;
   }
 
   int getPartitionCount() {

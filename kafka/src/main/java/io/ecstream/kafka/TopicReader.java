@@ -13,16 +13,13 @@ import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads every partition of a topic from a {@link TopicPosition}. Partition p belongs to the {@link
- * PartitionReader} with the index p modulo the thread count, which no stored state depends on.
+ * Reads the partitions of one shard from a {@link TopicPosition}. No stored state depends on how
+ * they are distributed over its {@link PartitionReader}s.
  */
 final class TopicReader implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
@@ -30,6 +27,8 @@ final class TopicReader implements AutoCloseable {
   private final KafkaClients kafka;
   private final TopicInspector topic;
   private final ImportOptions options;
+  private final DeadLetters deadLetters;
+  private final int shard;
   private final TopicPosition position;
   private final ConnectorListener listener;
   private final JobWatcher jobWatcher;
@@ -50,18 +49,18 @@ final class TopicReader implements AutoCloseable {
   private @Nullable Future<Map<Integer, OffsetAndMetadata>> endOffsetsRequest;
 
   TopicReader(
-      KafkaClients kafka,
-      Admin admin,
-      ImportOptions options,
+      ImportServices services,
+      int shard,
       TopicPosition position,
       StepDecoder decoder,
-      JobWatcher jobWatcher,
-      ConnectorListener listener) {
-    this.kafka = kafka;
-    this.topic = new TopicInspector(admin, options.topic(), position.getTopicId());
-    this.options = options;
+      JobWatcher jobWatcher) {
+    this.kafka = services.kafka();
+    this.topic = services.topic();
+    this.options = services.options();
+    this.deadLetters = services.deadLetters();
+    this.listener = services.listener();
+    this.shard = shard;
     this.position = position;
-    this.listener = listener;
     this.jobWatcher = jobWatcher;
     this.queue = new StepQueue(decoder);
     this.losses =
@@ -71,16 +70,13 @@ final class TopicReader implements AutoCloseable {
 
   void startReaders() throws InterruptedException {
     int partitionCount = fetchPartitionCount();
-    if (position.getPartitionCount() == 0) {
-      topic.fetchOffsets(partitionCount, OffsetSpec.earliest()).forEach(position::addPartition);
-    }
     Map<Integer, OffsetAndMetadata> endOffsets =
-        KafkaClients.awaitResult(topic.requestEndOffsets(partitionCount));
+        KafkaClients.awaitResult(topic.requestEndOffsets(listPartitions(0, partitionCount)));
     endOffsets.forEach((partition, end) -> unreachedEndOffsets.put(partition, end.offset()));
     assignPartitions(0, partitionCount);
     endOffsets.forEach(this::recordBacklogEnd);
-    if (options.stopsAtEnd()) {
-      reportOpenTransactions(endOffsets);
+    if (options.stopsAtEnd() && !endOffsets.isEmpty()) {
+      reportOpenTransactions(partitionCount, endOffsets);
     }
   }
 
@@ -105,6 +101,7 @@ final class TopicReader implements AutoCloseable {
     }
     ImportStep step = queue.awaitStep(verifiedSteps.remove());
     step.nextOffsets().forEach(backlogCheck::checkBacklog);
+    deadLetters.writeLetters(step.skippedRecords());
     step.nextOffsets()
         .forEach(
             (partition, next) -> {
@@ -137,7 +134,8 @@ final class TopicReader implements AutoCloseable {
   private void refreshBacklogEnds() throws InterruptedException {
     if (endOffsetsRequest == null) {
       if (System.nanoTime() - endOffsetsRequestNanos > TopicInspector.REFRESH_INTERVAL.toNanos()) {
-        endOffsetsRequest = topic.requestEndOffsets(position.getPartitionCount());
+        endOffsetsRequest =
+            topic.requestEndOffsets(listPartitions(0, position.getPartitionCount()));
         endOffsetsRequestNanos = System.nanoTime();
       }
     } else if (endOffsetsRequest.isDone()) {
@@ -160,13 +158,8 @@ final class TopicReader implements AutoCloseable {
   }
 
   private int fetchPartitionCount() throws InterruptedException {
-    int partitionCount = topic.describeSameTopic().partitions().size();
+    int partitionCount = topic.fetchPartitionCount();
     describedNanos = System.nanoTime();
-    if (partitionCount > TopicPosition.MAX_PARTITION_COUNT) {
-      throw new KafkaException(
-          "topic '%s' has %d partitions, the limit is %d"
-              .formatted(options.topic(), partitionCount, TopicPosition.MAX_PARTITION_COUNT));
-    }
     return Math.max(partitionCount, position.getPartitionCount());
   }
 
@@ -175,12 +168,19 @@ final class TopicReader implements AutoCloseable {
       // Every record of a partition that is newer than the first import must be imported.
       position.addPartition(0);
     }
-    IntStream.range(firstPartition, partitionCount)
+    int readerCount = Math.ceilDiv(options.threadCount(), ImportCursors.SHARD_COUNT);
+    listPartitions(firstPartition, partitionCount)
         .mapToObj(this::createAssignment)
         .collect(
             Collectors.groupingBy(
-                assignment -> assignment.partition().partition() % options.threadCount()))
+                assignment ->
+                    assignment.partition().partition() / ImportCursors.SHARD_COUNT % readerCount))
         .forEach(this::assignToReader);
+  }
+
+  private IntStream listPartitions(int firstPartition, int partitionCount) {
+    return IntStream.range(firstPartition, partitionCount)
+        .filter(partition -> partition % ImportCursors.SHARD_COUNT == shard);
   }
 
   private Assignment createAssignment(int partition) {
@@ -195,17 +195,16 @@ final class TopicReader implements AutoCloseable {
     if (reader != null) {
       reader.addPartitions(assignments);
     } else {
-
       readers.put(
           readerIndex,
           new PartitionReader(kafka.createConsumer(), topic, losses, queue, assignments));
     }
   }
 
-  private void reportOpenTransactions(Map<Integer, OffsetAndMetadata> endOffsets)
-      throws InterruptedException {
-    List<Long> stableOffsets = topic.fetchStableOffsets(endOffsets.size());
-    for (int partition = 0; partition < endOffsets.size(); partition++) {
+  private void reportOpenTransactions(
+      int partitionCount, Map<Integer, OffsetAndMetadata> endOffsets) throws InterruptedException {
+    List<Long> stableOffsets = topic.fetchStableOffsets(partitionCount);
+    for (int partition : endOffsets.keySet()) {
       if (stableOffsets.get(partition)
           < Objects.requireNonNull(endOffsets.get(partition)).offset()) {
         listener.onWarning(

@@ -1,9 +1,13 @@
 package io.ecstream.kafka;
 
+import com.google.common.base.Throwables;
 import java.time.Duration;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Writes results to a topic in transactions, each with its record in the {@link PositionTopic}. */
@@ -36,6 +40,12 @@ final class TransactionWriter implements AutoCloseable {
     this.sender = new ParallelSender(producer, topic.partitions().size());
     this.topic = topic.name();
     this.positionTopic = positionTopic;
+  }
+
+  /** Loads the metadata that the first transaction would wait for. */
+  void loadMetadata() {
+    producer.partitionsFor(topic);
+    producer.partitionsFor(positionTopic.getName());
   }
 
   /** Also completes or aborts their last transaction. */
@@ -74,6 +84,16 @@ final class TransactionWriter implements AutoCloseable {
               .formatted(topic),
           e);
     }
+  }
+
+  /** Returns whether {@code failure} shows that a later writer, or a timeout, has fenced one. */
+  static boolean isFencing(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof ProducerFencedException
+                    || cause instanceof InvalidProducerEpochException
+                    || cause instanceof InvalidTxnStateException);
   }
 
   void writePosition(byte[] lastResult) {

@@ -6,6 +6,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.kafka.ExportOptions;
 import io.ecstream.kafka.KafkaExporter;
 import io.ecstream.launcher.ClientConfigs;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -22,12 +23,14 @@ import picocli.CommandLine.Spec;
     name = "export",
     description = {
       "Write results to a topic as JSON records, in transactions.",
-      "Killed and run again, it continues with no gap or repeat for read_committed consumers."
+      "Killed and run again, it continues with no gap or repeat for read_committed consumers.",
+      "Further processes stand by, and take over if the active one fails."
     })
 final class ExportCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConfigOption configOption;
   @Mixin private KafkaOptions kafkaOptions;
+  @Mixin private MonitoringOption monitoringOption;
 
   @Option(
       names = "--subscription",
@@ -63,14 +66,19 @@ final class ExportCommand implements Callable<Integer> {
     }
     ClusterConfig config = configOption.readConfig();
     PrintWriter errors = spec.commandLine().getErr();
-    try (ProgressReporter progress = new ProgressReporter(errors, "results exported")) {
-      new KafkaExporter(
-              ClientConfigs.create(config),
-              () -> ClientConfigs.createAdmin(config),
-              new ExportOptions(
-                  kafkaOptions.topic, subscription, isUnlabelledOnly, endOffset, reconciles),
-              new PrintingListener(progress, errors))
-          .exportResults(kafkaOptions.createClients());
+    PrometheusMeterRegistry registry =
+        MonitoringOption.createRegistry("export", kafkaOptions.topic);
+    try (ProgressReporter progress = new ProgressReporter(errors, "results exported");
+        KafkaExporter exporter =
+            new KafkaExporter(
+                kafkaOptions.createClients(),
+                ClientConfigs.create(config),
+                () -> ClientConfigs.createAdmin(config),
+                new ExportOptions(
+                    kafkaOptions.topic, subscription, isUnlabelledOnly, endOffset, reconciles),
+                new ReportingListener(progress, errors, registry));
+        var _ = monitoringOption.startMonitor(registry, exporter::fetchProgress)) {
+      exporter.exportResults();
       progress.printSummary();
     }
     return 0;

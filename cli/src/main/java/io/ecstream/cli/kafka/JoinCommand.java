@@ -3,11 +3,18 @@ package io.ecstream.cli.kafka;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.cli.ConfigOption;
+import io.ecstream.client.ProducerInspector;
+import io.ecstream.kafka.join.JoinCounter;
 import io.ecstream.kafka.join.JoinCounters;
 import io.ecstream.kafka.join.JoinListener;
 import io.ecstream.kafka.join.JoinOptions;
 import io.ecstream.kafka.join.LabelJoin;
+import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.JobDescription;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -38,6 +45,7 @@ final class JoinCommand implements Callable<Integer> {
   @Mixin private KafkaOptions kafkaOptions;
   @Mixin private RecordOptions recordOptions;
   @Mixin private ThreadOption threadOption;
+  @Mixin private MonitoringOption monitoringOption;
 
   @Option(
       names = "--events-topic",
@@ -102,7 +110,7 @@ final class JoinCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<JobDescription> jobs = KafkaCommand.fetchJobs(configOption);
+    List<JobDescription> jobs = fetchJobs();
     JoinOptions options =
         new JoinOptions(
             new JoinOptions.Topics(eventsTopic, resultsTopic, labelsTopic, kafkaOptions.topic),
@@ -111,7 +119,7 @@ final class JoinCommand implements Callable<Integer> {
             partitionCount,
             recordOptions.createFormat(jobs),
             idsSpanStreams,
-            recordOptions.skipsInvalid,
+            recordOptions.skipsInvalidRecords(),
             recordOptions.skipsDeleted);
     LabelJoin join =
         new LabelJoin(
@@ -119,11 +127,38 @@ final class JoinCommand implements Callable<Integer> {
             Objects.requireNonNullElse(applicationId, "ecstream-join-" + kafkaOptions.topic),
             stateDirectory,
             threadOption.getThreadCount());
-    join.joinLabels(
-        jobs.getLast(),
-        options,
-        new PrintingListener(spec.commandLine().getOut(), spec.commandLine().getErr()));
+    PrometheusMeterRegistry registry = MonitoringOption.createRegistry("join", kafkaOptions.topic);
+    registerCounters(registry, join.getCounters());
+    JoinListener listener =
+        new PrintingListener(
+            spec.commandLine().getOut(),
+            spec.commandLine().getErr(),
+            MonitoringOption.registerInvalidRecords(registry));
+    try (var _ = monitoringOption.startMonitor(registry, join::fetchProgress)) {
+      join.joinLabels(jobs.getLast(), options, recordOptions.deadLetterTopic, listener);
+    }
     return 0;
+  }
+
+  private List<JobDescription> fetchJobs() throws InterruptedException {
+    try (ProducerInspector inspector =
+        new ProducerInspector(ClientConfigs.create(configOption.readConfig()))) {
+      return inspector.fetchJobs();
+    }
+  }
+
+  /** They are gauges, because a partition takes its counts along to another process. */
+  private static void registerCounters(MeterRegistry registry, JoinCounters counters) {
+    Gauge.builder("ecstream.kafka.shards", () -> counters.getTotals().partitionCount())
+        .description("The partitions of the join's state in this process")
+        .register(registry);
+    for (JoinCounter counter : JoinCounter.values()) {
+      Gauge.builder(
+              "ecstream.kafka.join." + counter.name().toLowerCase(Locale.ROOT),
+              () -> counters.getTotals().counts().getOrDefault(counter, 0L))
+          .description("A counter of the join, summed over the partitions of this process")
+          .register(registry);
+    }
   }
 
   static final class WindowConverter implements ITypeConverter<Duration> {
@@ -137,7 +172,14 @@ final class JoinCommand implements Callable<Integer> {
     }
   }
 
-  private record PrintingListener(PrintWriter output, PrintWriter errors) implements JoinListener {
+  private record PrintingListener(PrintWriter output, PrintWriter errors, Counter invalidRecords)
+      implements JoinListener {
+    @Override
+    public void onInvalidRecord(String problem) {
+      invalidRecords.increment();
+      onSkip(problem);
+    }
+
     @Override
     public void onCounters(JoinCounters.Totals totals) {
       ObjectNode line =

@@ -5,12 +5,19 @@ import io.ecstream.config.fields.FieldValues;
 import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin that determines which records are valid events, and which may be skipped. */
 final class RecordOptions {
   @Option(names = "--skip-invalid", description = "Report an invalid record and continue.")
-  boolean skipsInvalid;
+  private boolean skipsInvalid;
+
+  @Option(
+      names = "--dead-letter-topic",
+      paramLabel = "NAME",
+      description = "Like --skip-invalid, and copy the record to this existing topic.")
+  @Nullable String deadLetterTopic;
 
   @Option(
       names = "--skip-deleted",
@@ -26,6 +33,10 @@ final class RecordOptions {
       names = FieldValues.LABELS_WITHOUT_FEATURES_OPTION,
       description = "Train on a labelled record whose features are all missing.")
   private boolean allowsLabelsWithoutFeatures;
+
+  boolean skipsInvalidRecords() {
+    return skipsInvalid || deadLetterTopic != null;
+  }
 
   /** {@code jobs} is the result of {@code ProducerInspector.fetchJobs}. */
   EventFormat createFormat(List<JobDescription> jobs) {

@@ -13,7 +13,8 @@ final class ThreadOption {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The most threads that read partitions. Default: half of the cores, at most 8.")
+      description =
+          "The most threads that read partitions, but an import has one for each shard. Default: half of the cores, at most 8.")
   private int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
   int getThreadCount() {

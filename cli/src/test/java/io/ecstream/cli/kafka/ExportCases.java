@@ -12,10 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -28,19 +24,11 @@ abstract class ExportCases extends KafkaFixture {
 
   @Test
   void transfersEachRecordOnceAcrossKillsOfBothDirections() throws Exception {
-    AtomicLong recordCount = new AtomicLong();
-    try (ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor()) {
-      load.scheduleWithFixedDelay(
-          () -> {
-            long id = recordCount.getAndIncrement();
-            producer.send(createRecord((int) (id % 3), id));
-          },
-          0,
-          500,
-          TimeUnit.MICROSECONDS);
+    EventLoad load = new EventLoad(this);
+    try (load) {
       Path log = directory.resolve("connector.log");
       for (int killCount = 0; killCount < KILL_COUNT; killCount++) {
-        long targetOffset = firstOffset + recordCount.get() + 1000;
+        long targetOffset = firstOffset + load.getRecordCount() + 1000;
         try (var _ =
                 JavaProcess.startCommand(
                     log, listImportArguments("--threads=" + (1 + killCount % 3)));
@@ -49,23 +37,9 @@ abstract class ExportCases extends KafkaFixture {
         }
       }
     }
-    producer.flush();
     runSuccessfully(listImportArguments("--until-end"));
 
-    List<JsonNode> results = exportRemainingResults();
-
-    assertThat(results.stream().map(result -> result.get("offset").asLong()).sorted().toList())
-        .isEqualTo(LongStream.range(firstOffset, firstOffset + recordCount.get()).boxed().toList());
-    for (int partition = 0; partition < 3; partition++) {
-      String stream = "stream-" + partition;
-      assertThat(
-              listEventIds(
-                  results.stream().filter(r -> r.get("stream").asText().equals(stream)).toList()))
-          .isEqualTo(
-              LongStream.iterate(partition, id -> id < recordCount.get(), id -> id + 3)
-                  .boxed()
-                  .toList());
-    }
+    assertResultsOfLoad(exportRemainingResults(), load);
   }
 
   @Test

@@ -116,7 +116,7 @@ abstract class JoinFixture extends KafkaFixture {
     }
   }
 
-  private Object[] listStateArguments(String stateName, String window, String... options) {
+  Object[] listStateArguments(String stateName, String window, String... options) {
     Stream<String> common =
         Stream.of(
             "--events-topic=" + inputTopic,

@@ -52,6 +52,29 @@ abstract class JoinInputCases extends JoinFixture {
     }
   }
 
+  @Test
+  void servesItsCountersAndWritesDeadLetters() throws Exception {
+    String deadLetterTopic = inputTopic + "-invalid";
+    createTopic(deadLetterTopic);
+    sendScoredEvent(0, "kiel", 1, 0.5);
+    sendRecord(labelsTopic, 0, "kiel", "late");
+    sendLabel(0, "kiel", 1, 1);
+
+    try (var join =
+        MonitoredProcess.startCommand(
+            listStateArguments("state", "1h", "--dead-letter-topic=" + deadLetterTopic))) {
+      join.waitForMetric("join_labelled_events", "1");
+      join.waitForMetric("invalid_records_total", "[1-9]");
+      join.waitForMetric("position_records", "4");
+      join.waitForMetric("lag_records", "0");
+      assertThat(join.fetchPath("/health").statusCode()).isEqualTo(200);
+    }
+
+    assertThat(readRecords(listPartitions(deadLetterTopic)))
+        .extracting(letter -> letter.value())
+        .containsOnly("late");
+  }
+
   /** Under group.protocol=streams, Kafka Streams would not use the join's consumer. */
   @Test
   void startsAtTheEarliestRecordsButReportsLaterDeletions() throws Exception {

@@ -34,6 +34,15 @@ class KafkaCommandTest {
   class Categories extends CategoryCases {}
 
   @Nested
+  class ImportOption extends ImportOptionCases {}
+
+  @Nested
+  class Sharing extends SharingCases {}
+
+  @Nested
+  class Move extends MoveCases {}
+
+  @Nested
   class Export extends ExportCases {}
 
   @Nested

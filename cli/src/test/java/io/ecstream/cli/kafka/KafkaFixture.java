@@ -19,12 +19,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -215,7 +217,15 @@ abstract class KafkaFixture {
   }
 
   static List<JsonNode> readValues(List<TopicPartition> partitions) throws IOException {
-    List<String> values = new ArrayList<>();
+    List<String> values = readRecords(partitions).stream().map(ConsumerRecord::value).toList();
+    return new ObjectMapper()
+        .readerFor(JsonNode.class)
+        .<JsonNode>readValues(String.join("\n", values))
+        .readAll();
+  }
+
+  static List<ConsumerRecord<String, String>> readRecords(List<TopicPartition> partitions) {
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
     try (KafkaConsumer<String, String> uncommitted = createConsumer("read_uncommitted");
         KafkaConsumer<String, String> consumer = createConsumer("read_committed")) {
       Map<TopicPartition, Long> endOffsets = uncommitted.endOffsets(partitions);
@@ -223,13 +233,25 @@ abstract class KafkaFixture {
       consumer.seekToBeginning(partitions);
       while (endOffsets.entrySet().stream()
           .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
-        consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+        consumer.poll(Duration.ofMillis(100)).forEach(records::add);
       }
     }
-    return new ObjectMapper()
-        .readerFor(JsonNode.class)
-        .<JsonNode>readValues(String.join("\n", values))
-        .readAll();
+    return records;
+  }
+
+  /** Asserts one result for each record of {@code load}, in the order of its partition. */
+  void assertResultsOfLoad(List<JsonNode> results, EventLoad load) {
+    long recordCount = load.getRecordCount();
+    assertThat(results.stream().map(result -> result.get("offset").asLong()).sorted().toList())
+        .isEqualTo(LongStream.range(firstOffset, firstOffset + recordCount).boxed().toList());
+    for (int partition = 0; partition < 3; partition++) {
+      String stream = "stream-" + partition;
+      assertThat(
+              listEventIds(
+                  results.stream().filter(r -> r.get("stream").asText().equals(stream)).toList()))
+          .isEqualTo(
+              LongStream.iterate(partition, id -> id < recordCount, id -> id + 3).boxed().toList());
+    }
   }
 
   static KafkaConsumer<String, String> createConsumer(String isolationLevel) {

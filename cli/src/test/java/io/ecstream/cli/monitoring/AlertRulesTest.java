@@ -48,6 +48,24 @@ class AlertRulesTest {
             "0+998x70",
             "sink_event_latency_seconds_count",
             "0+1000x70"),
+        new Failure("NoInput", "source_committed_events_total", "0+100x60 6000x10"),
+        new Failure("ConnectorDown", "kafka_healthy", STOPPED),
+        new Failure("ConnectorDown", "kafka_healthy", "0+0x70"),
+        new Failure(
+            "ConnectorLagging",
+            "kafka_lag_records",
+            "4000x70",
+            "kafka_position_records",
+            "0+6000x70"),
+        new Failure("ConnectorSkipsRecords", "kafka_invalid_records_total", "0+1x70"),
+        new Failure(
+            "JoinWritesNothing",
+            "kafka_join_unmatched_labels",
+            "0+1x70",
+            "kafka_join_expired_labels",
+            "0+0x70",
+            "kafka_join_labelled_events",
+            "5x70"),
         new Failure("NodeFailed", "sink_nodes role='source',state='down'", "1x70"),
         new Failure(
             "ParityExhausted",
@@ -91,6 +109,16 @@ class AlertRulesTest {
           failure.series().get(index + 1));
     }
     AlertRules.assertFiring(directory, series, List.of(failure.alert()));
+  }
+
+  @Test
+  void aConnectorThatKeepsUpWithOneOfItsProcessesFiresNoAlert() throws Exception {
+    Map<String, String> series = new HashMap<>(HEALTHY_SERIES);
+    series.put("ecstream_kafka_healthy{job='ecstream',instance='a'}", STOPPED);
+    series.put("ecstream_kafka_healthy{job='ecstream',instance='b'}", "1x70");
+    series.put("ecstream_kafka_lag_records{job='ecstream',instance='b'}", "2000x70");
+    series.put("ecstream_kafka_position_records{job='ecstream',instance='b'}", "0+6000x70");
+    AlertRules.assertFiring(directory, series, List.of());
   }
 
   @Test

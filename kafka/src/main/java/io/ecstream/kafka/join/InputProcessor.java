@@ -1,9 +1,10 @@
 package io.ecstream.kafka.join;
 
+import io.ecstream.kafka.DeadLetters;
 import io.ecstream.kafka.format.InvalidRecord;
 import io.ecstream.kafka.join.JoinEntry.Origin;
 import io.ecstream.protocol.InvalidEventException;
-import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.processor.api.RecordMetadata;
@@ -12,13 +13,13 @@ import org.apache.kafka.streams.processor.api.RecordMetadata;
 final class InputProcessor extends ContextualProcessor<byte[], byte[], String, byte[]> {
   private final InputDecoder decoder;
   private final boolean skipsInvalidRecords;
-  private final Consumer<String> onSkip;
+  private final JoinServices services;
   private boolean hasReportedTombstone;
 
-  InputProcessor(InputDecoder decoder, boolean skipsInvalidRecords, Consumer<String> onSkip) {
+  InputProcessor(InputDecoder decoder, boolean skipsInvalidRecords, JoinServices services) {
     this.decoder = decoder;
     this.skipsInvalidRecords = skipsInvalidRecords;
-    this.onSkip = onSkip;
+    this.services = services;
   }
 
   @Override
@@ -27,9 +28,11 @@ final class InputProcessor extends ContextualProcessor<byte[], byte[], String, b
     if (record.value() == null) {
       if (!hasReportedTombstone) {
         hasReportedTombstone = true;
-        onSkip.accept(
-            "topic '%s', partition %d, offset %d, and any further tombstone"
-                .formatted(source.topic(), source.partition(), source.offset()));
+        services
+            .onSkip()
+            .accept(
+                "topic '%s', partition %d, offset %d, and any further tombstone"
+                    .formatted(source.topic(), source.partition(), source.offset()));
       }
       return;
     }
@@ -48,7 +51,11 @@ final class InputProcessor extends ContextualProcessor<byte[], byte[], String, b
       if (!skipsInvalidRecords) {
         throw invalid.createException();
       }
-      onSkip.accept(invalid.describeProblem());
+      var copy =
+          new ConsumerRecord<>(
+              source.topic(), source.partition(), source.offset(), record.key(), record.value());
+      record.headers().forEach(copy.headers()::add);
+      services.onInvalidRecord().accept(new DeadLetters.Letter(copy, invalid.describeProblem()));
       input = decoder.createPlaceholder(source.topic(), origin);
     }
     if (id != null && input != null) {

@@ -7,4 +7,7 @@ public interface JoinListener {
 
   /** A record was left out, as the options allow. {@code problem} identifies it. */
   void onSkip(String problem);
+
+  /** Like {@link #onSkip}, for an invalid record. */
+  void onInvalidRecord(String problem);
 }

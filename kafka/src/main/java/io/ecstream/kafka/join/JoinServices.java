@@ -1,5 +1,6 @@
 package io.ecstream.kafka.join;
 
+import io.ecstream.kafka.DeadLetters;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -8,6 +9,7 @@ import java.util.function.LongSupplier;
  *
  * @param maxRecordBytes the greatest size of a record that the join's producer sends
  * @param requestBarrier must not block
+ * @param onInvalidRecord gets a skipped record before its offset can be committed
  * @param nanoTime measures the duration of a tick
  */
 record JoinServices(
@@ -15,4 +17,5 @@ record JoinServices(
     Consumer<InputBarrier> requestBarrier,
     JoinCounters counters,
     Consumer<String> onSkip,
+    Consumer<DeadLetters.Letter> onInvalidRecord,
     LongSupplier nanoTime) {}

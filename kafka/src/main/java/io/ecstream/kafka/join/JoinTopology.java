@@ -38,8 +38,7 @@ final class JoinTopology {
             Consumed.with(Serdes.ByteArray(), Serdes.ByteArray())
                 .withOffsetResetPolicy(AutoOffsetReset.earliest()) // InputConsumer needs this.
                 .withTimestampExtractor((record, _) -> Math.max(0, record.timestamp())))
-        .process(
-            () -> new InputProcessor(decoder, options.skipsInvalidRecords(), services.onSkip()))
+        .process(() -> new InputProcessor(decoder, options.skipsInvalidRecords(), services))
         .repartition(
             Repartitioned.with(Serdes.String(), Serdes.ByteArray())
                 .withName(REPARTITION_NAME)

@@ -1,16 +1,20 @@
 package io.ecstream.kafka.join;
 
+import io.ecstream.kafka.DeadLetters;
 import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupInputsTopic;
 import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
+import io.ecstream.kafka.Progress;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -20,11 +24,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 
 /** One process of the label join. Processes with the same application id share its partitions. */
@@ -43,6 +49,7 @@ public final class LabelJoin {
   private final int threadCount;
   private final JoinCounters counters = new JoinCounters();
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private volatile @Nullable GroupInputs loadedInputs;
 
   public LabelJoin(KafkaClients kafka, String applicationId, Path stateDirectory, int threadCount) {
     this.kafka = JoinSettings.selectClassicProtocol(kafka);
@@ -55,19 +62,42 @@ public final class LabelJoin {
     return counters;
   }
 
-  /** Runs until the JVM shuts down or the join fails. */
-  public void joinLabels(JobDescription job, JoinOptions options, JoinListener listener)
+  /** Returns the progress of all processes of the join. Thread-safe. */
+  public Progress fetchProgress() throws InterruptedException {
+    GroupInputs inputs = loadedInputs;
+    if (inputs == null) {
+      throw new KafkaException("the join has not read its inputs' metadata yet");
+    }
+    return inputs.fetchProgress(applicationId);
+  }
+
+  /**
+   * Runs until the JVM shuts down or the join fails.
+   *
+   * @param deadLetterTopic gets the skipped invalid records, unless it is null
+   */
+  public void joinLabels(
+      JobDescription job,
+      JoinOptions options,
+      @Nullable String deadLetterTopic,
+      JoinListener listener)
       throws IOException, InterruptedException {
     Admin admin = kafka.createAdmin();
-    try {
-      runTopology(admin, job, options, listener);
+    List<String> topics = new ArrayList<>(options.topics().listInputs());
+    topics.add(options.topics().output());
+    try (DeadLetters deadLetters = DeadLetters.openTopic(kafka, admin, deadLetterTopic, topics)) {
+      runTopology(admin, job, options, deadLetters, listener);
     } finally {
       admin.close(Duration.ZERO); // Does not wait for a request of a background step.
     }
   }
 
   private void runTopology(
-      Admin admin, JobDescription job, JoinOptions options, JoinListener listener)
+      Admin admin,
+      JobDescription job,
+      JoinOptions options,
+      DeadLetters deadLetters,
+      JoinListener listener)
       throws IOException, InterruptedException {
     int replicaCount =
         KafkaClients.countReplicas(KafkaClients.describeTopic(admin, options.topics().output()));
@@ -81,6 +111,7 @@ public final class LabelJoin {
                 options.topics().listInputs(),
                 isFirstStart,
                 config.getInt(StreamsConfig.REPLICATION_FACTOR_CONFIG).shortValue());
+    loadedInputs = inputs;
     JoinClients clients = createClients(admin, inputs, options, listener);
     // By default RocksDB extracts its library to a temporary file, which each kill leaves behind.
     NativeLibraryLoader.getInstance()
@@ -92,10 +123,21 @@ public final class LabelJoin {
             barriers::requestBarrier,
             counters,
             listener::onSkip,
+            letter -> skipInvalidRecord(letter, deadLetters, listener),
             System::nanoTime);
     KafkaStreams streams =
         new KafkaStreams(JoinTopology.createTopology(job, options, services), config, clients);
     runStreams(streams, clients, barriers, listener);
+  }
+
+  private static void skipInvalidRecord(
+      DeadLetters.Letter letter, DeadLetters deadLetters, JoinListener listener) {
+    try {
+      deadLetters.writeLetters(List.of(letter));
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+    listener.onInvalidRecord(letter.problem());
   }
 
   private JoinClients createClients(

@@ -74,6 +74,7 @@ abstract class TopologyFixture {
             requestedBarriers::add,
             counters,
             skippedRecords::add,
+            letter -> skippedRecords.add(letter.problem()),
             () -> nowNanos += stepNanos);
     driver = new TopologyTestDriver(JoinTopology.createTopology(JOB, options, services), settings);
     advanceClock(1);

@@ -1,0 +1,89 @@
+package io.ecstream.cli.kafka;
+
+import io.ecstream.cli.ConfigOption;
+import io.ecstream.cli.ProgressReporter;
+import io.ecstream.kafka.ImportOptions;
+import io.ecstream.kafka.KafkaImporter;
+import io.ecstream.kafka.StartPosition;
+import io.ecstream.launcher.ClientConfigs;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
+
+/** {@code ecstream kafka import}. */
+@Command(
+    name = "import",
+    description = {
+      "Send the JSON records of a topic as events.",
+      "Killed and run again, it continues after the committed events. Several processes share the work."
+    })
+final class ImportCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ConfigOption configOption;
+  @Mixin private KafkaOptions kafkaOptions;
+  @Mixin private ProducerIdOption producerIdOption;
+
+  @Option(
+      names = "--from",
+      paramLabel = "START",
+      converter = StartConverter.class,
+      description =
+          "Where an unused producer id starts: earliest (the default), latest, a time such as 2027-01-08T13:00:00Z, or the output of 'kafka offsets'.")
+  private StartPosition start = StartPosition.EARLIEST;
+
+  @Option(names = "--until-end", description = "Exit after the records present at the start.")
+  private boolean stopsAtEnd;
+
+  @Mixin private RecordOptions recordOptions;
+  @Mixin private ThreadOption threadOption;
+  @Mixin private MonitoringOption monitoringOption;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ImportOptions options =
+        new ImportOptions(
+            kafkaOptions.topic,
+            producerIdOption.getProducerId(kafkaOptions.topic),
+            start,
+            recordOptions.deadLetterTopic,
+            stopsAtEnd,
+            recordOptions.skipsInvalidRecords(),
+            recordOptions.skipsDeleted,
+            recordOptions::createFormat,
+            threadOption.getThreadCount());
+    PrintWriter errors = spec.commandLine().getErr();
+    PrometheusMeterRegistry registry = MonitoringOption.createRegistry("import", options.topic());
+    try (ProgressReporter progress = new ProgressReporter(errors, "events acknowledged");
+        KafkaImporter importer =
+            new KafkaImporter(
+                kafkaOptions.createClients(),
+                ClientConfigs.create(configOption.readConfig()),
+                options,
+                new ReportingListener(progress, errors, registry));
+        var _ = monitoringOption.startMonitor(registry, importer::fetchProgress)) {
+      progress.setProblemSupplier(importer::getProblem);
+      importer.importTopic();
+      progress.printSummary();
+    }
+    return 0;
+  }
+
+  static final class StartConverter implements ITypeConverter<StartPosition> {
+    @Override
+    public StartPosition convert(String text) {
+      try {
+        return StartPosition.parseText(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    }
+  }
+}

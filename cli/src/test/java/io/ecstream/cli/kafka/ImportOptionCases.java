@@ -1,0 +1,132 @@
+package io.ecstream.cli.kafka;
+
+import static io.ecstream.cli.CommandResult.runCommand;
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+/** Where an import starts, and where its invalid records go. */
+abstract class ImportOptionCases extends KafkaFixture {
+  @Test
+  void startsAnUnusedProducerIdAtTheGivenPosition() throws Exception {
+    Instant time = Instant.now().minusSeconds(60);
+    for (int id = 0; id < 4; id++) {
+      long timestamp = time.toEpochMilli() + id - 2;
+      producer
+          .send(
+              new ProducerRecord<>(inputTopic, id % 2, timestamp, "a", createRecord(0, id).value()))
+          .get();
+    }
+
+    importFrom("by-offsets", "0:2, 1:1, 2:0");
+    importFrom("by-time", time.toString());
+    importFrom("by-end", "Latest");
+    assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(3L, 2L, 3L);
+
+    sendEvent(2, 4);
+    assertThat(importFrom("by-end", "latest")).contains("continues at its offsets");
+    assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(3L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void refusesAnAmbiguousOrUnreachableStart() throws Exception {
+    Map.of(
+            "0:0", "each of the partitions 0 to 2",
+            "0:0,1:5,2:0", "offset 5 for partition 1, which ends at offset 0",
+            "0:0,0:0,2:0", "once for each partition",
+            "15", "PARTITION:OFFSET",
+            "2027-01-08T13:00", "with its UTC offset",
+            "2999-01-01 00:00+01:00", "between 1970 and now")
+        .forEach(
+            (start, message) ->
+                assertThat(
+                        runCommand(listImportArguments("--until-end", "--from=" + start)).errors())
+                    .contains(message));
+    assertThat(runForFailure(listArguments("offsets", inputTopic))).contains("has no offsets");
+  }
+
+  @Test
+  void printsAndContinuesACursorOfFormat5() throws Exception {
+    for (int id = 0; id < 6; id++) {
+      sendEvent(id % 3, id);
+    }
+    Uuid id =
+        admin
+            .describeTopics(List.of(inputTopic))
+            .allTopicNames()
+            .get()
+            .values()
+            .iterator()
+            .next()
+            .topicId();
+    // Two partitions, at the offsets 1 and 2 with leader epoch 0.
+    produceEvents(
+        1,
+        ByteString.fromHex(
+            "05%016x%016x0201010201"
+                .formatted(id.getMostSignificantBits(), id.getLeastSignificantBits())));
+    assertThat(printOffsets()).isEqualTo("0:1,1:2,2:0");
+
+    runSuccessfully(listImportArguments("--until-end", "--from=latest"));
+
+    assertThat(printOffsets()).isEqualTo("0:2,1:2,2:2");
+    assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(0L, 2L, 3L, 5L);
+  }
+
+  @Test
+  void passesAnInvalidRecordOnlyOnceTheDeadLetterTopicHasIt() throws Exception {
+    String deadLetterTopic = inputTopic + "-invalid";
+    Object[] arguments =
+        listImportArguments("--until-end", "--dead-letter-topic=" + deadLetterTopic);
+    sendEvent(1, 10);
+    ProducerRecord<String, String> invalid = new ProducerRecord<>(inputTopic, 1, "kiel", "{'a");
+    invalid.headers().add("trace", new byte[] {7});
+    producer.send(invalid).get();
+    sendEvent(1, 12);
+    assertThat(runForFailure(listImportArguments("--dead-letter-topic=" + inputTopic)))
+        .contains("must differ");
+    assertThat(runForFailure(arguments)).contains("does not exist");
+    createTopic(deadLetterTopic);
+    setTopicConfig(deadLetterTopic, Map.of("max.message.bytes", "70"));
+    assertThat(runForFailure(arguments))
+        .contains("cannot write to --dead-letter-topic", "offset 1");
+    setTopicConfig(deadLetterTopic, Map.of("max.message.bytes", "10000"));
+
+    runSuccessfully(arguments);
+    runSuccessfully(arguments);
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(10L, 12L);
+    List<ConsumerRecord<String, String>> letters = readRecords(listPartitions(deadLetterTopic));
+    assertThat(letters)
+        .extracting(letter -> letter.key() + " " + letter.value())
+        .containsExactly("kiel {'a");
+    assertThat(letters.getFirst().headers())
+        .extracting(header -> header.key() + "=" + new String(header.value(), UTF_8))
+        .startsWith(
+            "trace=\7", "ecstream.topic=" + inputTopic, "ecstream.partition=1", "ecstream.offset=1")
+        .last()
+        .asString()
+        .startsWith("ecstream.error=topic");
+  }
+
+  /** Returns the standard error. */
+  private String importFrom(String producerId, String start) {
+    return runSuccessfully(
+            listImportArguments("--until-end", "--producer-id=" + producerId, "--from=" + start))
+        .errors();
+  }
+
+  private String printOffsets() {
+    return runSuccessfully(listArguments("offsets", inputTopic)).output().strip();
+  }
+}

@@ -1,0 +1,55 @@
+package io.ecstream.cli.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ecstream.cli.JavaProcess;
+import io.ecstream.server.transport.LoopbackPorts;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** A connector with {@code --http-address}. */
+record MonitoredProcess(JavaProcess process, String address, Path logFile)
+    implements AutoCloseable {
+  private static final HttpClient CLIENT = HttpClient.newHttpClient();
+
+  static MonitoredProcess startCommand(Object[] arguments) throws IOException {
+    String address = LoopbackPorts.allocateAddress();
+    Path logFile = Files.createTempFile(KafkaFixture.directory, "connector", ".log");
+    Stream<Object> option = Stream.of("--http-address=" + address);
+    return new MonitoredProcess(
+        JavaProcess.startCommand(logFile, Stream.concat(Stream.of(arguments), option).toArray()),
+        address,
+        logFile);
+  }
+
+  HttpResponse<String> fetchPath(String path) throws IOException, InterruptedException {
+    return CLIENT.send(
+        HttpRequest.newBuilder(URI.create("http://" + address + path)).build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** {@code name} has no prefix, and {@code valuePattern} is a regular expression. */
+  void waitForMetric(String name, String valuePattern) {
+    await()
+        .atMost(KafkaFixture.TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(
+            () ->
+                assertThat(fetchPath("/metrics").body())
+                    .as(Files.readString(logFile))
+                    .containsPattern(
+                        "(?m)^ecstream_kafka_%s\\{.*} (%s)\\.0$".formatted(name, valuePattern)));
+  }
+
+  @Override
+  public void close() {
+    process.close();
+  }
+}

@@ -1,0 +1,99 @@
+#!/usr/bin/env bash
+# Measures the path from Kafka to Kafka on one broker and 10 processors. Run it in the repository's
+# root. Each argument is a step:
+#   latency:RATE[:SECONDS]  one import and one export
+#   failover:SIGNAL         two of each at 2,000 events/s. After 4 s the first import gets SIGNAL,
+#                           which is KILL or STOP, and after 10 s the active export
+#   imports:COUNT           that many imports share a backlog of EVENT_COUNT events
+# COMPRESSION sets that of the events, and CHECKOUT names another checkout to measure.
+work_directory=${WORK_DIRECTORY:-$PWD/target/kafka-path}
+source experiments/kafka/functions.sh
+ecstream=${CHECKOUT:-$PWD}/bin/ecstream
+event_count=${EVENT_COUNT:-8000000}
+connector_pids=()
+
+# Arguments: import or export, the topic, options.
+start_connector() {
+  $ecstream kafka "$1" "$config" --bootstrap-server "$BROKER" --topic "${@:2}" \
+    &>"$work_directory/$2-${#connector_pids[@]}.log" &
+  connector_pids+=($!)
+}
+
+stop_connectors() {
+  kill -KILL "${connector_pids[@]}"
+  wait "${connector_pids[@]}"
+  connector_pids=()
+} 2>/dev/null
+
+# Sets events and results to new topics.
+start_path() {
+  events=events-$RANDOM results=results-$RANDOM
+  run_load create "$events,$results" 8
+  $ecstream subscription create "$config" --at-end "export:$results" >/dev/null
+  start_connector import "$events"
+  start_connector export "$results"
+}
+
+stop_path() {
+  stop_connectors
+  $ecstream subscription delete "$config" "export:$results" >/dev/null
+  run_load delete "$events,$results"
+}
+
+measure_latency() {
+  start_path
+  run_load latency "$events" "$results" "$1" "${2:-30}"
+  ps -o cputimes=,rss= -p "${connector_pids[*]}" | xargs echo "CPU seconds and KiB of import and export:"
+  stop_path
+}
+
+measure_failover() {
+  start_path
+  sleep 5
+  start_connector import "$events"
+  start_connector export "$results"
+  run_load latency "$events" "$results" 2000 16 | {
+    read -r
+    sleep 24.2
+    kill "-$1" "${connector_pids[0]}"
+    sleep 6
+    kill "-$1" "${connector_pids[1]}"
+    cat
+  }
+  stop_path
+}
+
+measure_imports() {
+  if [[ -z ${has_backlog:-} ]]; then
+    has_backlog=true
+    run_load create backlog 8
+    (
+      for _ in 1 2 3 4; do run_load events backlog $((event_count / 4)) freight 2 & done
+      wait
+    ) >/dev/null
+  fi
+  local producer_id=import-$RANDOM
+  time {
+    for _ in $(seq "$1"); do start_connector import backlog --producer-id "$producer_id" --until-end; done
+    wait "${connector_pids[@]}"
+  }
+  connector_pids=()
+  grep -h acknowledged "$work_directory"/backlog-*.log
+  rm "$work_directory"/backlog-*.log
+}
+
+rm -rf "$work_directory"
+mkdir -p "$work_directory"
+bin/ecstream --version >/dev/null
+start_broker
+trap 'stop_connectors; $ecstream cluster stop "$work_directory/cluster" &>/dev/null; kill $broker_pid; wait' EXIT
+run_load job "$work_directory/job.yaml" freight
+$ecstream cluster start "$work_directory/cluster" --job "$work_directory/job.yaml" \
+  --processors 10 >/dev/null
+$ecstream subscription delete "$config" default >/dev/null
+for step in "$@"; do
+  IFS=: read -ra words <<<"$step"
+  echo "== $step"
+  "measure_${words[0]}" "${words[@]:1}"
+  echo "load average: $(cut -d' ' -f1 /proc/loadavg)"
+done

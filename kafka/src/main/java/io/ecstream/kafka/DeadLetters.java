@@ -1,0 +1,97 @@
+package io.ecstream.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies invalid records to the dead-letter topic, if there is one. No transaction covers both that
+ * and the input's position, so the copy comes first, and a kill can repeat it. Thread-safe.
+ */
+public final class DeadLetters implements AutoCloseable {
+  /** An invalid record. {@code problem} names it and its fault. */
+  public record Letter(ConsumerRecord<byte[], byte[]> record, String problem) {}
+
+  private record Destination(Producer<byte[], byte[]> producer, String topic) {}
+
+  private final @Nullable Destination destination;
+
+  private DeadLetters(@Nullable Destination destination) {
+    this.destination = destination;
+  }
+
+  /**
+   * Checks that {@code topic} exists.
+   *
+   * @param topic null to discard the records
+   * @param otherTopics the topics that the command reads or writes otherwise
+   */
+  public static DeadLetters openTopic(
+      KafkaClients kafka, Admin admin, @Nullable String topic, List<String> otherTopics)
+      throws InterruptedException {
+    if (topic == null) {
+      return new DeadLetters(null);
+    }
+    if (otherTopics.contains(topic)) {
+      throw new IllegalArgumentException(
+          "--dead-letter-topic must differ from the command's other topics, found '%s'"
+              .formatted(topic));
+    }
+    KafkaClients.describeTopic(admin, topic);
+    return new DeadLetters(new Destination(kafka.createProducer(), topic));
+  }
+
+  /** Returns once Kafka has acknowledged every letter. */
+  public void writeLetters(List<Letter> letters) throws InterruptedException {
+    if (destination == null) {
+      return;
+    }
+    List<Future<RecordMetadata>> outcomes = new ArrayList<>();
+    for (Letter letter : letters) {
+      outcomes.add(destination.producer.send(createRecord(destination.topic, letter)));
+      // A send that has blocked for max.block.ms returns a failed future.
+      if (outcomes.getLast().state() == Future.State.FAILED) {
+        break;
+      }
+    }
+    for (int index = 0; index < outcomes.size(); index++) {
+      try {
+        KafkaClients.awaitResult(outcomes.get(index));
+      } catch (KafkaException e) {
+        throw new KafkaException(
+            "cannot write to --dead-letter-topic '%s' (%s) the invalid record at %s"
+                .formatted(destination.topic, e.getMessage(), letters.get(index).problem),
+            e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (destination != null) {
+      destination.producer.close(Duration.ZERO);
+    }
+  }
+
+  private static ProducerRecord<byte[], byte[]> createRecord(String topic, Letter letter) {
+    ConsumerRecord<byte[], byte[]> source = letter.record;
+    ProducerRecord<byte[], byte[]> copy = new ProducerRecord<>(topic, source.key(), source.value());
+    source.headers().forEach(copy.headers()::add);
+    copy.headers()
+        .add("ecstream.topic", source.topic().getBytes(UTF_8))
+        .add("ecstream.partition", Integer.toString(source.partition()).getBytes(UTF_8))
+        .add("ecstream.offset", Long.toString(source.offset()).getBytes(UTF_8))
+        .add("ecstream.error", letter.problem.getBytes(UTF_8));
+    return copy;
+  }
+}

@@ -1,0 +1,160 @@
+package io.ecstream.kafka;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.Producer;
+import io.ecstream.client.ProducerFencedException;
+import io.ecstream.client.ProducerInspector;
+import io.ecstream.client.ProducerInspector.CommittedState;
+import io.ecstream.kafka.sharing.GroupId;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+
+/**
+ * The stored position of an import: an {@link ImportOrigin}, and a {@link TopicPosition} for each
+ * shard. Partition p belongs to shard p modulo {@link #SHARD_COUNT}. Thread-safe.
+ */
+public final class ImportCursors implements AutoCloseable {
+  /** Part of the stored format. */
+  static final int SHARD_COUNT = 8;
+
+  private final ClientConfig cluster;
+  private final String producerId;
+  private final TopicInspector topic;
+  private final ProducerInspector inspector;
+
+  public ImportCursors(ClientConfig cluster, Admin admin, String topicName, String producerId)
+      throws InterruptedException {
+    this.cluster = cluster;
+    this.producerId = producerId;
+    this.topic =
+        new TopicInspector(
+            admin, topicName, KafkaClients.describeTopic(admin, topicName).topicId());
+    this.inspector = new ProducerInspector(cluster);
+  }
+
+  /** Returns the offset of the first record of each partition that is not committed yet. */
+  public List<Long> fetchNextOffsets() throws InterruptedException {
+    CommittedState state = inspector.fetchState(producerId);
+    Optional<ImportOrigin> origin = ImportOrigin.parseCursor(state.cursor());
+    List<TopicPosition> positions = new ArrayList<>();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      positions.add(
+          origin.isEmpty()
+              ? loadPosition(state.cursor())
+              : loadShardPosition(origin.get(), fetchShardState(origin.get(), shard).cursor()));
+    }
+    int partitionCount = topic.fetchPartitionCount();
+    List<Long> offsets = new ArrayList<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      TopicPosition position = positions.get(partition % SHARD_COUNT);
+      offsets.add(
+          partition < position.getPartitionCount()
+              ? position.getNextOffset(partition).offset()
+              : 0);
+    }
+    return offsets;
+  }
+
+  @Override
+  public void close() {
+    inspector.close();
+  }
+
+  TopicInspector getTopic() {
+    return topic;
+  }
+
+  GroupId getGroupId(ImportOrigin origin) {
+    return new GroupId(producerId, origin.token());
+  }
+
+  List<Long> fetchEndOffsets() throws InterruptedException {
+    return topic.fetchOffsets(topic.fetchPartitionCount(), OffsetSpec.latest());
+  }
+
+  /** Returns the stored origin. The first call stores one, and fences an earlier release. */
+  ImportOrigin prepareOrigin(StartPosition start, ConnectorListener listener)
+      throws InterruptedException {
+    while (true) {
+      Optional<ImportOrigin> stored = findOrigin(inspector.fetchState(producerId));
+      if (stored.isPresent()) {
+        reportIgnoredStart(start, listener);
+        return stored.get();
+      }
+      try (Producer producer = Producer.open(cluster, producerId)) {
+        CommittedState state =
+            new CommittedState(producerId, producer.getCommittedSequence(), producer.getCursor());
+        if (findOrigin(state).isEmpty()) {
+          ImportOrigin origin = createOrigin(state, start, listener);
+          producer.commitCursor(origin.toCursor());
+          return origin;
+        }
+      } catch (ProducerFencedException _) {
+        // Another process is storing an origin.
+      }
+    }
+  }
+
+  TopicPosition loadShardPosition(ImportOrigin origin, ByteString shardCursor) {
+    return loadPosition(shardCursor.isEmpty() ? origin.startCursor() : shardCursor);
+  }
+
+  /** Returns empty if a new origin may replace the cursor of {@code state}. */
+  private Optional<ImportOrigin> findOrigin(CommittedState state) throws InterruptedException {
+    Optional<ImportOrigin> origin = ImportOrigin.parseCursor(state.cursor());
+    if (new TopicPosition(topic.getTopicId())
+        .loadCursor(origin.map(ImportOrigin::startCursor).orElse(state.cursor()))) {
+      return origin;
+    }
+    long eventCount = state.committedSequence();
+    for (int shard = 0; origin.isPresent() && shard < SHARD_COUNT; shard++) {
+      eventCount += fetchShardState(origin.get(), shard).committedSequence();
+    }
+    if (eventCount > 0) {
+      throw new IllegalArgumentException(
+          "the producer id has committed %d events of another input, or of an earlier topic named '%s'; pass an unused --producer-id"
+              .formatted(eventCount, topic.getName()));
+    }
+    return Optional.empty();
+  }
+
+  private ImportOrigin createOrigin(
+      CommittedState state, StartPosition start, ConnectorListener listener)
+      throws InterruptedException {
+    TopicPosition position = new TopicPosition(topic.getTopicId());
+    if (ImportOrigin.parseCursor(state.cursor()).isEmpty() && position.loadCursor(state.cursor())) {
+      reportIgnoredStart(start, listener);
+    } else {
+      start.fetchOffsets(topic, topic.fetchPartitionCount()).forEach(position::addPartition);
+    }
+    return ImportOrigin.createAt(new SecureRandom().nextLong(), position);
+  }
+
+  private void reportIgnoredStart(StartPosition start, ConnectorListener listener) {
+    if (!start.equals(StartPosition.EARLIEST)) {
+      listener.onWarning(
+          "producer id '%s' continues at its offsets; --from applies only to an unused --producer-id"
+              .formatted(producerId));
+    }
+  }
+
+  private CommittedState fetchShardState(ImportOrigin origin, int shard)
+      throws InterruptedException {
+    return inspector.fetchState(getGroupId(origin).getShardProducerId(shard));
+  }
+
+  private TopicPosition loadPosition(ByteString cursor) {
+    TopicPosition position = new TopicPosition(topic.getTopicId());
+    if (!position.loadCursor(cursor)) {
+      throw new IllegalArgumentException(
+          "producer id '%s' has no offsets of topic '%s'; check --config and --producer-id"
+              .formatted(producerId, topic.getName()));
+    }
+    return position;
+  }
+}

@@ -1,0 +1,27 @@
+package io.ecstream.kafka.sharing;
+
+/**
+ * Names the producer ids of the processes that share a task.
+ *
+ * @param name lets an operator recognize the ids
+ * @param token distinguishes the group from every other
+ */
+public record GroupId(String name, long token) {
+  /** With 4 bytes per code point, an id stays within the limit of 256 bytes. */
+  private static final int MAX_NAME_CODE_POINTS = 55;
+
+  public String getShardProducerId(int shard) {
+    return createProducerId("shard", shard);
+  }
+
+  String getMemberProducerId(int slotIndex) {
+    return createProducerId("member", slotIndex);
+  }
+
+  private String createProducerId(String kind, int index) {
+    int[] codePoints = name.codePoints().limit(MAX_NAME_CODE_POINTS).toArray();
+    return new String(codePoints, 0, codePoints.length)
+        + "/%016x/%s-".formatted(token, kind)
+        + index;
+  }
+}

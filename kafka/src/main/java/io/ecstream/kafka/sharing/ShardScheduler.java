@@ -1,0 +1,118 @@
+package io.ecstream.kafka.sharing;
+
+import com.google.common.base.Throwables;
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.UnknownOutcomeException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+
+/**
+ * Runs those shards of a task that belong to this process. A member that is only slow can be taken
+ * for dead. That delays its shards and does no other harm, because each run fences the earlier
+ * ones.
+ */
+public final class ShardScheduler {
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+
+  /** Observes a scheduler. Calls must not block. */
+  public interface Listener {
+    /** This process now runs {@code shardCount} shards, as one of {@code processCount}. */
+    void onAssignment(int shardCount, int processCount);
+
+    /** The transfer continues, but {@code problem} delays or endangers it. */
+    void onWarning(String problem);
+  }
+
+  private record Worker(Thread thread, FutureTask<Boolean> run) {}
+
+  private final ShardedTask task;
+  private final Listener listener;
+  private final Map<Integer, Worker> workers = new HashMap<>();
+  private final BitSet completeShards = new BitSet();
+  private Assignment assignment = Assignment.NONE;
+
+  public ShardScheduler(ShardedTask task, Listener listener) {
+    this.task = task;
+    this.listener = listener;
+  }
+
+  /**
+   * Returns when every shard is complete, and throws the failure of any. Like a producer, it waits
+   * for as long as the cluster is down.
+   */
+  public void runShards(ClientConfig cluster, GroupId group) throws InterruptedException {
+    try (Membership membership = new Membership(cluster, group)) {
+      while (completeShards.cardinality() < task.getShardCount()) {
+        long startNanos = System.nanoTime();
+        try {
+          collectWorkers();
+          applyAssignment(membership.runRound());
+          findCompleteShards();
+        } catch (UnknownOutcomeException e) {
+          listener.onWarning(String.valueOf(e.getMessage()));
+        }
+        Thread.sleep(ROUND_INTERVAL.minusNanos(System.nanoTime() - startNanos));
+      }
+    } finally {
+      workers.values().forEach(worker -> worker.run.cancel(true));
+      for (Worker worker : workers.values()) {
+        worker.thread.join();
+      }
+    }
+  }
+
+  private void collectWorkers() {
+    for (int shard = 0; shard < task.getShardCount(); shard++) {
+      Worker worker = workers.get(shard);
+      if (worker != null && !worker.thread.isAlive()) {
+        workers.remove(shard);
+        switch (worker.run.state()) {
+          case SUCCESS -> completeShards.set(shard, worker.run.resultNow());
+          case FAILED -> {
+            Throwables.throwIfUnchecked(worker.run.exceptionNow());
+            throw new IllegalStateException(worker.run.exceptionNow());
+          }
+          case CANCELLED, RUNNING -> {}
+        }
+      }
+    }
+  }
+
+  private void applyAssignment(Assignment next) {
+    int shardCount = 0;
+    for (int shard = 0; shard < task.getShardCount(); shard++) {
+      Worker worker = workers.get(shard);
+      if (next.includesShard(shard)) {
+        shardCount++;
+        if (worker == null && !completeShards.get(shard)) {
+          workers.put(shard, startWorker(shard));
+        }
+      } else if (worker != null) {
+        worker.run.cancel(true);
+      }
+    }
+    if (!next.equals(assignment)) {
+      assignment = next;
+      listener.onAssignment(shardCount, next.memberCount());
+    }
+  }
+
+  private Worker startWorker(int shard) {
+    FutureTask<Boolean> run = new FutureTask<>(() -> task.runShard(shard));
+    return new Worker(Thread.ofPlatform().name("shard-" + shard).start(run), run);
+  }
+
+  /** Runs only without workers, since it delays the next heartbeat. */
+  private void findCompleteShards() throws InterruptedException {
+    if (workers.isEmpty() && !assignment.equals(Assignment.NONE)) {
+      int shard = completeShards.nextClearBit(0);
+      while (shard < task.getShardCount() && task.isShardComplete(shard)) {
+        completeShards.set(shard);
+        shard = completeShards.nextClearBit(shard);
+      }
+    }
+  }
+}
