@@ -31,23 +31,25 @@ repeated. The goal is that one sink's fault adds no pause above 50 ms.
 
 `experiments/result-delivery/measure 400000 ...`: 10 processors, 400,000 `freight` events/s, one AMD EPYC machine. A proxy
 before each sink counts bytes and injects a fault of 2.5 s at the sender. The delay is relative to a directly connected
-subscriber of the same build. Each option ran twice, alternately. **Other work kept the load average at 100 to 220 on 22
+subscriber of the same build. Each option ran twice, alternately, and notices a third time. **Other work kept the load average at 100 to 220 on 22
 cores, so only the bytes are reliable.** The row without a fault shows the noise, and the first run of notices fell into a backlog.
 
 | | Detectors | Twice | Notices |
 | --- | --- | --- | --- |
-| Bytes per result | 19.5; 19.5 | 39.0; 38.7 | 20.8; 19.9 |
-| Subscriber's I/O thread, ns per result | 219; 216 | 240; 203 | 191; 219 |
-| Both sinks, ns per result, all their work | 1,785; 1,357 | 1,630; 1,041 | 1,696; 1,486 |
-| Worst delay, ms: no fault | 27; 51 | 25; 58 | 210; 121 |
-| Connections closed | 80; 70 | 35; 107 | 278; 155 |
-| Pause | 64; 79 | 14; 66 | 65; 45 |
-| Stutter | 78; 64 | 4; 57 | 113; 70 |
-| 1% of the reads held for 200 ms | 106; 62 | 38; 100 | 118; 40 |
-| Link at a tenth | 153; 161 | 9; 36 | 80; 60 |
+| Bytes per result | 19.5; 19.5 | 39.0; 38.7 | 20.8; 19.9; 19.6 |
+| Subscriber's I/O thread, ns per result | 219; 216 | 240; 203 | 191; 219; 278 |
+| Both sinks, ns per result, all their work | 1,785; 1,357 | 1,630; 1,041 | 1,696; 1,486; 1,485 |
+| Worst delay, ms: no fault | 27; 51 | 25; 58 | 210; 121; 37 |
+| Connections closed | 80; 70 | 35; 107 | 278; 155; 121 |
+| Pause | 64; 79 | 14; 66 | 65; 45; 31 |
+| Stutter | 78; 64 | 4; 57 | 113; 70; 39 |
+| 1% of the reads held for 200 ms | 106; 62 | 38; 100 | 118; 40; 18 |
+| Link at a tenth | 153; 161 | 9; 36 | 80; 60; 33 |
 
 The sinks' CPU time for each further subscriber came out between -32 and 183 ns per result, which is noise. These runs neither
-show nor refute the limit of 50 ms. Notices had the two worst runs without a fault, which is unexplained. Repeat them on an idle machine.
+show nor refute the limit of 50 ms. Notices had the two worst runs without a fault, which is unexplained.
+Closed connections were their worst fault in every run. That is the first failure in the process, so cold code in gRPC is a
+possible cause. Repeat them on an idle machine.
 
 ## Decision
 
