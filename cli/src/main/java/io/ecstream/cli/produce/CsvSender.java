@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.csv.BlockPipeline;
 import io.ecstream.cli.csv.CsvException;
+import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.job.ScalingCheck;
@@ -23,6 +24,7 @@ import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,7 +89,7 @@ public final class CsvSender {
     List<JobDescription> jobs = inspector.fetchJobs();
     InputIndex index = new InputIndex(clientConfig, inspector);
     try (EventCsvReader reader = InputLayout.openReader(file, csvOptions, jobs)) {
-      Path realPath = reader.isRegularFile() ? findRealPath(file) : null;
+      Path realPath = findRealPath(file);
       InputMatcher matcher =
           new InputMatcher(file, csvOptions, reader, sendOptions.skipsChangedEvents);
       List<InputLayout> layouts = InputLayout.listLayouts(reader.getHeader(), jobs);
@@ -154,10 +156,11 @@ public final class CsvSender {
     }
   }
 
-  /** Returns null for a file without a name, such as a deleted one behind /dev/stdin. */
+  /** Returns null for a pipe, and for a file without a name, such as a deleted one. */
   private static @Nullable Path findRealPath(Path file) throws IOException {
+    Path source = CsvInput.isStandardInput(file) ? Path.of("/dev/stdin") : file;
     try {
-      return file.toRealPath();
+      return Files.isRegularFile(source) ? source.toRealPath() : null;
     } catch (NoSuchFileException _) {
       return null;
     }

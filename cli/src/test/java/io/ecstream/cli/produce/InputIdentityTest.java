@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.Main;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
@@ -61,6 +63,23 @@ class InputIdentityTest {
 
     runSuccessfully("produce", config, "--producer-id=edit", input);
     assertEventCount(8);
+  }
+
+  @Test
+  void knowsThePathOfAFileThatIsRedirectedToStandardInput() throws Exception {
+    runSuccessfully("produce", config, writeInput("a.csv", "redirect", "1,1", "2,2"));
+    Path log = directory.resolve("produce.log");
+    ProcessBuilder builder =
+        JavaProcess.createProcessBuilder(
+                List.of(), Main.class.getName(), List.of("produce", config, "-"))
+            .redirectInput(writeInput("a.csv", "redirect", "1,8", "2,9").toFile())
+            .redirectError(log.toFile());
+
+    try (JavaProcess produce = new JavaProcess(builder.start())) {
+      assertThat(produce.process().waitFor()).isOne();
+    }
+    assertThat(log).content().contains("does not start with the 2 events");
+    assertEventCount(2);
   }
 
   @Test
