@@ -43,6 +43,15 @@ killed, and the labels topic gained partitions. Every event was written once, wi
 | Fewer results than events | Wait | Pairing the first ones is wrong when the export started after the first event |
 | An event that is invalid, already labelled or never scored | Leaves a small entry, which takes its label | Its label would wait for the next event of the id |
 
+Three inputs still give a wrong label. Each has the same records and timestamps as a correct input that 0.3.0 documented,
+so a rule that drops one drops both. Only an id that is unique within two windows separates them.
+
+| Input, with events E and labels L | The same records as | Dropping both |
+| --- | --- | --- |
+| E1, E2, L1: the id is reused before its label | Repeated scans | No repeated scan trains |
+| L1, E2: E1 was never read | A label that overtook its event | Loses the labels of a faster pipeline |
+| E1, L1, E2, L1: a duplicate follows the reuse | Two events with equal labels | Trains only on changed labels, which biases the model |
+
 A result now has its own entry until a label, a further event or the end of the window pairs it.
 
 ## Cost
