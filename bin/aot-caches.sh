@@ -8,7 +8,7 @@ TRAINING_TIMEOUT_SECONDS=600
 # the JDK, and the jars with their paths and order.
 get_cache_directory() {
   local checksum
-  checksum=$(find "$JAVA_HOME/lib/modules" "$1/" -maxdepth 1 -type f -printf '%p %s %T@\n' | cksum)
+  checksum=$(find "$JAVA_HOME/lib/modules" "$1/" -maxdepth 1 -type f -printf '%p %s %T@\n' | sort | cksum)
   echo "$1/aot/${checksum%% *}"
 }
 

@@ -34,6 +34,10 @@ that lost to its hedge still measures its node, without any state at the source.
 copies to a sink for about 4 s. In seed 32 of the job-update simulation, that sink and that peer then failed together, and output stopped for 1.2 s. A failed trial costs a copy only one hedge,
 so copies use 100 ms.
 
+**Wrong guess:** that the tolerance of a hedge also suits the choice of a remote holder. On separate machines, one stall moved all producers to one source, whose link to the other carried only half
+of their copies. It kept 35 of 50 runs a second on that link, at 120 to 177 ms, while a sink synced in 37 to 94, and results were 0.5 to 1 s late for 8 s. Remote holders are now chosen with 0.3 of that tolerance.
+The producers had stayed because their hedges had spent the budget, without which they did not return. They now return without it if their assigned source is clearly faster.
+
 ## The backlog's cache
 
 | Option | Outcome |

@@ -38,6 +38,9 @@ import java.util.stream.IntStream;
 final class RecordReplicator {
   private static final int LOCAL_INDEX = 0;
 
+  /** Copies spread over the other nodes as soon as a link starts to queue (journal/runs.md). */
+  private static final double REMOTE_TOLERANCE = 0.3;
+
   /**
    * A source that was slow gets copies again within about half a second. Until then a sink holds
    * them, and could not fail along with this source.
@@ -242,7 +245,9 @@ final class RecordReplicator {
             .toList();
     return candidates.isEmpty()
         ? OptionalInt.empty()
-        : OptionalInt.of(policy.selectPeer(candidates, nowNanos));
+        : OptionalInt.of(
+            policy.selectPeer(
+                candidates, candidates.getFirst() == LOCAL_INDEX ? 1 : REMOTE_TOLERANCE, nowNanos));
   }
 
   /** A node gets a record again only when the earlier send may have been lost. */
