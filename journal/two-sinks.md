@@ -21,6 +21,8 @@ Holders dispatch at the commit, and everything that a sink needs goes to both si
 ## What the simulation found
 
 - **Replies can precede a sink's own model or metadata.** A sink keeps early input, and decodes only once its chain has the version.
+- **A sink that is ahead may supply nothing.** If it still reported but received nothing, it did not learn that the other was behind, and that one never requested
+  what it had missed: output stopped for good (`LaggingSinkTest`). A sink now leaves its gaps to the other only while that one has advanced within 200 ms.
 - **`lookahead` became dearer.** The labelled rows go to both sinks. With the sources' links saturated, a quiet producer's results took up to 399 ms, in 14 of 20 seeds over 200.
   Two sources both hold every run, so under `handoff` neither rows nor models have to move before the pieces do. With that as their plan, none of the 20 exceeded 200 ms.
 - **A shared link carries each reply twice.** The tests whose one link stands for all processors' output now have half the capacity. `OverloadTest`'s link was doubled, to keep carrying half of the load;

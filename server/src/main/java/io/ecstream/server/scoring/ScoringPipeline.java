@@ -175,7 +175,7 @@ public final class ScoringPipeline {
    *
    * @param order must not have released anything that this pipeline has not returned
    * @param hasCapacity false while the owner accepts no further results
-   * @param mayRequest false while the other sink is ahead, and so supplies what is missing here
+   * @param mayRequest false while the other sink supplies what is missing here
    */
   public Optional<ResultShipment> poll(
       BatchOrder order, boolean hasCapacity, boolean mayRequest, long nowNanos) {

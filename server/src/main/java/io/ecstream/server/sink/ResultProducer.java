@@ -27,7 +27,8 @@ import java.util.Queue;
 /**
  * Advances this sink's checkpoint, and reports it to the holders. Both sinks decode every run, so
  * neither waits for the other. One that has missed messages does not have them repeated while the
- * other is ahead: that one ships it its results until it has caught up (journal/two-sinks.md).
+ * other advances ahead of it: that one ships it its results until it has caught up
+ * (journal/two-sinks.md).
  */
 final class ResultProducer {
   /** The other sink is behind if it lacks what this one had this many reports ago. */
@@ -53,6 +54,8 @@ final class ResultProducer {
   private long reportNanos;
   private long periodStartNanos;
   private long ownProgressNanos;
+  private long peerNextBatch;
+  private long peerProgressNanos;
   private boolean hasPolled;
 
   ResultProducer(
@@ -122,9 +125,9 @@ final class ResultProducer {
     hasPolled = true;
     SinkProgress peer =
         peers.isConnected(peerId) ? services.getSinkReports().findCurrent(peerId, nowNanos) : null;
-    boolean isPeerAhead = peer != null && peer.getNextBatch() > checkpoint.getNextBatch();
+    boolean mayRequest = peer == null || !isPeerAdvancingAhead(peer, nowNanos);
     Optional<ResultShipment> finished =
-        pipeline.poll(order, store.hasCapacity(), !isPeerAhead, nowNanos);
+        pipeline.poll(order, store.hasCapacity(), mayRequest, nowNanos);
     finished.ifPresent(shipment -> storeResults(shipment, nowNanos));
     credit.poll(checkpoint.getNextOffset(), order.getNextOffset(), nowNanos);
     peers.poll(nowNanos);
@@ -143,6 +146,16 @@ final class ResultProducer {
     if (isPeriodOver || isWindowAwaited(order, nowNanos)) {
       sendReport(nowNanos);
     }
+  }
+
+  /** A sink that has stopped ahead of this one may receive nothing, and then ships nothing. */
+  private boolean isPeerAdvancingAhead(SinkProgress peer, long nowNanos) {
+    if (peer.getNextBatch() != peerNextBatch) {
+      peerNextBatch = peer.getNextBatch();
+      peerProgressNanos = nowNanos;
+    }
+    return peerNextBatch > checkpoint.getNextBatch()
+        && nowNanos - peerProgressNanos < SINK_STALL_TIMEOUT_NANOS;
   }
 
   /** Returns whether holders may be waiting for this sink's latest progress. */
