@@ -91,11 +91,7 @@ final class DispatchLoader {
   /** {@code entries} are in order. */
   void dispatchEntries(
       List<OrderedBatch> entries, Purpose purpose, Trainer trainer, ProcessorPool.Choice choice) {
-    Predicate<OrderedBatch> isJobKnown =
-        entry ->
-            replica.isDefinitionVerified()
-                && replica.getJobs().findLearner(entry.getJobEpoch()) != null;
-    for (List<OrderedBatch> part : splitEntries(entries, isJobKnown, purpose)) {
+    for (List<OrderedBatch> part : splitEntries(entries, _ -> true, purpose)) {
       List<RecordReference> records =
           part.stream().map(OrderedBatch::getRecord).distinct().toList();
       long recordBytes = records.stream().mapToLong(RecordReference::getPayloadBytes).sum();
@@ -142,8 +138,8 @@ final class DispatchLoader {
   }
 
   /**
-   * Returns the entries that satisfy {@code isPresent} in parts that can each be one dispatch, and
-   * reports the others, so that the sinks use another holder at once.
+   * Returns the entries that satisfy {@code isPresent} and have a known job in parts that can each
+   * be one dispatch, and reports the others, so that the sinks use another holder at once.
    */
   private List<List<OrderedBatch>> splitEntries(
       List<OrderedBatch> entries, Predicate<OrderedBatch> isPresent, Purpose purpose) {
@@ -155,7 +151,7 @@ final class DispatchLoader {
     List<Long> missingBatches = new ArrayList<>();
     long partBytes = 0;
     for (OrderedBatch entry : entries) {
-      if (!isPresent.test(entry)) {
+      if (!isPresent.test(entry) || !isJobKnown(entry)) {
         missingBatches.add(entry.getBatch());
         continue;
       }
@@ -175,6 +171,12 @@ final class DispatchLoader {
       dispatcher.reportMissingBatches(missingBatches);
     }
     return parts;
+  }
+
+  /** The replica may lag, or evict the job of a released entry while its payload is being read. */
+  private boolean isJobKnown(OrderedBatch entry) {
+    return replica.isDefinitionVerified()
+        && replica.getJobs().findLearner(entry.getJobEpoch()) != null;
   }
 
   private ProcessorPool.RunLoad computeLoad(List<OrderedBatch> entries) {

@@ -3,18 +3,15 @@ package io.ecstream.server.holder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.holder.FakeRecordLog.FakeRecord;
 import io.ecstream.server.runtime.Checksums;
-import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.StoreRecord;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** The store recovers a record that was corrupted before the log computed its own checksum. */
@@ -32,9 +29,9 @@ final class PayloadStoreTest {
           .setPayload(PAYLOAD)
           .build();
   private static final StoredRecord CORRUPTED_RECORD =
-      new FakeRecord(ByteString.copyFromUtf8("paylOad"));
+      new FakeRecord(REFERENCE.toByteString(), ByteString.copyFromUtf8("paylOad"));
 
-  private final FakeLog log = new FakeLog();
+  private final FakeRecordLog log = new FakeRecordLog(CORRUPTED_RECORD);
   private final PayloadStore store = new PayloadStore(log, 1 << 20, _ -> {});
 
   @Test
@@ -55,7 +52,9 @@ final class PayloadStoreTest {
     assertThat(outcomes).containsExactly(false);
     assertThat(log.releasedRecords).isEmpty();
 
-    log.appendCompletions.remove().accept(Optional.of(new FakeRecord(PAYLOAD)));
+    log.appendCompletions
+        .remove()
+        .accept(Optional.of(new FakeRecord(REFERENCE.toByteString(), PAYLOAD)));
     assertThat(outcomes).containsExactly(false, true);
     assertThat(log.releasedRecords).containsExactly(CORRUPTED_RECORD);
     assertThat(loadPayload()).contains(PAYLOAD);
@@ -64,52 +63,7 @@ final class PayloadStoreTest {
   private Optional<ByteString> loadPayload() {
     List<Optional<ByteString>> payloads = new ArrayList<>();
     store.loadPayload(REFERENCE, payloads::add);
+    log.finishReads();
     return payloads.getFirst();
-  }
-
-  private record FakeRecord(ByteString value) implements StoredRecord {
-    @Override
-    public ByteString getKey() {
-      return REFERENCE.toByteString();
-    }
-
-    @Override
-    public int getValueBytes() {
-      return value.size();
-    }
-  }
-
-  private static final class FakeLog implements RecordLog {
-    final Queue<Consumer<Optional<StoredRecord>>> appendCompletions = new ArrayDeque<>();
-    final List<StoredRecord> releasedRecords = new ArrayList<>();
-
-    @Override
-    public List<StoredRecord> takeRecoveredRecords() {
-      return List.of(CORRUPTED_RECORD);
-    }
-
-    @Override
-    public void append(
-        ByteString key, ByteString value, Consumer<Optional<StoredRecord>> completion) {
-      appendCompletions.add(completion);
-    }
-
-    @Override
-    public void read(StoredRecord record, Consumer<Optional<ByteString>> completion) {
-      completion.accept(Optional.of(((FakeRecord) record).value()));
-    }
-
-    @Override
-    public void release(StoredRecord record) {
-      releasedRecords.add(record);
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void poll() {}
   }
 }
