@@ -112,7 +112,7 @@ final class AttemptSender {
     Attempt previous = tasks.getFirst().findAttempt();
     Attempt attempt = Attempt.expectDispatch(holderId, tasks, plan);
     tasks.forEach(task -> task.startAttempt(attempt, nowNanos));
-    models.addAttempt(attempt);
+    models.addAttempt(attempt, nowNanos);
     if (isUnasked) {
       return;
     }

@@ -75,7 +75,7 @@ final class InputRouter {
       hedgeControl.recordManifest(task, attempt.holderId, environment.getNanoTime());
       task.joinAttempt(attempt, environment.getNanoTime());
       if (attempt.tasks.size() == 1) {
-        models.addAttempt(attempt);
+        models.addAttempt(attempt, environment.getNanoTime());
       }
     }
     task.addManifest(manifest);

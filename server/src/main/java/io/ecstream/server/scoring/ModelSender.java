@@ -1,5 +1,7 @@
 package io.ecstream.server.scoring;
 
+import static io.ecstream.server.runtime.Timeouts.PIECE_TIMEOUT_NANOS;
+
 import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.core.model.Model;
 import io.ecstream.core.plan.Plan;
@@ -8,8 +10,9 @@ import io.ecstream.server.training.VersionListBuilder;
 import io.ecstream.server.wire.Handoff;
 import io.ecstream.server.wire.ModelVersions;
 import io.ecstream.server.wire.NodeMessage;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -24,19 +27,29 @@ import java.util.Objects;
  */
 final class ModelSender {
   private final Network network;
-  private final List<Attempt> attempts = new ArrayList<>();
+  private final Map<Attempt, Long> startNanosByAttempt = new LinkedHashMap<>();
 
   ModelSender(Network network) {
     this.network = network;
   }
 
   /** {@code attempt} must have a task. */
-  void addAttempt(Attempt attempt) {
-    attempts.add(attempt);
+  void addAttempt(Attempt attempt, long nowNanos) {
+    startNanosByAttempt.put(attempt, nowNanos);
   }
 
   void poll(long nowNanos) {
-    attempts.removeIf(attempt -> sendModels(attempt, nowNanos));
+    startNanosByAttempt
+        .entrySet()
+        .removeIf(
+            entry ->
+                isExpired(entry.getKey(), nowNanos - entry.getValue())
+                    || sendModels(entry.getKey(), nowNanos));
+  }
+
+  /** Returns whether {@code attempt} is replaced, and its holder and processors have dropped it. */
+  private static boolean isExpired(Attempt attempt, long ageNanos) {
+    return ageNanos > PIECE_TIMEOUT_NANOS && attempt.getWaitingTasks().isEmpty();
   }
 
   /** Returns whether {@code attempt} needs nothing more. */

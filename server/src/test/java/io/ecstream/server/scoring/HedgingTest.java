@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.core.plan.Plan;
 import io.ecstream.server.scoring.ScriptedPipeline.Dispatch;
+import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Trainer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -101,6 +102,36 @@ class HedgingTest {
     Dispatch dispatch = dispatchOneBatch();
 
     assertThat(sink.awaitDispatch(SECOND_HOLDER, 900).batches()).isEqualTo(dispatch.batches());
+  }
+
+  @Test
+  void forgetsTheExpiredDispatchesOfAMicroBatchThatWaitsForItsModel() {
+    Dispatch lostDispatch = dispatchOneBatch();
+    sink.commitBatch(SECOND_HOLDER);
+    int repeatCount = 0;
+    for (int step = 0; step < 600; step++) {
+      sink.runFor(100);
+      for (Dispatch dispatch : takeAllDispatches()) {
+        if (dispatch.batches().contains(1L)) {
+          sink.sendManifests(
+              new Dispatch(
+                  dispatch.id(),
+                  SECOND_HOLDER,
+                  List.of(1L),
+                  Trainer.TRAINER_SINK,
+                  dispatch.processorIds()));
+          repeatCount++;
+        }
+      }
+    }
+
+    sink.sendManifests(lostDispatch);
+    sink.runFor(1);
+
+    assertThat(repeatCount).isGreaterThan(20);
+    assertThat(sink.network.takeMessages(SECOND_HOLDER))
+        .filteredOn(NodeMessage::hasModelVersions)
+        .hasSizeBetween(1, 6);
   }
 
   @Test
