@@ -11,7 +11,7 @@ public final class BacklogCharge {
     return recordBytes + RECORD_OVERHEAD_BYTES;
   }
 
-  /** Returns the charge of a micro-batch until its payload is released. */
+  /** Returns the charge of a run of one micro-batch until its payload is released. */
   public static long computeBatchCharge(long payloadBytes, long resultBytes) {
     return computeRecordCharge(payloadBytes) + computeRecordCharge(resultBytes);
   }

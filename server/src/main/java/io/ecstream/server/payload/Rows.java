@@ -20,7 +20,8 @@ import java.util.List;
 /**
  * The numeric columns of some events, as little-endian float64 values.
  *
- * @param isStandardized true only for rows from version 1 of the {@link PayloadFormat}
+ * @param isStandardized true after {@link #standardizeRows}, and for version 1 of the {@link
+ *     PayloadFormat}
  * @param labels NaN means no label; empty if the rows are only to be scored
  * @param sampleWeights empty if all are 1
  */

@@ -7,6 +7,6 @@ import java.util.List;
 /**
  * The labelled rows of the consecutive micro-batches of one dispatch.
  *
- * @param rowsByBatch standardized; without rows for a micro-batch that is not an update
+ * @param rowsByBatch packed or standardized; without rows for a micro-batch that is not an update
  */
 public record TrainingRun(Learner learner, long firstBatch, List<Rows> rowsByBatch) {}

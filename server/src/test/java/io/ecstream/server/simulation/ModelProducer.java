@@ -10,6 +10,7 @@ import io.ecstream.server.source.SourceRole;
 import io.ecstream.verify.check.Invariant;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One producer instance: generates requests for the Java client's {@link RequestSender}. */
@@ -40,6 +41,7 @@ final class ModelProducer {
   private final OpenProducerRequest.Builder openRequest;
   private SimulatedNode source;
   private @Nullable ProduceCalls calls;
+  private Consumer<SubmittedRequest> requestListener = _ -> {};
   private int pendingCount;
   private long epoch;
   private int jobEpoch;
@@ -75,6 +77,11 @@ final class ModelProducer {
   /** Later requests have the feature columns of this job. */
   void setJobEpoch(int jobEpoch) {
     this.jobEpoch = jobEpoch;
+  }
+
+  /** {@code listener} gets each new request before the client does. */
+  void setRequestListener(Consumer<SubmittedRequest> listener) {
+    requestListener = listener;
   }
 
   void stopGenerating() {
@@ -136,6 +143,7 @@ final class ModelProducer {
               .build();
       SubmittedRequest request =
           new SubmittedRequest(message, cluster.history.getLastAcknowledgedBatch());
+      requestListener.accept(request);
       pendingCount++;
       nextSequence = request.getEndSequence();
       Objects.requireNonNull(calls).addRequest(request);
