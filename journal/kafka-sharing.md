@@ -47,3 +47,23 @@ can repeat. It is written after the check of the job, since a record can be vali
 
 A cut without a pause and without repeats needs both imports to agree on future offsets, and 0.3.0's cannot stop
 at any. So the procedure overlaps the imports, or else pauses for the start of one.
+
+## Measurements
+
+`experiments/kafka/measure-path.sh` on 22 cores that other work overloaded; single runs at 2,000 events/s. Every run had as many results as events,
+and none missing. The figures follow the load average more than anything else, so they show neither the gain of preparing the standby nor a takeover within 1 s.
+
+| Load average | Signal | Greatest latency before, ms | At the import's takeover | At the export's |
+| --- | --- | --- | --- | --- |
+| 111, standby not prepared | KILL | 322 | 1,030 | 3,458 |
+| 102, standby not prepared | STOP | 519 | 1,901 | 1,167 |
+| 145 | KILL | 873 | 2,943 | 6,046 |
+| 131 | STOP | 1,600 | 3,660 | 6,339 |
+| 104 | KILL | 909 | 2,105 | 2,998 |
+| 48 | STOP | 269 | 796 | 1,490 |
+
+Without a fault, p99.9 was 840, 1,065 and 224 ms at load averages of 118, 114 and 93. One import carried 147,000 and 445,000 events/s
+(113, 73), and two together 312,000 and 300,000 (99, 64). The sharded import has not been timed against 0.3.0's.
+
+The real import of 0.3.0 sent 1,000 records of 12 partitions, and this one exactly the next 500. The former then failed with "Invalid negative
+offset", as it did on a producer id that only this release had used.

@@ -20,6 +20,8 @@ start_connector() {
 }
 
 stop_connectors() {
+  # Without an argument, wait would wait for the broker.
+  ((${#connector_pids[@]})) || return 0
   kill -KILL "${connector_pids[@]}"
   wait "${connector_pids[@]}"
   connector_pids=()
