@@ -51,7 +51,8 @@ class HandoffPlanTest {
     List<NodeMessage> messages = sink.network.takeMessages(SECOND_HOLDER);
     Dispatch hedge = sink.createDispatch(SECOND_HOLDER, messages.get(1).getDispatchRequest());
     assertThat(hedge.trainer()).isEqualTo(Trainer.TRAINER_HOLDER);
-    assertThat(messages.subList(2, messages.size())).containsOnly(createHandoff(0));
+    // The hedge of a disconnected holder starts at once, so its own timeout has passed too.
+ assertThat(messages.subList(2, messages.size())).hasSize(isDisconnected ? 2 : 1).containsOnly(createHandoff(0));
     assertThat(sink.countFinishedBatches()).isZero();
     sink.sendTrainedModel(hedge, 0);
     assertThat(sink.countFinishedBatches()).isOne();

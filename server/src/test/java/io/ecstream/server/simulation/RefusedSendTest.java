@@ -1,5 +1,6 @@
 package io.ecstream.server.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.server.wire.NodeMessage.KindCase;
@@ -35,5 +36,21 @@ final class RefusedSendTest {
       assertThat(run.subscriber.getDurableOffset()).isGreaterThanOrEqualTo(committedOffset);
     }
     assertThat(run.getMaxLatency()).isPositive().isLessThan(Duration.ofMillis(MAX_DELAY_MILLIS));
+  }
+
+  @Test
+  void repeatsARequestThatBothSinksCouldNotSend() {
+    ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 4_000_000);
+    for (int sinkIndex = 0; sinkIndex < 2; sinkIndex++) {
+      run.cluster.network.loseNextMessage(KindCase.MANIFESTS);
+      run.cluster.network.refuseNextSend(KindCase.DISPATCH_REQUEST);
+    }
+    run.runForMillis(MAX_DELAY_MILLIS);
+    long committedOffset = run.getOrder().getNextOffset();
+
+    run.runForMillis(MAX_DELAY_MILLIS);
+
+    assertThat(CongestionTest.countBatches(run.cluster, "hedged")).isGreaterThan(2);
+    assertThat(run.subscriber.getDurableOffset()).isGreaterThanOrEqualTo(committedOffset);
   }
 }
