@@ -35,8 +35,8 @@ copies to a sink for about 4 s. In seed 32 of the job-update simulation, that si
 so copies use 100 ms.
 
 **Wrong guess:** that the tolerance of a hedge also suits the choice of a remote holder. On separate machines, one stall moved all producers to one source, whose link to the other carried only half
-of their copies. It kept 35 of 50 runs a second on that link, at 120 to 177 ms, while a sink synced in 37 to 94, and results were 0.5 to 1 s late for 8 s. Remote holders are now chosen with 0.3 of that tolerance.
-The producers had stayed because their hedges had spent the budget, without which they did not return. They now return without it if their assigned source is clearly faster.
+of their copies. It kept 35 of 50 runs a second on that link, at 120 to 177 ms, while a sink synced in 37 to 94, and results were 0.5 to 1 s late for 8 s. A tolerance of 0.3 times as much reacts only after a burst has been sent, so remote holders are now ordered by their unconfirmed bytes, and a record has at most about 2 MiB.
+The producers had stayed because their hedges had spent the budget, without which they did not return. A return only to a clearly faster source did not help: a throttled wait is no sample, so the overloaded source never looked slow, and the debt of one hedge took 20 s to repay. A return without any condition made the trials of a slow source last up to 304 ms, since no hedge could end them. So a producer returns without budget once its oldest request has waited 100 ms, throttled or not.
 
 ## The backlog's cache
 

@@ -146,10 +146,12 @@ class RequestSender:
         age_nanos = active.get_age_nanos(now)
         if policy.try_hedge(active.index, alternative_index, age_nanos, len(active.attempts), now):
             self._activate_source(alternative_index, True, now)
-        elif not assigned.attempts and assigned.index in candidates:
-            # No hedge could undo a return without budget, so that needs a clearly faster source.
-            order = [assigned.index, active.index]
-            index = policy.select_peer(order if policy.has_budget() else order[::-1], now)
+        elif (
+            not assigned.attempts
+            and (policy.has_budget() or active.is_overloaded(now))
+            and assigned.index in candidates
+        ):
+            index = policy.select_peer([assigned.index, active.index], now)
             self._activate_source(index, False, now)
 
     def _activate_source(self, index: int, is_failover: bool, now: int) -> None:

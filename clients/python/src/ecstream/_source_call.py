@@ -7,6 +7,7 @@ from ecstream.v1.ecstream_pb2 import ProduceResponse
 _REOPEN_DELAY_NANOS = 20_000_000
 _INACTIVITY_TIMEOUT_NANOS = 100_000_000
 _CONNECTION_TIMEOUT_NANOS = 2_000_000_000
+_OVERLOAD_TIMEOUT_NANOS = 100_000_000
 _MAX_ANSWER_TIMEOUT_NANOS = 32 * _CONNECTION_TIMEOUT_NANOS
 
 
@@ -71,6 +72,10 @@ class SourceCall:
         self.next_sequence = 0 if is_refusal else self.next_sequence
         self.is_refusing = (self.is_refusing or is_refusal) and bool(self.attempts)
         return attempt
+
+    def is_overloaded(self, now: int) -> bool:
+        """Returns whether the oldest attempt is late, even if this source throttles."""
+        return now - next(iter(self.attempts.values())).sent_nanos > _OVERLOAD_TIMEOUT_NANOS
 
     def get_age_nanos(self, now: int) -> int:
         return now - max(self.wait_start_nanos, next(iter(self.attempts.values())).sent_nanos)

@@ -128,16 +128,12 @@ public final class HedgePolicy {
    * clearly faster.
    */
   public int selectPeer(List<Integer> candidates, long nowNanos) {
-    return selectPeer(candidates, 1, nowNanos);
-  }
 
-  /** Accepts only {@code tolerance} times the usual difference, where a change of peer is free. */
-  public int selectPeer(List<Integer> candidates, double tolerance, long nowNanos) {
     double lowestNanos = Double.POSITIVE_INFINITY;
     for (int candidate : candidates) {
       lowestNanos = Math.min(lowestNanos, getExpectedLatencyNanos(candidate, nowNanos));
     }
-    double limitNanos = tolerance * computeLimitNanos(lowestNanos) + (1 - tolerance) * lowestNanos;
+    double limitNanos = computeLimitNanos(lowestNanos);
     return candidates.stream()
         .filter(candidate -> getExpectedLatencyNanos(candidate, nowNanos) <= limitNanos)
         .findFirst()

@@ -25,12 +25,14 @@ public final class CopyPlacement {
 
   /**
    * Returns the nodes that may hold the records of {@code sourceId}, in the order of preference:
-   * that source, the following ones, and the sinks.
+   * that source, the following ones, and the sinks, starting with another one for each source.
    */
   public static List<String> listCandidateIds(ClusterConfig config, String sourceId) {
     List<String> ids = new ArrayList<>(config.getNodeIds(NodeRole.SOURCE));
+    List<String> sinkIds = new ArrayList<>(config.getNodeIds(NodeRole.SINK));
+    Collections.rotate(sinkIds, -ids.indexOf(sourceId));
     Collections.rotate(ids, -ids.indexOf(sourceId));
-    ids.addAll(config.getNodeIds(NodeRole.SINK));
+    ids.addAll(sinkIds);
     return ids;
   }
 

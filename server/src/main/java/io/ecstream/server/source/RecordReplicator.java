@@ -5,6 +5,7 @@ import static io.ecstream.server.runtime.Timeouts.REPLICATION_TIMEOUT_NANOS;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.HedgePolicy;
 import io.ecstream.server.holder.CopyPlacement;
 import io.ecstream.server.holder.NodeServices;
@@ -19,13 +20,11 @@ import io.ecstream.server.wire.StoreOutcome;
 import io.ecstream.server.wire.StoreRecord;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -38,35 +37,17 @@ import java.util.stream.IntStream;
 final class RecordReplicator {
   private static final int LOCAL_INDEX = 0;
 
-  /** Copies spread over the other nodes as soon as a link starts to queue (journal/runs.md). */
-  private static final double REMOTE_TOLERANCE = 0.3;
+  /**
+   * A sink gets a copy in preference to a source once that has this much more unconfirmed, so that
+   * a burst spreads over all links (journal/runs.md).
+   */
+  private static final long SINK_BIAS_BYTES = 1 << 20;
 
   /**
    * A source that was slow gets copies again within about half a second. Until then a sink holds
    * them, and could not fail along with this source.
    */
   private static final double IDLE_TIME_CONSTANT_NANOS = 100e6;
-
-  /** Nodes are indexes of {@code candidateIds}. */
-  private static final class PendingRecord {
-    final StoreRecord record;
-    final long startNanos;
-    final Consumer<RecordReference.Builder> completion;
-    final Map<Integer, Long> sendNanosByNode = new HashMap<>();
-    final Set<Integer> syncedNodes = new TreeSet<>();
-
-    /** The nodes whose syncs would complete the record, and which have not been hedged. */
-    final Set<Integer> awaitedNodes = new TreeSet<>();
-
-    List<String> holderIds = List.of();
-
-    PendingRecord(
-        StoreRecord record, long startNanos, Consumer<RecordReference.Builder> completion) {
-      this.record = record;
-      this.startNanos = startNanos;
-      this.completion = completion;
-    }
-  }
 
   private final Environment environment;
   private final NodeServices services;
@@ -75,6 +56,7 @@ final class RecordReplicator {
   /** For each candidate, the ids of the nodes that may hold a record together with it. */
   private final List<List<String>> partnerIds;
 
+  private final int sourceCount;
   private final HedgePolicy policy;
   private final LinkedHashMap<RecordId, PendingRecord> pendingRecords = new LinkedHashMap<>();
   private final Counter hedgeCounter;
@@ -89,6 +71,7 @@ final class RecordReplicator {
     candidateIds = CopyPlacement.listCandidateIds(config, environment.getNodeId());
     partnerIds =
         candidateIds.stream().map(id -> CopyPlacement.listEligibleIds(config, id)).toList();
+    sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
     policy = new HedgePolicy(candidateIds.size(), IDLE_TIME_CONSTANT_NANOS, lastFinishNanos);
     hedgeCounter = environment.getMeterRegistry().counter("ecstream.source.copy.hedges");
     syncTimers =
@@ -242,12 +225,23 @@ final class RecordReplicator {
                 node ->
                     others.isEmpty() || others.stream().anyMatch(other -> arePartners(node, other)))
             .boxed()
+            .sorted(Comparator.comparingLong(this::computeCostBytes))
             .toList();
     return candidates.isEmpty()
         ? OptionalInt.empty()
-        : OptionalInt.of(
-            policy.selectPeer(
-                candidates, candidates.getFirst() == LOCAL_INDEX ? 1 : REMOTE_TOLERANCE, nowNanos));
+        : OptionalInt.of(policy.selectPeer(candidates, nowNanos));
+  }
+
+  /** Orders the candidates: the local disk, and then the nodes with the shortest queues. */
+  private long computeCostBytes(int node) {
+    if (node == LOCAL_INDEX) {
+      return -1;
+    }
+    return (node < sourceCount ? 0 : SINK_BIAS_BYTES)
+        + pendingRecords.values().stream()
+            .filter(pending -> pending.holderIds.isEmpty() && pending.awaitedNodes.contains(node))
+            .mapToLong(pending -> pending.record.getPayload().size())
+            .sum();
   }
 
   /** A node gets a record again only when the earlier send may have been lost. */

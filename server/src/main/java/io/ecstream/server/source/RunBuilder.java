@@ -16,8 +16,8 @@ final class RunBuilder {
   /** Covers 60 ms of commit latency at 500 MB/s, and takes a link of 1 Gbit/s about 250 ms. */
   static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
 
-  /** With one more request, a payload still fits a log record. */
-  private static final long MAX_RUN_BYTES = 4 << 20;
+  /** A record travels on one connection to one node, so a burst must be several of them. */
+  private static final long MAX_RUN_BYTES = 2 << 20;
 
   /** Keeps the commit, which holds every request's cursor, within the limit of a command. */
   private static final int MAX_RANGE_BYTES = 1 << 20;

@@ -52,7 +52,9 @@ class HandoffPlanTest {
     Dispatch hedge = sink.createDispatch(SECOND_HOLDER, messages.get(1).getDispatchRequest());
     assertThat(hedge.trainer()).isEqualTo(Trainer.TRAINER_HOLDER);
     // The hedge of a disconnected holder starts at once, so its own timeout has passed too.
- assertThat(messages.subList(2, messages.size())).hasSize(isDisconnected ? 2 : 1).containsOnly(createHandoff(0));
+    assertThat(messages.subList(2, messages.size()))
+        .hasSize(isDisconnected ? 2 : 1)
+        .containsOnly(createHandoff(0));
     assertThat(sink.countFinishedBatches()).isZero();
     sink.sendTrainedModel(hedge, 0);
     assertThat(sink.countFinishedBatches()).isOne();

@@ -250,13 +250,14 @@ public final class RequestSender<R extends RequestSender.Request> {
     if (policy.tryHedge(
         activeIndex, alternativeIndex, ageNanos, activeCall.getAttemptCount(), nowNanos)) {
       activateSource(alternativeIndex, true, nowNanos);
-    } else if (assignedCall.isIdle() && candidates.contains(assignedCall.sourceIndex)) {
-      // No hedge could undo a return without budget, so that needs a clearly faster source.
-      List<Integer> order =
-          policy.hasBudget()
-              ? List.of(assignedCall.sourceIndex, activeIndex)
-              : List.of(activeIndex, assignedCall.sourceIndex);
-      activateSource(policy.selectPeer(order, nowNanos), false, nowNanos);
+    } else if (assignedCall.isIdle()
+        && (policy.hasBudget() || activeCall.isOverloaded(nowNanos))
+        && candidates.contains(assignedCall.sourceIndex)) {
+
+      activateSource(
+          policy.selectPeer(List.of(assignedCall.sourceIndex, activeIndex), nowNanos),
+          false,
+          nowNanos);
     }
   }
 

@@ -15,6 +15,7 @@ final class SourceCall {
   /** After this long, a new connection recovers sooner than TCP retransmission. */
   private static final long CONNECTION_TIMEOUT_NANOS = 2_000_000_000L;
 
+  private static final long OVERLOAD_TIMEOUT_NANOS = 100_000_000;
   private static final long MAX_ANSWER_TIMEOUT_NANOS = 32 * CONNECTION_TIMEOUT_NANOS;
 
   /**
@@ -140,6 +141,14 @@ final class SourceCall {
   /** Returns how long the oldest attempt, which must exist, has waited for this source. */
   long getAgeNanos(long nowNanos) {
     return nowNanos - Math.max(waitStartNanos, attempts.values().iterator().next().sentNanos());
+  }
+
+  /**
+   * Returns whether the oldest attempt, which must exist, is late even if this source throttles.
+   * Producers then return to their assigned sources without budget, which spreads the load evenly.
+   */
+  boolean isOverloaded(long nowNanos) {
+    return nowNanos - attempts.values().iterator().next().sentNanos() > OVERLOAD_TIMEOUT_NANOS;
   }
 
   boolean hasAttempt(long firstSequence) {
