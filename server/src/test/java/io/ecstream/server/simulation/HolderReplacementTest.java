@@ -82,6 +82,15 @@ final class HolderReplacementTest {
   }
 
   @Test
+  void choosesHoldersOnDifferentHosts() {
+    ScriptedRun run = retainPayload(1, ScriptedRun.createColocatedNodes("source-0", "source-1"));
+
+    assertThat(listRetainedRecords(run))
+        .as("holders")
+        .allMatch(record -> record.getHolderIds(1).startsWith("sink"));
+  }
+
+  @Test
   void addsNoHolderWhileBothHoldersRespond() {
     ScriptedRun run = retainPayload(1, ScriptedRun.createNodes(2));
 
