@@ -101,28 +101,50 @@ None lost data or gave a wrong result. All cost time or progress.
 
 Each is a patch in `experiments/planted-bugs`, so production code has no switch for it.
 
-| Bug | Invariant | Runs that report it, of 310 |
-| --- | --- | --- |
-| Acknowledge before the second sync | P1 | 308 |
-| Confirm a copy without its checksum | P1 | 13 |
-| Release payload when one node has the results | P1 | 49 |
-| Skip the directory sync of a new segment | P1 | 22 |
-| Never repair payload | P1 | 20 |
-| Release results for the fastest subscriber | P2 | 12 |
-| Accept a gap in a producer's sequence | P3 | 7 |
-| Score with a stale version | P4 | 277 |
-| Drop the models around a change | P4 | 35 |
-| Wait for reply k+1 | P5 | 13 |
-| Drop partial gradients | P6 | 78 |
-| Standardize twice | P6 | 95 |
-| Hand off a stale model | P6 | 90 |
-| Drop the exceptions of a parity piece | P6 | 190 |
-| Pack a column without its signs | P6 | 126 |
-| Dispatch across a job update | P6 | 2 |
-| Keep a stale scaling on a processor | P6 | 33 |
-| Ignore the backlog bound at the commit | P7 | 34 |
-| Take over from a failed sink after 2 s | P8 | 9 |
+| Patch | Promise | Scenario or test | Runs that report it |
+| --- | --- | --- | --- |
+| `acknowledge-before-second-sync` | P1 | General | 40 of 40 |
+| `confirm-copy-without-checksum` | P1 | Storage faults | 12 of 20 |
+| `count-one-holder-twice` | P1 | General | 10 of 120 |
+| `hold-copies-on-one-host` | P1 | `HolderReplacementTest` | 1 of 1 |
+| `release-payload-early` | P1 | General | 6 of 40 |
+| `release-run-early` | P1 | General | 6 of 40 |
+| `skip-directory-sync` | P1 | General | 6 of 120 |
+| `skip-payload-repair` | P1 | General | 11 of 120 |
+| `read-wrong-segment` | P2 | General | 24 of 40 |
+| `release-for-fastest-subscriber` | P2 | General | 3 of 120 |
+| `accept-sequence-gap` | P3 | `OvertakingRequestTest` | 1 of 1 |
+| `drop-change-models` | P4 | Job updates | 40 of 40 |
+| `score-with-stale-version` | P4 | General | 9 of 40 |
+| `wait-for-extra-reply` | P5 | General | 7 of 200 |
+| `dispatch-across-job-update` | P6 | Scaling updates | 7 of 40 |
+| `drop-parity-exceptions` | P6 | General | 29 of 40 |
+| `drop-partial-gradients` | P6 | General | 13 of 40 |
+| `hand-off-stale-model` | P6 | General | 18 of 40 |
+| `keep-stale-scaling` | P6 | Scaling updates | 40 of 40 |
+| `pack-without-sign` | P6 | Packable events | 1 of 20 |
+| `shift-version-list` | P6 | General | 20 of 40 |
+| `skip-without-model` | P6 | General | 19 of 40 |
+| `standardize-twice` | P6 | General | 20 of 40 |
+| `ignore-backlog-at-commit` | P7 | General | 7 of 40 |
+| `follow-one-sink` | P8 | `FaultMatrixTest` | 5 of 18 |
+| `request-from-first-holder` | P8 | `FaultMatrixTest` | 3 of 18 |
+| `skip-across-result-gap` | P8 | `LaggingSinkTest` | 5 of 10 |
+| `wait-for-stopped-sink` | P8 | `LaggingSinkTest` | 3 of 10 |
 
-The 310 runs are the default seeds of the five scenarios of `SimulationTest`, at 0cc1397.
+All 28 are found, on the code with runs and without a driving sink (b1ae519; f238da4 for `wait-for-extra-reply`). Each patch names its test and seeds, and a run
+counts only if it reports the expected invariant. In 0.3.0, 19 patches each ran on all 310 default seeds.
+
+Three needed a scripted test:
+
+- `accept-sequence-gap` was found by 7 of 310 seeds at 0cc1397, and now by none of 200: no request reached the commit before its predecessor.
+  `OvertakingRequestTest` sends a copy of each request to a random source.
+- `skip-across-result-gap` was found by none of 200, because the other sink fills the gap unless it fails within milliseconds. `LaggingSinkTest` fails it then.
+  That test also reproduced a real stall ([two-sinks.md](two-sinks.md#what-the-simulation-found)), which is now planted as `wait-for-stopped-sink`.
+- `hold-copies-on-one-host` cannot occur in a seeded scenario, whose nodes all have their own hosts.
+
+Failovers are at least 500 ms apart, which hid that stall. After its fix, a temporary variant with job updates put a fault of 10 to 120 ms directly before each failover
+of a source or sink. Its 150 seeds passed, with a longest gap of 456 ms.
+
 At first no seed reported the unverified copy
 under P1, because the checker counted a record by its key. It now verifies every stored payload.
