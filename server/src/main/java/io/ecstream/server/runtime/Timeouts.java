@@ -76,7 +76,7 @@ public final class Timeouts {
   // Sources and holders
 
   /** Under load, the runs of all sources together close this far apart. */
-  public static final long RUN_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+  public static final long RUN_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
   /**
    * Without a new result, until the scoring credit is suspended and the backlog fills. Exceeds the

@@ -19,6 +19,12 @@ final class RunBuilder {
   /** A record travels on one connection to one node, so a burst must be several of them. */
   private static final long MAX_RUN_BYTES = 2 << 20;
 
+  /**
+   * The arrival of this many bytes closes a run early. A larger run saves little CPU time, and takes
+   * longer in every stage (journal/one-machine.md).
+   */
+  static final long TARGET_RUN_BYTES = 1536 << 10;
+
   /** Keeps the commit, which holds every request's cursor, within the limit of a command. */
   private static final int MAX_RANGE_BYTES = 1 << 20;
 
@@ -30,6 +36,7 @@ final class RunBuilder {
   private final Predicate<PendingRequest> tryDiscard;
   private final int pacedSourceCount;
   private long closeNanos;
+  private long arrivedBytes;
   private long uncommittedBytes;
   private boolean wasThrottled;
 
@@ -44,12 +51,15 @@ final class RunBuilder {
 
   void addRequest(PendingRequest request) {
     queue.addRequest(request);
+    arrivedBytes += request.prepared().getPayloadBytes();
   }
 
   /** Returns the requests of each run that is due. There are several if one reaches its limits. */
   List<List<PendingRequest>> takeRuns(long endOffset, boolean isUpdateChainBehind, long nowNanos) {
-    if (queue.findFirst() == null
-        || nowNanos - closeNanos < getIntervalNanos(isUpdateChainBehind)) {
+    boolean isDue =
+        nowNanos - closeNanos >= getIntervalNanos(isUpdateChainBehind)
+            || (arrivedBytes >= TARGET_RUN_BYTES && !isUpdateChainBehind);
+    if (queue.findFirst() == null || !isDue) {
       return List.of();
     }
     credit.refillBalance(endOffset, nowNanos);
@@ -57,6 +67,7 @@ final class RunBuilder {
     for (List<PendingRequest> run = takeRun(); !run.isEmpty(); run = takeRun()) {
       runs.add(run);
       closeNanos = nowNanos;
+      arrivedBytes = 0;
     }
     queue.removeIdleCalls();
     return runs;

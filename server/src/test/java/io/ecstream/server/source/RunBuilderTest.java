@@ -44,6 +44,21 @@ final class RunBuilderTest {
   }
 
   @Test
+  void closesARunEarlyOnceItsTargetSizeHasArrived() {
+    int thirdBytes = (int) RunBuilder.TARGET_RUN_BYTES / 3;
+    addRequests("a", 1, thirdBytes, 0);
+    assertThat(takeRun()).hasSize(1);
+
+    addRequests("a", 2, thirdBytes, 0);
+    assertThat(takeRun()).isEmpty();
+    addRequests("a", 1, thirdBytes, 0);
+    assertThat(builder.takeRuns(0, true, nowNanos))
+        .as("while the update chain is behind")
+        .isEmpty();
+    assertThat(takeRun()).hasSize(3);
+  }
+
+  @Test
   void aQuietProducerPassesAFloodThatWaitsForCredit() {
     addRequests("flood", 100, 100, 0);
     assertThat(takeRunWithCredit(30)).containsExactly("flood", "flood", "flood");
