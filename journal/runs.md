@@ -14,7 +14,7 @@ Under a backlog, the cache evicted the oldest record, which was the next one nee
 | An interval in proportion to the previous run's size | Not built. It feeds back on itself, so it is 0 below one rate and the maximum above it |
 | **A least interval between a source's runs** | Chosen. An idle source adds no wait, and a run grows with the load. Nothing else waits on a timer |
 
-[throughput.md](throughput.md) has the measurements of the interval and of each change.
+[one-machine.md](one-machine.md) has the measurements of the interval, of the size that closes a run early, and of each change.
 
 ## What the order holds
 

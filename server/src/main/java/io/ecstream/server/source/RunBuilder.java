@@ -20,8 +20,8 @@ final class RunBuilder {
   private static final long MAX_RUN_BYTES = 2 << 20;
 
   /**
-   * The arrival of this many bytes closes a run early. A larger run saves little CPU time, and takes
-   * longer in every stage (journal/one-machine.md).
+   * The arrival of this many bytes closes a run early. A larger run saves little CPU time, and
+   * takes longer in every stage (journal/one-machine.md).
    */
   static final long TARGET_RUN_BYTES = 1536 << 10;
 
