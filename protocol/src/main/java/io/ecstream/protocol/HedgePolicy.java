@@ -128,7 +128,6 @@ public final class HedgePolicy {
    * clearly faster.
    */
   public int selectPeer(List<Integer> candidates, long nowNanos) {
-
     double lowestNanos = Double.POSITIVE_INFINITY;
     for (int candidate : candidates) {
       lowestNanos = Math.min(lowestNanos, getExpectedLatencyNanos(candidate, nowNanos));

@@ -253,7 +253,6 @@ public final class RequestSender<R extends RequestSender.Request> {
     } else if (assignedCall.isIdle()
         && (policy.hasBudget() || activeCall.isOverloaded(nowNanos))
         && candidates.contains(assignedCall.sourceIndex)) {
-
       activateSource(
           policy.selectPeer(List.of(assignedCall.sourceIndex, activeIndex), nowNanos),
           false,
