@@ -8,7 +8,8 @@ config=--config=$work_directory/cluster/cluster.yaml
 TIMEFORMAT='(%1R s, CPU %0U+%0S)'
 
 run_load() {
-  "$JAVA_HOME/bin/java" --sun-misc-unsafe-memory-access=allow -XX:+UseParallelGC -Xmx4g \
+  "$JAVA_HOME/bin/java" --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED \
+    -XX:+UseParallelGC -Xmx4g \
     -Dorg.slf4j.simpleLogger.defaultLogLevel=error \
     -cp 'target/launch/lib/*:target/launch/lib/kafka/*' experiments/kafka/KafkaLoad.java "$@"
 }
