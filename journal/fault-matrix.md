@@ -6,8 +6,8 @@ No result may be later than 200 ms when one source, sink or controller fails or 
 a fault exceeds 150 ms, its worst latency plus 50 ms is the limit. The simulation and one machine cannot show what real links add.
 
 **The limit is missed for sources and for the leading controller.** With three sources, every fault of a sink stayed within it at both label shares,
-and so did every fault of another controller but one. With two sources these links have no spare capacity, and a short stall can start an overload that lasts
-a minute or more. No result was wrong in any run.
+and so did every fault of another controller but one. With two sources, a short stall started an overload of a minute or more, until commit f72ce86. Since then
+sinks and other controllers pass with two sources too, but one source alone cannot carry the load on these links. No result was wrong in any run.
 
 ## Method
 
@@ -78,7 +78,7 @@ Without a fault: 161 (37), so the limit is 211. 486 million results, none refuse
 - **The latency is two to three times the gap.** While commits stall, producers hedge to the other sources, although all are equally stalled: a source's input rose from
   80 to 140 to 158 MB/s. Second copies are then hedged too, and the burst takes up to 3 s to drain.
 - **A source's faults have gaps of only 50 to 100 ms** (172 once), yet latencies of 260 to 390. The cause was not isolated. The two that remain are near their links' capacity, as below.
-- The 305 ms of a follower's packet loss came in the second after the fault, and not in the other three runs of that case. Its cause is unknown.
+- The 305 ms of a follower's packet loss came in the second after the fault, and not in the other three runs of that case with three sources. Its cause is unknown.
 
 ## Two sources
 
@@ -97,9 +97,9 @@ Plain TCP for 3 s, in MB/s, with no other load:
 So the second copies fill 92% of their connection, and the survivor `source-1` would need 98% of its two connections to the sinks. With `source-0` killed
 in pass 1 it committed 1.09 to 1.34 million events/s, and sent 283 to 351 MB/s. **One source cannot carry the load here.**
 
-### The overload that persists
+### The overload that persisted
 
-Without a backlog a source stores a run in 15 ms, and the worst latency of 2 s is 80 to 180 ms. After one stall, injected or not, the producers gather on one source.
+Without a backlog a source stores a run in 15 ms, and the worst latency of 2 s is 80 to 180 ms. Before f72ce86, after one stall, injected or not, the producers would gather on one source.
 It commits 1.0 to 1.3 million events/s, with 400 ms in `queue` and 160 to 270 ms in `store`, while the other commits 0.2 million. The sum is below the offered rate,
 although 0.75 million each is sustainable. After some seconds the producers all move to the other source.
 
@@ -107,6 +107,7 @@ although 0.75 million each is sustainable. After some seconds the producers all 
 | --- | --- | --- |
 | 44dec60 | | A first run of 15 s without a fault: median 155 ms, worst 491. In pass 1, overloads of 8 and 70 s |
 | 8249bd5 | Copies spread sooner, and producers leave an overloaded source | Pass 2 was overloaded from its first fault on, with two short recoveries |
+| f72ce86 | Copies are ordered by their queues, and an overloaded producer returns to its own source | Cured in pass 5: the sources stayed at 0.75 million each, and most backlogs drained within 2 s of the fault's end |
 
 During a backlog, two faults of `source-0` stopped the whole output for 750 to 1,750 ms in passes 1 and 2:
 
@@ -144,6 +145,24 @@ Without a fault: 270 (45), so the limit is 320. 501 million results; 6.4 million
 | 1% loss | _5,767_ (130) | **327** (100) | _4,923_ (166) | _5,591_ (221); _4,649_ (207) |
 | Slow link | _18,235_ (1,747) | **2,306** (241) | _5,976_ (136); _4,370_ (154) | _6,005_ (118) |
 | Slow disk | _14,123_ (1,051) | **551** (129) | _4,334_ (158); _5,591_ (166) | _4,231_ (166) |
+
+### Pass 5: label share 0.02, commit f72ce86
+
+Without a fault: 207 (49), so the limit is 257. 501 million results, none refused. No slow link hit a follower. Label share 1.0 was not repeated with two sources on this commit.
+
+| Fault | Source | Sink | Leading controller | Other controller |
+| --- | --- | --- | --- | --- |
+| Kill and restart | **1,307** (213) | 156 (46) | 243 (117) | 164 (64) |
+| Pause, 100 ms | 233 (54) | 151 (33) | 232 (91) | 132 (36) |
+| Pause, 2 s | **1,221** (183) | 128 (30) | **510** (334) | 133 (38) |
+| Stutter | **498** (95) | 170 (57) | **469** (259) | 133 (44) |
+| Partition | _1,066_ (128) | 204 (75) | 208 (98); **370** (214) | 134 (35) |
+| 1% loss | 148 (40) | 155 (36) | 113 (41) | 117 (31); 130 (37) |
+| Slow link | **2,705** (493) | 207 (67) | **442** (192); **273** (90); **1,116** (748) | not run |
+| Slow disk | 223 (46) | 147 (43) | **330** (157); **319** (147) | 118 (37) |
+
+While `source-0` is away, the latency grows by 200 to 300 ms a second, which is the survivor's missing capacity. Its slow link costs more than its absence.
+Three of the sink's gaps exceed 50 ms, by up to 25; they are at most 26 ms above the gap without a fault.
 
 ## Processors, power loss and chaos
 
