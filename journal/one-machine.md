@@ -58,8 +58,15 @@ Output saturates at 6 to 7.5 million/s with 8 cores idle. With 9.5 million/s off
 | 8 workers, a window of 2,048 micro-batches, and runs do not grow | 6.1 | 72 |
 
 **Wrong guess:** an oscillation of the credits. The two stages take 16 ms at 6 million/s, and at saturation their time follows the uncommitted bytes.
-The untested hypothesis is a convoy: Raft's sync queues behind a burst of payload writes on the shared disk, so commits complete together and release the next burst.
-Pacing the runs, or a separate bound on unsynced bytes, would test it. The same limit leaves little surplus for a recovery.
+**A second wrong guess:** that Raft's sync queues behind a burst of payload writes on the shared disk. Commit 7c93a3c, 160 processors, three alternating runs each:
+
+| Controllers' data | Output with 10 million/s offered | `store`, ms | `commit`, ms | Recovery at 4.5 million/s, s | Median before that pause, ms |
+| --- | --- | --- | --- | --- | --- |
+| On the shared disk | 6.96, 6.80, 6.85 | 34, 34, 35 | 31, 30, 32 | 5.5, 4.3, 4.5 | 34, 27, 30 |
+| On tmpfs | 6.81, 6.94, 6.87 | 37, 38, 37 | 27, 29, 28 | 4.2, 4.0, 4.1 | 29, 26, 26 |
+
+The first run had a steal of 1.2. `commit` stays near 28 ms with no disk under it, so that time is spent elsewhere, perhaps waiting for the source's earlier runs to be stored.
+That points to the sources' own writes and copies. The same limit leaves little surplus for a recovery.
 
 G1 for sources, sinks and controllers with the controllers' optimizing compiler, and half the I/O threads, gained nothing.
 Checksums and copies are 20 to 27% of a source's samples. CRC-32C ran at 35 GB/s on cached bytes and at 7 on others, so the cost is the first touch, not the number of passes.
