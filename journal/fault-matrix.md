@@ -182,6 +182,20 @@ Output paused for 11.8 s. Each of the 392,250,000 events had exactly one result,
 **`ecstream chaos --seed 1 --duration 1800`**, on commit 44dec60 and 8 cores, **failed once**: output paused for 58 ms in one of 7 `kill_processors`. It broke no other promise
 in 159 faults and 86 million results. The longest pauses were 29 ms without a fault, 41 for paused processors, 66 for a sink, 187 for the leader and 202 for a source.
 
+## One machine
+
+Commit a080426 on 32 idle cores, with 40 processors, two sources and 1.5 million events/s at label share 1.0. `bench --fault-node` with `--fault pause` and `--fault kill`,
+21 s each and in the order of the table, on one cluster. The worst latency without a fault was 27 ms. The other faults of the matrix were not run.
+
+| Node | Paused | Killed and restarted |
+| --- | --- | --- |
+| Source | 89 (34) | 70 (43) |
+| Sink | 32 (19) | 32 (20) |
+| Leading controller | **307** (251) | **347** (305) |
+
+On a second cluster, three pauses of the leader gave 176 (145), 125 (112) and 131 (121). The logs of the slower two were not kept, so their cause is unknown.
+Release 0.3.0 had 153 for a pause and 176 for a kill, in one run each with 400 processors, so the leader's failover may have regressed.
+
 ## Other findings
 
 - An installation that was copied to another machine ignored its caches, because their directory's name depended on the order of a listing. Commit 8249bd5 sorts it.
