@@ -5,6 +5,7 @@ import io.ecstream.client.TlsFiles;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.Identity;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 
@@ -12,9 +13,14 @@ import java.util.Objects;
 public final class ClientConfigs {
   private ClientConfigs() {}
 
-  /** Returns a configuration for producing and consuming, with the {@code client} certificate. */
+  /**
+   * Returns a configuration for producing and consuming, with the {@code client} certificate, or
+   * with {@code admin} on a machine that has only that key.
+   */
   public static ClientConfig create(ClusterConfig config) {
-    return createWithIdentity(config, Identity.CLIENT);
+    boolean hasOnlyAdminKey =
+        !hasReadableKey(config, Identity.CLIENT) && hasReadableKey(config, Identity.ADMIN);
+    return createWithIdentity(config, hasOnlyAdminKey ? Identity.ADMIN : Identity.CLIENT);
   }
 
   /** Returns a configuration for administrative calls, with the {@code admin} certificate. */
@@ -33,6 +39,11 @@ public final class ClientConfigs {
     }
     return plaintext.withTls(
         new TlsFiles(files.authorityFile(), files.certificateFile(), files.keyFile()));
+  }
+
+  private static boolean hasReadableKey(ClusterConfig config, Identity identity) {
+    var files = io.ecstream.config.certificates.TlsFiles.findFiles(config, identity.name());
+    return files != null && Files.isReadable(files.keyFile());
   }
 
   private static List<String> getApiAddresses(ClusterConfig config, NodeRole role) {

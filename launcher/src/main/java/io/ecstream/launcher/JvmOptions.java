@@ -17,6 +17,8 @@ final class JvmOptions {
           "-Dorg.slf4j.simpleLogger.showDateTime=true",
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
           "-Dio.netty.leakDetection.level=disabled",
+          // Runs first. The exit code of the next option is 3, which means that a node is removed.
+          "-XX:OnOutOfMemoryError=kill -KILL %p",
           "-XX:+ExitOnOutOfMemoryError",
           // The performance counters are a mapped file, and a write to it stalls on a busy disk.
           "-XX:-UsePerfData");

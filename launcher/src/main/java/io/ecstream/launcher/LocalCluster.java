@@ -19,11 +19,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -158,8 +160,8 @@ public final class LocalCluster {
   }
 
   /**
-   * Returns when every node has reported itself healthy. Meanwhile, {@code progress} receives the
-   * state of those that have not.
+   * Returns when every node is healthy in one round of queries. Meanwhile, {@code progress}
+   * receives the state of those that are not.
    *
    * @throws IOException with the node's error output if one has no process or {@code timeout} ends
    */
@@ -186,7 +188,12 @@ public final class LocalCluster {
         }
       }
       if (pendingNodes.isEmpty()) {
-        return;
+        if (queriedNodes.size() == nodes.size()) {
+          return;
+        }
+        // A node that answered in an earlier round may have failed since.
+        pendingNodes = nodes;
+        continue;
       }
       requireMembership(statuses, pendingNodes);
       startProgress.reportPendingNodes(
@@ -244,6 +251,21 @@ public final class LocalCluster {
   }
 
   /**
+   * Throws unless every node's address refuses connections. {@link #stop} does not end a node that
+   * runs under a service manager or on another host.
+   */
+  public void requireStopped() throws IOException {
+    List<String> findings =
+        queryNodes(nodes, LocalNode::describeListener).stream().flatMap(Optional::stream).toList();
+    if (!findings.isEmpty()) {
+      throw new IOException(
+          "%d of %d nodes may still run, without a pid file in %s; stop them with their service manager, or on each host with --host:\n%s"
+              .formatted(
+                  findings.size(), nodes.size(), directory.path(), String.join("\n", findings)));
+    }
+  }
+
+  /**
    * Throws if a healthy sink does not list an unhealthy source or sink, which would wait forever.
    */
   private void requireMembership(List<NodeStatus> statuses, List<LocalNode> pendingNodes)
@@ -280,11 +302,17 @@ public final class LocalCluster {
   }
 
   private static List<NodeStatus> queryStatuses(List<LocalNode> nodes) {
+    return queryNodes(nodes, LocalNode::queryStatus);
+  }
+
+  private static <T> List<T> queryNodes(List<LocalNode> nodes, Function<LocalNode, T> query) {
     // Not virtual threads: their socket poller stays in native code, which delays the JVM's exit by
     // 300 ms.
     try (ExecutorService executor = Executors.newFixedThreadPool(MAX_QUERY_THREAD_COUNT)) {
-      List<CompletableFuture<NodeStatus>> queries =
-          nodes.stream().map(n -> CompletableFuture.supplyAsync(n::queryStatus, executor)).toList();
+      List<CompletableFuture<T>> queries =
+          nodes.stream()
+              .map(n -> CompletableFuture.supplyAsync(() -> query.apply(n), executor))
+              .toList();
       return queries.stream().map(CompletableFuture::join).toList();
     }
   }

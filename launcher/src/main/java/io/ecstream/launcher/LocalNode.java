@@ -1,6 +1,7 @@
 package io.ecstream.launcher;
 
 import io.ecstream.config.ConfigException;
+import io.ecstream.config.HostPort;
 import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.launcher.process.DetachedProcess;
@@ -8,6 +9,10 @@ import io.ecstream.server.node.LogRotator;
 import io.ecstream.server.node.NodeMain;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +27,7 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
   private static final String START_MARKER = "--- started at ";
   private static final String FATAL_ERROR_MARKER = "\n" + NodeMain.FATAL_ERROR_PREFIX;
   private static final int LOG_EXCERPT_BYTES = 3000;
+  private static final int CONNECT_TIMEOUT_MS = 3000;
 
   String getId() {
     return config.id();
@@ -73,6 +79,22 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
     }
     NodeState state = process.get().isPaused() ? NodeState.PAUSED : monitoring.queryHealth(config);
     return new NodeStatus(config, process.get().pid(), state);
+  }
+
+  /**
+   * Returns a line about this node, unless its address refuses connections. That needs no
+   * certificate, and also finds a paused process.
+   */
+  Optional<String> describeListener() {
+    HostPort address = HostPort.parse(config.address());
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MS);
+      return Optional.of("%s: a process listens on %s".formatted(getId(), address));
+    } catch (ConnectException refusal) {
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of("%s: cannot check %s (%s)".formatted(getId(), address, e));
+    }
   }
 
   /**

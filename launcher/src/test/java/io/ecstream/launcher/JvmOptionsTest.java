@@ -7,7 +7,10 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -98,5 +101,21 @@ class JvmOptionsTest {
   private static List<String> createOptions(
       ClusterConfig config, String nodeId, ResourceLimits limits) {
     return JvmOptions.createDefaultOptions(config, config.getNode(nodeId), limits);
+  }
+
+  @Test
+  void heapExhaustionDoesNotGiveTheExitCodeOfARemoval() throws IOException, InterruptedException {
+    Path program = directory.resolve("Exhaust.java");
+    Files.writeString(program, "void main() { IO.println(new long[1 << 28].length); }");
+    List<String> command = new ArrayList<>(List.of(Installation.getJavaExecutable().toString()));
+    command.addAll(createOptions(writeConfig(1), "processor-0", new ResourceLimits(2, 8192)));
+    command.add(program.toString());
+
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+    assertThat(process.getInputStream())
+        .asString(StandardCharsets.UTF_8)
+        .contains("OutOfMemoryError");
+    assertThat(process.waitFor()).isNotIn(0, 3, 143);
   }
 }

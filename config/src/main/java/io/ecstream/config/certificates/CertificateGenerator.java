@@ -6,6 +6,7 @@ import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -17,10 +18,11 @@ public final class CertificateGenerator {
   private CertificateGenerator() {}
 
   /**
-   * Creates the certificate authority if it is absent, and a certificate and key for each node,
-   * {@code client} and {@code admin} that has no certificate. Existing certificates are kept.
+   * Creates the certificate authority if the directory has no key or certificate, and a certificate
+   * and key for each node, {@code client} and {@code admin} that has no certificate. Existing
+   * certificates are kept.
    *
-   * @throws ConfigException if a certificate is missing and so is the key of the authority
+   * @throws ConfigException if a certificate is missing and so is a file of the authority
    */
   public static void writeCertificates(ClusterConfig config) {
     Path directory = config.tlsDirectory();
@@ -68,6 +70,7 @@ public final class CertificateGenerator {
       throws IOException {
     TlsFiles files = TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME);
     if (!Files.exists(files.certificateFile())) {
+      requireNoCredentials(directory, files);
       CertificateAuthority.createRootCredential(clusterId).write(files);
     } else if (!Files.exists(files.keyFile())) {
       throw new ConfigException(
@@ -76,5 +79,16 @@ public final class CertificateGenerator {
               + ": restore it, or run this command on the machine that has it");
     }
     return new CertificateAuthority(Credential.read(files));
+  }
+
+  /** A new authority would replace the old one's key, and no node would accept what it signs. */
+  private static void requireNoCredentials(Path directory, TlsFiles authority) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.{key,pem}")) {
+      if (files.iterator().hasNext()) {
+        throw new ConfigException(
+            "cannot sign new certificates without %s: copy it from any node, or empty %s to create a new authority and replace all certificates"
+                .formatted(authority.certificateFile(), directory));
+      }
+    }
   }
 }

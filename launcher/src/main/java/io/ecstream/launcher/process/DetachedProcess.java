@@ -15,11 +15,12 @@ import java.util.regex.Pattern;
 
 /**
  * A process that outlives its parent and terminal. Its pid file holds {@code PID START_TICKS
- * BOOT_ID}, so a process that reuses the pid, even after a reboot, is never taken for it.
+ * BOOT_ID FILE_ID}, so a process that reuses the pid, even after a reboot, is never taken for it,
+ * and a copy of the file names no process. Earlier releases wrote no {@code FILE_ID}.
  */
 public record DetachedProcess(long pid, long startTicks) {
   private static final Pattern PID_FILE_SYNTAX =
-      Pattern.compile("([0-9]{1,9}) ([0-9]{1,18}) (\\S+)\n");
+      Pattern.compile("([0-9]{1,9}) ([0-9]{1,18}) (\\S+)(?: (\\S+))?\n");
   private static final String BOOT_ID = readBootId();
 
   private static final String START_SCRIPT =
@@ -63,7 +64,10 @@ public record DetachedProcess(long pid, long startTicks) {
     DetachedProcess process =
         new DetachedProcess(pid, ProcessStat.read(pid).map(ProcessStat::startTicks).orElse(0L));
     try {
-      Files.writeString(pidFile, pid + " " + process.startTicks() + " " + BOOT_ID + "\n");
+      Files.writeString(pidFile, "");
+      Files.writeString(
+          pidFile,
+          pid + " " + process.startTicks() + " " + BOOT_ID + " " + readFileId(pidFile) + "\n");
     } catch (IOException e) {
       process.sendSignal(Signal.KILL);
       throw e;
@@ -74,14 +78,18 @@ public record DetachedProcess(long pid, long startTicks) {
   /** Returns the process of {@code pidFile} if it is alive. */
   public static Optional<DetachedProcess> find(Path pidFile) {
     Matcher matcher;
+    String fileId;
     try {
+      fileId = readFileId(pidFile);
       matcher = PID_FILE_SYNTAX.matcher(Files.readString(pidFile));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (!matcher.matches() || !matcher.group(3).equals(BOOT_ID)) {
+    if (!matcher.matches()
+        || !matcher.group(3).equals(BOOT_ID)
+        || (matcher.group(4) != null && !matcher.group(4).equals(fileId))) {
       return Optional.empty();
     }
     return Optional.of(
@@ -107,6 +115,11 @@ public record DetachedProcess(long pid, long startTicks) {
   private Optional<ProcessStat> readStat() {
     return ProcessStat.read(pid)
         .filter(stat -> stat.startTicks() == startTicks && !stat.hasExited());
+  }
+
+  /** Returns the device and inode, which a rename keeps and a copy does not. */
+  private static String readFileId(Path file) throws IOException {
+    return Files.getAttribute(file, "unix:dev") + ":" + Files.getAttribute(file, "unix:ino");
   }
 
   private static String readBootId() {

@@ -50,13 +50,29 @@ class DetachedProcessTest {
 
   @Test
   void ignoresAnotherProcessWithTheSamePid() throws IOException {
-    String[] fields = Files.readString(pidFile).split(" ", -1);
+    String[] fields = Files.readString(pidFile).strip().split(" ", -1);
 
-    Files.writeString(pidFile, fields[0] + " " + (process.startTicks() - 1) + " " + fields[2]);
+    Files.writeString(
+        pidFile, fields[0] + " " + (process.startTicks() - 1) + " " + fields[2] + "\n");
     assertThat(DetachedProcess.find(pidFile)).isEmpty();
     Files.writeString(pidFile, fields[0] + " " + fields[1] + " earlier-boot\n");
     assertThat(DetachedProcess.find(pidFile)).isEmpty();
     Files.writeString(pidFile, "");
     assertThat(DetachedProcess.find(pidFile)).isEmpty();
+  }
+
+  @Test
+  void followsARenamedPidFileButNoCopy() throws IOException {
+    assertThat(DetachedProcess.find(Files.copy(pidFile, directory.resolve("copy.pid")))).isEmpty();
+    assertThat(DetachedProcess.find(Files.move(pidFile, directory.resolve("renamed.pid"))))
+        .contains(process);
+  }
+
+  @Test
+  void readsThePidFileOfAnEarlierRelease() throws IOException {
+    String text = Files.readString(pidFile);
+    Files.writeString(pidFile, text.substring(0, text.lastIndexOf(' ')) + "\n");
+
+    assertThat(DetachedProcess.find(pidFile)).contains(process);
   }
 }

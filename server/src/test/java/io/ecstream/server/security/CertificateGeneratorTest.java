@@ -84,4 +84,29 @@ class CertificateGeneratorTest {
       return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
     }
   }
+
+  @Test
+  void keepsTheKeyOfAnAuthorityWhoseCertificateIsMissing() throws Exception {
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
+    String key = Files.readString(directory.resolve("ca.key"));
+    Files.delete(directory.resolve("ca.pem"));
+
+    assertThatThrownBy(
+            () -> CertificateGenerator.writeCertificates(createConfig(directory, SOURCE, SINK)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("ca.pem");
+    assertThat(directory.resolve("ca.key")).hasContent(key);
+  }
+
+  @Test
+  void createsNoSecondAuthorityBesideCertificatesOfTheFirst() throws Exception {
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
+    Files.delete(directory.resolve("ca.pem"));
+    Files.delete(directory.resolve("ca.key"));
+
+    assertThatThrownBy(
+            () -> CertificateGenerator.writeCertificates(createConfig(directory, SOURCE, SINK)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("ca.pem");
+  }
 }

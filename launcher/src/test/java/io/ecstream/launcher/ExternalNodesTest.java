@@ -1,0 +1,85 @@
+package io.ecstream.launcher;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.ecstream.config.HostPort;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.core.model.Feature;
+import io.ecstream.core.model.Job;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes without pid files, as under a service manager. Sockets of this JVM stand for them. */
+class ExternalNodesTest {
+  private final Map<String, HttpServer> healthServers = new HashMap<>();
+
+  @TempDir Path path;
+  private LocalCluster cluster;
+  private volatile int processorStatusCode = 503;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    Job job = Job.withDefaults(List.of(new Feature("a", 0, 1)));
+    cluster = LocalCluster.create(path, new ClusterSpec(job, 1, new CodeParameters(1, 0)));
+  }
+
+  @AfterEach
+  void stopHealthServers() {
+    healthServers.values().forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void aClusterIsNotStoppedWhileANodeListens() throws IOException {
+    int port = HostPort.parse(cluster.getConfig().getNode("sink-1").address()).port();
+    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(LoopbackPlacement.HOST))) {
+      assertThatThrownBy(cluster::requireStopped)
+          .hasMessageContainingAll("1 of 8 nodes may still run", "sink-1: a process listens");
+    }
+
+    assertThatCode(cluster::requireStopped).doesNotThrowAnyException();
+  }
+
+  @Test
+  void theWaitFailsForANodeThatStopsAfterItsFirstAnswer() throws IOException {
+    for (NodeConfig node : cluster.getConfig().nodes()) {
+      startHealthServer(node, () -> node.id().equals("processor-0") ? processorStatusCode : 200);
+    }
+
+    assertThatThrownBy(
+            () ->
+                cluster.waitUntilServing(
+                    LocalCluster.SERVING_TIMEOUT,
+                    _ -> {
+                      Objects.requireNonNull(healthServers.get("controller-0")).stop(0);
+                      processorStatusCode = 200;
+                    }))
+        .hasMessage("node controller-0 is not running");
+  }
+
+  private void startHealthServer(NodeConfig node, IntSupplier statusCode) throws IOException {
+    HostPort address = HostPort.parse(Objects.requireNonNull(node.httpAddress()));
+    HttpServer server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+    server.createContext(
+        "/health",
+        exchange -> {
+          exchange.sendResponseHeaders(statusCode.getAsInt(), -1);
+          exchange.close();
+        });
+    server.start();
+    healthServers.put(node.id(), server);
+  }
+}
