@@ -33,6 +33,11 @@ public interface Environment {
     return Math.min(384L << 20, Runtime.getRuntime().maxMemory() / 10);
   }
 
+  /** Returns the heap that a source or sink may use for the index of its retained results. */
+  default long getMaxResultIndexBytes() {
+    return Runtime.getRuntime().maxMemory() / 4;
+  }
+
   /** Queues {@code task} for the role thread. Thread-safe. */
   void execute(Runnable task);
 

@@ -104,6 +104,13 @@ public final class Timeouts {
   public static final long PAYLOAD_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
   public static final long PAYLOAD_RECLAIM_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   public static final long HOLDER_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+  public static final long COPY_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Without a repaired record, until a holder whose writes fail or hang reports that. */
+  public static final long REPAIR_WRITE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** The upper limit of a fetch timeout that grows while a repair's requests are unanswered. */
+  public static final long MAX_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(3200);
 
   public static final long MEMBER_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
@@ -160,6 +167,7 @@ public final class Timeouts {
   public static final long PROGRESS_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   public static final long BACKUP_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
   public static final long BACKUP_IDLE_DELAY_NANOS = MILLISECONDS.toNanos(10);
+  public static final long BACKUP_RESCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
 
   /** Before the first fetch of a gap, which reordered shipments usually close. */
   public static final long RESULT_REORDER_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);

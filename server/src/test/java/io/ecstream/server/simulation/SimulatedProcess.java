@@ -48,6 +48,7 @@ public final class SimulatedProcess implements Environment {
   private int slowdownFactor = 1;
   private long diskDelayNanos;
   private long wallClockErrorMillis;
+  private long maxResultIndexBytes = 1 << 30;
   private long maxQueueBytes = Scenario.UNREACHED_QUEUE_BYTES;
 
   public SimulatedProcess(
@@ -107,6 +108,15 @@ public final class SimulatedProcess implements Environment {
   /** Adds {@code diskDelayNanos} to the duration of each disk task. */
   public void setDiskDelayNanos(long diskDelayNanos) {
     this.diskDelayNanos = diskDelayNanos;
+  }
+
+  void setMaxResultIndexBytes(long maxResultIndexBytes) {
+    this.maxResultIndexBytes = maxResultIndexBytes;
+  }
+
+  @Override
+  public long getMaxResultIndexBytes() {
+    return maxResultIndexBytes;
   }
 
   void setMaxQueueBytes(long maxQueueBytes) {
