@@ -9,6 +9,8 @@ import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommandList;
 import io.ecstream.server.wire.CommitRecord;
+import io.ecstream.server.wire.HistoryPosition;
+import io.ecstream.server.wire.LineageSegment;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OpenSession;
@@ -18,6 +20,8 @@ import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SessionState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 
 /**
  * The cluster's metadata, a deterministic function of the committed proposals. Controllers, sources
@@ -40,6 +44,7 @@ public final class MetadataState {
   private final JobTable jobs;
   private final ModelChanges changes;
   private final ModelHistory modelHistory;
+  private final Lineage lineage;
   private ClusterDefinition definition;
   private long appliedCount;
   private long historyHash;
@@ -59,6 +64,7 @@ public final class MetadataState {
     jobs = new JobTable(snapshot);
     changes = new ModelChanges(snapshot, order, jobs);
     modelHistory = new ModelHistory(snapshot, jobs);
+    lineage = new Lineage(snapshot);
     definition = snapshot.getDefinition();
     appliedCount = snapshot.getAppliedCount();
     historyHash = snapshot.getHistoryHash();
@@ -83,6 +89,7 @@ public final class MetadataState {
     jobs.writeSnapshot(snapshot);
     changes.writeSnapshot(snapshot);
     modelHistory.writeSnapshot(snapshot);
+    lineage.writeSnapshot(snapshot);
     return snapshot.build();
   }
 
@@ -92,6 +99,45 @@ public final class MetadataState {
 
   public long getHistoryHash() {
     return historyHash;
+  }
+
+  public Lineage getLineage() {
+    return lineage;
+  }
+
+  /** Returns the position of this state, with the term that started its last segment. */
+  public HistoryPosition getPosition() {
+    return HistoryPosition.newBuilder()
+        .setTerm(lineage.getLastSegment().getTerm())
+        .setEntryCount(appliedCount)
+        .setHistoryHash(historyHash)
+        .setSegmentToken(lineage.getLastSegment().getToken())
+        .build();
+  }
+
+  /** Returns whether the history up to {@code position} is a prefix of this state's. */
+  public boolean containsPosition(HistoryPosition position) {
+    return lineage.containsPosition(position, appliedCount)
+        && (position.getEntryCount() < appliedCount || position.getHistoryHash() == historyHash);
+  }
+
+  /**
+   * Returns a value that two histories share only if they have the same results below {@code
+   * endOffset}. It is empty for 0, for an offset that is not ordered yet, and for an evicted
+   * segment.
+   */
+  public OptionalLong findResultToken(long endOffset) {
+    return findToken(LineageSegment::getFirstOffset, endOffset, order.getNextOffset());
+  }
+
+  /** Like {@link #findResultToken}, for the micro-batches and changes below {@code endBatch}. */
+  public OptionalLong findBatchToken(long endBatch) {
+    return findToken(LineageSegment::getFirstBatch, endBatch, order.getNextBatch());
+  }
+
+  private OptionalLong findToken(ToLongFunction<LineageSegment> start, long end, long orderedEnd) {
+    OptionalLong token = end <= orderedEnd ? lineage.findToken(start, end) : OptionalLong.empty();
+    return token.equals(OptionalLong.of(0)) ? OptionalLong.of(definition.getHistoryId()) : token;
   }
 
   /** Returns the definition, which is empty until the first session has opened. */
@@ -184,10 +230,20 @@ public final class MetadataState {
     historyHash = Histories.extendHash(historyHash, bytes);
     appliedCount++;
 
-    Proposal proposal = Protobufs.parseMessage(Proposal.parser(), bytes);
+    // The state keeps cursors and models, and a view of one would retain its whole network frame.
+    Proposal proposal = Protobufs.parseCopy(Proposal.parser(), bytes);
     String nodeId = proposal.getNodeId();
     if (proposal.hasOpenSession()) {
       openSession(nodeId, proposal.getOpenSession());
+    } else if (proposal.hasStartSegment()) {
+      lineage.appendSegment(
+          LineageSegment.newBuilder()
+              .setToken(proposal.getStartSegment().getToken())
+              .setTerm(proposal.getStartSegment().getTerm())
+              .setFirstEntry(appliedCount - 1)
+              .setFirstOffset(order.getNextOffset())
+              .setFirstBatch(order.getNextBatch())
+              .build());
     }
     CommandList list = proposal.getCommandList();
     List<Outcome> outcomes = proposal.hasCommandList() ? applyCommands(nodeId, list) : List.of();

@@ -10,14 +10,19 @@ import static io.grpc.Status.Code.NOT_FOUND;
 import static io.grpc.Status.Code.OUT_OF_RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.ecstream.protocol.v1.DeleteProducerResponse;
 import io.ecstream.protocol.v1.ListProducersRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.protocol.v1.ProducerDescription;
 import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.CommandList;
+import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.ProducerRange;
+import io.ecstream.server.wire.Proposal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +37,27 @@ class ProducerRegistryTest {
   void commitFirstRange() {
     driver.openProducer("id", 0);
     driver.commitRanges(FIRST_RANGE);
+  }
+
+  @Test
+  void storesACursorWithoutAReferenceToItsNetworkFrame() {
+    driver.openProducer("cursor-owner", 0);
+    CommitRecord.Builder record =
+        CommitRecord.newBuilder()
+            .addRanges(MetadataDriver.createRange("cursor-owner", 1, 0, 8))
+            .setMaxBacklogBytes(Long.MAX_VALUE);
+    CommandList.Builder list =
+        CommandList.newBuilder()
+            .setSequence(driver.state.getSession("node").getNextSequence())
+            .addCommands(Command.newBuilder().setCommitRecord(record));
+    byte[] frame =
+        Proposal.newBuilder().setNodeId("node").setCommandList(list).build().toByteArray();
+
+    driver.state.applyProposal(UnsafeByteOperations.unsafeWrap(frame));
+    Arrays.fill(frame, (byte) 1);
+
+    assertThat(driver.getRegistry().getProducer("cursor-owner").getCursor().toByteArray())
+        .isEqualTo(new byte[8]);
   }
 
   @Test

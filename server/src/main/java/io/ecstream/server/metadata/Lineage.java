@@ -1,0 +1,73 @@
+package io.ecstream.server.metadata;
+
+import io.ecstream.server.wire.HistoryPosition;
+import io.ecstream.server.wire.LineageSegment;
+import io.ecstream.server.wire.MetadataSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
+
+/**
+ * Identifies prefixes of the history, however old. The history is a sequence of segments with
+ * random tokens. Each controller process starts one when it first leads, so two histories that
+ * continue the same backup share no token after it.
+ *
+ * <p>The entries before the first segment, which earlier releases wrote, have the token 0.
+ */
+public final class Lineage {
+  static final int MAX_SEGMENT_COUNT = 4096;
+
+  /** Oldest first, and never empty. */
+  private final List<LineageSegment> segments;
+
+  Lineage(MetadataSnapshot snapshot) {
+    segments = new ArrayList<>(snapshot.getLineageList());
+    if (segments.isEmpty()) {
+      segments.add(LineageSegment.getDefaultInstance());
+    }
+  }
+
+  void writeSnapshot(MetadataSnapshot.Builder snapshot) {
+    if (getLastSegment().getToken() != 0) {
+      snapshot.addAllLineage(segments);
+    }
+  }
+
+  public LineageSegment getLastSegment() {
+    return segments.getLast();
+  }
+
+  public boolean containsToken(long token) {
+    return segments.stream().anyMatch(segment -> segment.getToken() == token);
+  }
+
+  /**
+   * Returns whether {@code position} is a prefix of this history, which has {@code appliedCount}
+   * entries. A position in an evicted segment cannot be verified, so it is not.
+   */
+  boolean containsPosition(HistoryPosition position, long appliedCount) {
+    long entryCount = position.getEntryCount();
+    return entryCount == 0
+        || (entryCount <= appliedCount
+            && findToken(LineageSegment::getFirstEntry, entryCount)
+                .equals(OptionalLong.of(position.getSegmentToken())));
+  }
+
+  void appendSegment(LineageSegment segment) {
+    segments.add(segment);
+    if (segments.size() > MAX_SEGMENT_COUNT) {
+      segments.removeFirst();
+    }
+  }
+
+  /** Returns the token of the last segment whose {@code start} is below {@code end}. */
+  OptionalLong findToken(ToLongFunction<LineageSegment> start, long end) {
+    for (LineageSegment segment : segments.reversed()) {
+      if (start.applyAsLong(segment) < end) {
+        return OptionalLong.of(segment.getToken());
+      }
+    }
+    return OptionalLong.empty();
+  }
+}
