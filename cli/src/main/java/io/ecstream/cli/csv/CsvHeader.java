@@ -3,6 +3,7 @@ package io.ecstream.cli.csv;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import io.ecstream.cli.csv.HeaderCandidates.Candidate;
 import io.ecstream.config.fields.FieldNames;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.protocol.InvalidEventException;
@@ -11,18 +12,26 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * The header row, which also determines the delimiter.
  *
+ * @param line the last line of the header
  * @param isPadded whether spaces surround the delimiters; if so, they are not part of any field
  */
 public record CsvHeader(
     String inputName, long line, char delimiter, boolean isPadded, List<String> names) {
-  private static final String DELIMITERS = ",;\t|";
   private static final int MAX_HEADER_LINE = 100;
+
+  /**
+   * numpy.savetxt writes this before the first name. Before other names, it can mean "number of".
+   */
+  private static final Pattern COMMENT_PREFIX =
+      Pattern.compile(
+          "(?i)^#\\h*+(?=(stream|event[ _-]id|label|sample[ _-]weight|served[ _-]prediction)$)");
 
   /**
    * Reads up to and including the first line that has all the names that {@code listRequiredNames}
@@ -35,18 +44,21 @@ public record CsvHeader(
       throws IOException {
     CsvHeader closest = null;
     int mostMatches = 0;
+    HeaderCandidates candidates = new HeaderCandidates();
     String text;
     for (int line = 1;
         line <= MAX_HEADER_LINE && (text = input.reader().readLine()) != null;
         line++) {
-      for (int index = 0; index < DELIMITERS.length() && !text.isBlank(); index++) {
-        CsvHeader header = parseHeader(input.name(), line, DELIMITERS.charAt(index), text);
+      for (Candidate candidate : candidates.addLine(text)) {
+        CsvHeader header = parseHeader(input.name(), line, candidate.delimiter(), candidate.text());
+        List<String> earlierLines = skippedLines.subList(0, candidate.firstLine() - 1);
         List<String> requiredNames = listRequiredNames.apply(header);
         int matchCount = requiredNames.size() - header.findMissingNames(requiredNames).size();
-        if (matchCount > 0 && header.continuesTable(skippedLines, requiredNames)) {
+        if (matchCount > 0 && header.continuesTable(earlierLines, requiredNames)) {
           continue;
         }
         if (matchCount == requiredNames.size()) {
+          skippedLines.subList(earlierLines.size(), skippedLines.size()).clear();
           return header;
         }
         if (matchCount > mostMatches
@@ -99,7 +111,7 @@ public record CsvHeader(
   void checkSkippedLines(List<String> skippedLines, EventLineMatcher matcher) {
     List<Integer> eventLines =
         IntStream.rangeClosed(1, skippedLines.size())
-            .filter(number -> matcher.matchesLine(skippedLines.get(number - 1)))
+            .filter(number -> matcher.matchesSkippedLine(skippedLines.get(number - 1)))
             .boxed()
             .toList();
     if (!eventLines.isEmpty()) {
@@ -115,21 +127,49 @@ public record CsvHeader(
   }
 
   private static CsvHeader parseHeader(String inputName, int line, char delimiter, String text) {
-    boolean isPadded =
-        delimiter != '\t' && (text.contains(delimiter + " ") || text.contains(" " + delimiter));
-    List<String> names;
+    List<String> names = parseFields(delimiter, text);
+    // A stray space beside one name does not make the spaces in the stream names padding.
+    boolean hasPaddedNames =
+        hasPadding(delimiter, text)
+            && text.split("[%1$s] | [%1$s]".formatted(delimiter), -1).length >= names.size();
+    return new CsvHeader(
+        inputName,
+        line,
+        delimiter,
+        hasPaddedNames,
+        names.stream().map(CsvHeader::trimName).toList());
+  }
+
+  /** Returns the fields of the first record of {@code text}; none if it is malformed. */
+  static List<String> parseFields(char delimiter, String text) {
     try {
       // The default limit of 16,384 fields is below the column count of the widest job.
       CsvRecordHandler handler = CsvRecordHandler.of(limits -> limits.maxFields(text.length() + 1));
-      names = configureParser(delimiter, isPadded).ofSingleCsvRecord(handler, text).getFields();
+      return configureParser(delimiter, hasPadding(delimiter, text))
+          .ofSingleCsvRecord(handler, text)
+          .getFields();
     } catch (CsvParseException _) {
-      names = List.of(); // A title, or quoted names with another delimiter.
+      return List.of(); // A title, or quoted names with another delimiter.
     }
-    // A stray space beside one name does not make the spaces in the stream names padding.
-    boolean hasPaddedNames =
-        isPadded && text.split("[%1$s] | [%1$s]".formatted(delimiter), -1).length >= names.size();
-    return new CsvHeader(
-        inputName, line, delimiter, hasPaddedNames, names.stream().map(String::strip).toList());
+  }
+
+  private static boolean hasPadding(char delimiter, String text) {
+    return delimiter != '\t' && (text.contains(delimiter + " ") || text.contains(" " + delimiter));
+  }
+
+  private static String trimName(String field) {
+    String name = field.strip();
+    return name.startsWith("#") ? COMMENT_PREFIX.matcher(name).replaceFirst("") : name;
+  }
+
+  /** Returns whether {@code field} of a later row is the name of {@code column}. */
+  boolean repeatsName(int column, String field) {
+    String text = field;
+    if (field.startsWith("\ufeff")) {
+      // After a byte-order mark, the parser takes quotes as part of the field.
+      text = String.join("", parseFields(delimiter, field.substring(1) + delimiter));
+    }
+    return trimName(text.replace("\r\n", "\n")).equals(names.get(column));
   }
 
   static CsvReader.CsvReaderBuilder configureParser(char delimiter, boolean isPadded) {

@@ -16,6 +16,7 @@ public final class CsvInput implements Closeable {
   private final TextInput text;
   private final CsvHeader header;
   private final List<String> skippedLines = new ArrayList<>();
+  private boolean allowsNul;
 
   // Both fields are confined to the reading thread.
   private final Queue<TextBlock> sampledBlocks = new ArrayDeque<>();
@@ -52,6 +53,11 @@ public final class CsvInput implements Closeable {
     }
   }
 
+  /** Takes NUL as text and not as damage, as in the names of results. Call it before the blocks. */
+  void allowNul() {
+    allowsNul = true;
+  }
+
   public CsvHeader getHeader() {
     return header;
   }
@@ -82,9 +88,10 @@ public final class CsvInput implements Closeable {
   /** Like {@link #parseBlocks}, but starts no thread and returns the unparsed blocks. */
   BlockPipeline.BlockSource<RowBlock> splitBlocks(
       int maxRowCount, EventLayout layout, int[] numberColumns) {
-    EventLineMatcher matcher = new EventLineMatcher(header, layout);
+    EventLineMatcher matcher = new EventLineMatcher(header, layout, numberColumns);
     header.checkSkippedLines(skippedLines, matcher);
-    RecordSplitter splitter = new RecordSplitter(text, header, matcher, maxRowCount);
+    RecordSplitter splitter =
+        new RecordSplitter(text, header, layout, matcher, maxRowCount, allowsNul);
     return () -> readBlock(splitter, numberColumns);
   }
 

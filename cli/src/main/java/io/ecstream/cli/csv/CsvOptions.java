@@ -49,7 +49,8 @@ public final class CsvOptions {
     int column = layout.label();
     LabelValues values = layout.labelValues();
     if (values != null) {
-      double label = values.findLabel(row.getText(column));
+      double label =
+          values.findLabel(row.getValueText(column, text -> !Double.isNaN(values.findLabel(text))));
       if (Double.isNaN(label) && !isLabelMissing(row, column)) {
         throw row.createException(column, values.describeMismatch());
       }

@@ -4,6 +4,9 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import io.ecstream.config.fields.FieldValues;
 import java.nio.CharBuffer;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** The fields of the current row of a {@link RowBlock}. The instance is reused for every row. */
 public final class CsvRow {
@@ -11,6 +14,10 @@ public final class CsvRow {
       "has undecodable bytes; save the file as UTF-8 or pass --encoding, such as --encoding windows-1252";
 
   private static final int MAX_QUOTED_CHARS = 80;
+
+  /** Digits with a separator. Up to 15 digits, the shortest decimal of their float64 is exact. */
+  private static final Pattern FORMATTED_NUMBER =
+      Pattern.compile("\\h*+[+-]?(?=\\d++[.,'\u2019\\h]\\d)(?:\\d[.,'\u2019\\h]?){2,15}\\h*");
 
   private final CsvHeader header;
   private final NumberParser[] numberParsers;
@@ -27,6 +34,12 @@ public final class CsvRow {
     this.header = header;
     this.numberParsers = numberParsers;
     this.boundaries = new int[header.names().size() + 1];
+  }
+
+  static CsvRow createEmptyRow(CsvHeader header, NumberParser[] numberParsers, long line) {
+    CsvRow row = new CsvRow(header, numberParsers);
+    row.line = line;
+    return row;
   }
 
   /** Returns the line on which the row starts. */
@@ -50,6 +63,42 @@ public final class CsvRow {
       throw createException(column, ENCODING_FAULT);
     }
     return field;
+  }
+
+  /**
+   * Returns the field as a category or a label value. A formatted number such as 7,0 or 1 200 is
+   * returned in its plain form, unless {@code isKnownValue} holds for its own spelling.
+   */
+  String getValueText(int column, Predicate<String> isKnownValue) {
+    String field = getDecodedText(column);
+    if (!hasDigit(column)
+        || !FORMATTED_NUMBER.matcher(field).matches()
+        || isKnownValue.test(field)) {
+      return field;
+    }
+    try {
+      return Double.toString(parseNumber(column));
+    } catch (InvalidNumberException e) {
+      if (e.isAmbiguous()
+          && Arrays.stream(DecimalMark.values())
+              .map(mark -> mark.normalizeNumber(field.strip()))
+              .anyMatch(number -> number != null && isKnownValue.test(number))) {
+        throw createException(column, e);
+      }
+      return field;
+    }
+  }
+
+  /** Like {@link #getDecodedText}, but a number with the file's decimal comma gets a point. */
+  public String getTextWithDecimalPoint(int column) {
+    String field = getDecodedText(column);
+    boolean hasDecimalComma =
+        numberParsers[column].mark() == DecimalMark.COMMA
+            && field.contains(",")
+            && FORMATTED_NUMBER.matcher(field).matches();
+    return hasDecimalComma
+        ? Objects.requireNonNullElse(DecimalMark.COMMA.normalizeNumber(field.strip()), field)
+        : field;
   }
 
   /** Returns the field as a number; NaN if the value is missing. */
@@ -115,7 +164,7 @@ public final class CsvRow {
   /** Returns whether the row equals the header, as it does where two files are concatenated. */
   boolean repeatsHeader() {
     for (int column = 0; column < header.names().size(); column++) {
-      if (!getText(column).replace("\ufeff", "").strip().equals(header.names().get(column))) {
+      if (!header.repeatsName(column, getText(column))) {
         return false;
       }
     }

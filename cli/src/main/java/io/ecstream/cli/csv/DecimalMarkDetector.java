@@ -47,10 +47,12 @@ final class DecimalMarkDetector {
             .toList();
     boolean isCommaDelimited = header.delimiter() == ',';
     DecimalMark mark = marks.isEmpty() ? null : marks.getFirst();
-    if (isCommaDelimited && mark != DecimalMark.COMMA) {
+    if (isCommaDelimited && mark == DecimalMark.POINT) {
       return new NumberParser(DecimalMark.POINT, marks.size() == 1).repeatForColumns(header);
     }
-    NumberParser[] parsers = new NumberParser(mark, false).repeatForColumns(header);
+    NumberParser[] parsers =
+        new NumberParser(isCommaDelimited && mark == null ? DecimalMark.POINT : mark, false)
+            .repeatForColumns(header);
     samples.stream()
         .filter(ColumnSample::suggestsGroupedIntegers)
         .forEach(sample -> parsers[sample.column] = NumberParser.UNKNOWN_MARK);

@@ -20,8 +20,9 @@ final class EventLineMatcher {
   private final int labelColumn;
   private final @Nullable LabelValues labelValues;
   private final int minFieldCount;
+  private final int[] numberColumns;
 
-  EventLineMatcher(CsvHeader header, EventLayout layout) {
+  EventLineMatcher(CsvHeader header, EventLayout layout, int[] numberColumns) {
     delimiter = String.valueOf(header.delimiter());
     delimiterPattern = Pattern.compile(delimiter, Pattern.LITERAL);
     eventIdColumn = layout.eventId();
@@ -32,27 +33,63 @@ final class EventLineMatcher {
             .filter(count -> !header.names().get(count - 1).isEmpty())
             .max()
             .orElseThrow();
+    this.numberColumns =
+        Arrays.stream(numberColumns).filter(column -> column < minFieldCount).toArray();
   }
 
   /**
-   * Returns whether {@code line} has a field for each named column, a number, an event id with a
-   * digit, a valid label, and a third value. The last condition excludes a title such as
-   * "Year,2024,,".
+   * Returns whether a line above the header is an event. It needs a third value, which excludes a
+   * title such as "Year,2024,,".
    */
-  boolean matchesLine(String line) {
+  boolean matchesSkippedLine(String line) {
+    List<String> fields = splitFields(line);
+    return hasColumns(fields)
+        && (resemblesEvent(fields) || (numberColumns.length > 0 && isValidEvent(fields)))
+        && hasThirdValue(fields);
+  }
+
+  /** Returns whether a line of a record with a quoted line break is an event. */
+  boolean matchesQuotedLine(String line) {
+    List<String> fields = splitFields(line);
+    return hasColumns(fields)
+        && (isValidEvent(fields) || (resemblesEvent(fields) && hasThirdValue(fields)));
+  }
+
+  private List<String> splitFields(String line) {
     String unquotedLine =
         QUOTED_TEXT
             .matcher(line)
             .replaceAll(match -> Matcher.quoteReplacement(match.group().replace(delimiter, "")))
             .replace("\"", "");
-    List<String> fields =
-        Arrays.stream(delimiterPattern.split(unquotedLine, -1)).map(String::strip).toList();
-    return fields.size() >= minFieldCount
-        && (eventIdColumn < 0 || DIGIT.matchesAnyOf(fields.get(eventIdColumn)))
-        && (labelColumn < 0 || isLabel(fields.get(labelColumn)))
+    return Arrays.stream(delimiterPattern.split(unquotedLine, -1)).map(String::strip).toList();
+  }
+
+  /** Returns whether there is a field for each named column, and a valid label. */
+  private boolean hasColumns(List<String> fields) {
+    return fields.size() >= minFieldCount && (labelColumn < 0 || isLabel(fields.get(labelColumn)));
+  }
+
+  /** Returns whether there is an id, and the numeric columns have no text and are not all empty. */
+  private boolean isValidEvent(List<String> fields) {
+    return (eventIdColumn < 0 || !fields.get(eventIdColumn).isEmpty())
+        && Arrays.stream(numberColumns)
+            .noneMatch(column -> column != labelColumn && NumberParser.isText(fields.get(column)))
+        && (numberColumns.length == 0
+            || Arrays.stream(numberColumns).anyMatch(column -> !fields.get(column).isEmpty()));
+  }
+
+  /**
+   * Returns whether there is a number and an id with a digit. This also holds while a job is
+   * derived, when {@code numberColumns} still includes the text columns.
+   */
+  private boolean resemblesEvent(List<String> fields) {
+    return (eventIdColumn < 0 || DIGIT.matchesAnyOf(fields.get(eventIdColumn)))
         && fields.stream()
-            .anyMatch(field -> DIGIT.matchesAnyOf(field) && !NumberParser.isText(field))
-        && fields.stream().filter(field -> !field.isEmpty()).count() >= Math.min(3, minFieldCount);
+            .anyMatch(field -> DIGIT.matchesAnyOf(field) && !NumberParser.isText(field));
+  }
+
+  private boolean hasThirdValue(List<String> fields) {
+    return fields.stream().filter(field -> !field.isEmpty()).count() >= Math.min(3, minFieldCount);
   }
 
   private boolean isLabel(String field) {

@@ -52,7 +52,7 @@ final class FeatureParser {
       if (!acceptsText[index]) {
         column.encodeNumber(row.getNumber(headerIndexes[index]), features);
       } else if (column.isCategorical()) {
-        column.encodeText(row.getDecodedText(headerIndexes[index]), features);
+        column.encodeText(row.getValueText(headerIndexes[index], column::hasCategory), features);
       } else {
         column.encodeNumber(parseNumberAmongText(row, headerIndexes[index]), features);
       }

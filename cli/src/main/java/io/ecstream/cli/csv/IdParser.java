@@ -10,6 +10,11 @@ public final class IdParser {
   /** A spreadsheet's form of an integer of 12 or more digits, which has lost the last ones. */
   private static final Pattern ROUNDED_INTEGER = Pattern.compile("\\d[.,]\\d+E\\+[12]\\d");
 
+  /** The captions that spreadsheets give to a row of totals. SUM can be a three-letter code. */
+  private static final Pattern TOTALS_CAPTION =
+      Pattern.compile(
+          "(?:(?i:(?:grand |sub-?)?totals?|totaal|totale|summe|gesamt(?:ergebnis|summe)?)|[Ss]um):?");
+
   private IdParser() {}
 
   /**
@@ -39,6 +44,10 @@ public final class IdParser {
     if (ROUNDED_INTEGER.matcher(digits).matches()) {
       throw row.createException(
           column, "is an id that a spreadsheet has rounded; export the column as text");
+    }
+    if (TOTALS_CAPTION.matcher(digits).matches()) {
+      throw row.createException(
+          column, "marks a row of totals; remove the row, or give the event another id");
     }
     return field;
   }

@@ -1,6 +1,10 @@
 package io.ecstream.cli.csv;
 
 import java.io.IOException;
+import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +17,11 @@ final class RecordSplitter {
    *
    * @param unterminatedLine the line of the last row if the input ends in it without a line break,
    *     or 0
+   * @param emptyRowLines for each row of empty values that counts in {@code rowCount}, the line
+   *     before the next nonempty row. That row may be in a later block
    */
-  record TextBlock(String text, long firstLine, int rowCount, long unterminatedLine) {}
+  record TextBlock(
+      String text, long firstLine, int rowCount, long unterminatedLine, List<Long> emptyRowLines) {}
 
   private static final int READ_CHARS = 1 << 16;
   private static final int MAX_RECORD_CHARS = BoundedLineReader.MAX_LINE_CHARS;
@@ -24,6 +31,21 @@ final class RecordSplitter {
   private final CsvHeader header;
   private final EventLineMatcher eventLineMatcher;
   private final int maxRowCount;
+  private final boolean allowsNul;
+
+  /**
+   * Matches a row whose values are all empty, or is null if such rows are skipped. Without an id
+   * column they are events, except at the end of the input, where spreadsheets add them.
+   */
+  private final @Nullable Pattern emptyRowPattern;
+
+  private final List<Long> emptyRowLines = new ArrayList<>();
+
+  /** The empty rows since the last nonempty one that are not yet in a block. */
+  private long pendingEmptyRowCount;
+
+  /** Whether the record before {@code position} is a nonempty row that is not yet in a block. */
+  private boolean hasPendingRow;
 
   // blockStart <= recordStart <= position <= limit
   private char[] buffer = new char[2 * READ_CHARS];
@@ -48,7 +70,14 @@ final class RecordSplitter {
   private @Nullable CsvException failure;
 
   RecordSplitter(
-      TextInput input, CsvHeader header, EventLineMatcher eventLineMatcher, int maxRowCount) {
+      TextInput input,
+      CsvHeader header,
+      EventLayout layout,
+      EventLineMatcher eventLineMatcher,
+      int maxRowCount,
+      boolean allowsNul) {
+    this.allowsNul = allowsNul;
+    this.emptyRowPattern = layout.eventId() < 0 ? compileEmptyRowPattern(header) : null;
     this.input = input;
     this.header = header;
     this.eventLineMatcher = eventLineMatcher;
@@ -56,6 +85,14 @@ final class RecordSplitter {
     this.line = header.line() + 1;
     this.blockLine = line;
     this.recordLine = line;
+  }
+
+  private static Pattern compileEmptyRowPattern(CsvHeader header) {
+    int delimiterCount = header.names().size() - 1;
+    // With one column, only quotes distinguish the row from an empty line.
+    String field = delimiterCount == 0 ? " *+\"\" *+" : " *+(?:\"\")?+ *+";
+    return Pattern.compile(
+        "%1$s(?:[%2$s]%1$s){%3$d}+[\\r\\n]?".formatted(field, header.delimiter(), delimiterCount));
   }
 
   /**
@@ -84,7 +121,8 @@ final class RecordSplitter {
             new String(buffer, blockStart, recordStart - blockStart),
             blockLine,
             rowCount,
-            unterminatedLine);
+            hasPendingRow ? 0 : unterminatedLine,
+            List.copyOf(emptyRowLines));
     startBlock();
     return block;
   }
@@ -94,6 +132,10 @@ final class RecordSplitter {
     while (failure == null
         && rowCount < maxRowCount
         && recordStart - blockStart < MAX_BLOCK_CHARS) {
+      if (hasPendingRow) {
+        addPendingRow();
+        continue;
+      }
       position = position == limit ? limit : search.findNextIndex(position);
       if (position == limit) {
         return false;
@@ -101,8 +143,11 @@ final class RecordSplitter {
       char character = buffer[position++];
       if (character == '"') {
         handleQuote();
-      } else {
+      } else if (character != '\0') {
         handleLineBreak(character);
+      } else if (!allowsNul) {
+        stopReading(
+            "the row has a NUL character, as a damaged or partly copied file does; copy or save the file again");
       }
     }
     return true;
@@ -146,12 +191,34 @@ final class RecordSplitter {
       return;
     }
     hasQuotedLineBreak = false;
-    for (int index = recordStart; index < position; index++) {
-      if (buffer[index] > ' ' && buffer[index] != header.delimiter()) {
-        rowCount++;
-        break;
+    if (emptyRowPattern != null
+        && emptyRowPattern
+            .matcher(CharBuffer.wrap(buffer, recordStart, position - recordStart))
+            .matches()) {
+      pendingEmptyRowCount++;
+    } else {
+      for (int index = recordStart; index < position && !hasPendingRow; index++) {
+        hasPendingRow = buffer[index] > ' ' && buffer[index] != header.delimiter();
       }
     }
+    if (!hasPendingRow) {
+      startRecord();
+    }
+  }
+
+  /** Adds one of the empty rows before the pending row, or else that row. */
+  private void addPendingRow() {
+    rowCount++;
+    if (pendingEmptyRowCount > 0) {
+      pendingEmptyRowCount--;
+      emptyRowLines.add(recordLine - 1);
+    } else {
+      hasPendingRow = false;
+      startRecord();
+    }
+  }
+
+  private void startRecord() {
     recordStart = position;
     recordLine = line;
     if (rowCount == 0) {
@@ -162,7 +229,7 @@ final class RecordSplitter {
   private long countEventLines() {
     return new String(buffer, recordStart, position - recordStart)
         .lines()
-        .filter(eventLineMatcher::matchesLine)
+        .filter(eventLineMatcher::matchesQuotedLine)
         .count();
   }
 
@@ -170,6 +237,7 @@ final class RecordSplitter {
     blockStart = recordStart;
     blockLine = recordLine;
     rowCount = 0;
+    emptyRowLines.clear();
   }
 
   private void fillBuffer() throws IOException {
@@ -188,10 +256,8 @@ final class RecordSplitter {
     } else if (isInQuotes) {
       stopReading("a quote is not closed before the end of the input");
     } else {
-      int terminatedRowCount = rowCount;
-      long lastRecordLine = recordLine;
       endRecord();
-      unterminatedLine = rowCount > terminatedRowCount ? lastRecordLine : 0;
+      unterminatedLine = hasPendingRow ? recordLine : 0;
       isExhausted = true;
     }
   }

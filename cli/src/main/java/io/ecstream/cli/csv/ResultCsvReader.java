@@ -22,6 +22,7 @@ public final class ResultCsvReader implements Closeable {
   public ResultCsvReader(Path file) throws IOException {
     List<String> names = ResultFormat.DEFAULT.getColumns();
     input = CsvInput.open(file, new CsvOptions(), _ -> names);
+    input.allowNul();
     int[] columns = input.getHeader().getColumns(names);
     EventLayout layout = EventLayout.findColumns(input.getHeader(), InputColumns.DEFAULTS);
     int[] numberColumns = {columns[5], columns[6]};

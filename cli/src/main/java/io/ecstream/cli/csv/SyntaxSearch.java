@@ -1,8 +1,8 @@
 package io.ecstream.cli.csv;
 
 /**
- * Finds the quotes and line breaks in a range of a buffer. It searches a copy in a {@link String},
- * whose {@code indexOf} is vectorized, unlike a loop over the characters.
+ * Finds the quotes, line breaks and NULs in a range of a buffer. It searches a copy in a {@link
+ * String}, whose {@code indexOf} is vectorized, unlike a loop over the characters.
  */
 final class SyntaxSearch {
   private final String text;
@@ -12,6 +12,7 @@ final class SyntaxSearch {
   private int quoteIndex = -1;
   private int carriageReturnIndex = -1;
   private int lineFeedIndex = -1;
+  private int nulIndex = -1;
 
   SyntaxSearch(char[] buffer, int start, int length) {
     this.text = new String(buffer, start, length);
@@ -19,8 +20,8 @@ final class SyntaxSearch {
   }
 
   /**
-   * Returns the first buffer index from {@code fromIndex} that has a quote, CR or LF, or else the
-   * end of the range. {@code fromIndex} must not decrease between calls.
+   * Returns the first buffer index from {@code fromIndex} that has a quote, CR, LF or NUL, or else
+   * the end of the range. {@code fromIndex} must not decrease between calls.
    */
   int findNextIndex(int fromIndex) {
     if (quoteIndex < fromIndex) {
@@ -32,7 +33,10 @@ final class SyntaxSearch {
     if (lineFeedIndex < fromIndex) {
       lineFeedIndex = findCharacter('\n', fromIndex);
     }
-    return Math.min(quoteIndex, Math.min(carriageReturnIndex, lineFeedIndex));
+    if (nulIndex < fromIndex) {
+      nulIndex = findCharacter('\0', fromIndex);
+    }
+    return Math.min(Math.min(quoteIndex, nulIndex), Math.min(carriageReturnIndex, lineFeedIndex));
   }
 
   private int findCharacter(char character, int fromIndex) {

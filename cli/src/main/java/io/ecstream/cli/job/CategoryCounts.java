@@ -31,8 +31,8 @@ final class CategoryCounts {
 
   void addField(CsvRow row, int column) {
     try {
-      String text = row.getDecodedText(column).strip();
-      String value = LabelValues.normalizeValue(text);
+      String text = row.getTextWithDecimalPoint(column).strip();
+      String value = LabelValues.composeValue(text);
       // Among words, "none" is usually an answer and not the lack of one.
       if (!FieldValues.isMissingWord(value) || value.equals("none")) {
         presentCount++;

@@ -60,28 +60,40 @@ final class FeatureInference {
   /** Returns whether to count the values of a block of rows that has {@code blockProfile}. */
   boolean mayHoldCategories(int column, ColumnProfile blockProfile) {
     return isDeclaredCategorical(column)
+        || blockProfile.numbers().count() == 0
         || blockProfile.textCount() + blockProfile.booleanCount() > 0
         || holdsCodes(header.names().get(column), blockProfile);
+  }
+
+  /**
+   * Returns whether the values of a column with the whole input's {@code profile} are categories.
+   */
+  boolean holdsCategories(int column, ColumnProfile profile) {
+    return isDeclaredCategorical(column)
+        || holdsText(profile)
+        || (!Ints.contains(includedColumns, column)
+            && holdsCodes(header.names().get(column), profile));
+  }
+
+  private static boolean holdsText(ColumnProfile profile) {
+    return profile.textCount() > profile.numbers().count() - profile.booleanCount();
   }
 
   void addColumn(int column, ColumnProfile profile, CategoryCounts counts) {
     String name = header.names().get(column);
     ColumnStatistics numbers = profile.numbers();
     boolean isIncluded = Ints.contains(includedColumns, column) || isDeclaredCategorical(column);
-    boolean holdsText = profile.textCount() > numbers.count() - profile.booleanCount();
     if (name.isEmpty()) {
       if (numbers.count() + profile.textCount() > 0) {
         errors.printf("note: column %d has no name and is not a feature%n", column + 1);
       }
     } else if (!isIncluded && isRowIndex(name, numbers)) {
       errors.printf("note: column '%s' is a saved row index and is not a feature%n", name);
-    } else if (!isIncluded && holdsText && holdsDates(counts)) {
+    } else if (!isIncluded && holdsText(profile) && holdsDates(counts)) {
       errors.printf(
           "note: column '%s' holds dates, which do not recur, and is not a feature; --include overrides this%n",
           name);
-    } else if (isDeclaredCategorical(column)
-        || holdsText
-        || (!isIncluded && holdsCodes(name, profile))) {
+    } else if (holdsCategories(column, profile)) {
       countsByTextColumn.put(column, counts);
     } else if (!isIncluded && FeatureScaling.findTimeUnitsPerSecond(profile).isPresent()) {
       // Its values grow without bound, and so would the steps that training takes with them.

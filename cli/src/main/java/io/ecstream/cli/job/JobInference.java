@@ -21,6 +21,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,18 +35,24 @@ import java.util.stream.IntStream;
 final class JobInference {
   private static final int BLOCK_ROW_COUNT = 500;
 
+  /** Of a pipe, which cannot be read again, every column is counted. That takes about 1 MB each. */
+  private static final int MAX_COUNTED_PIPE_COLUMNS = 256;
+
   /**
    * The squared loss uses {@code labels}, and the logistic loss uses {@code classes}. The keys of
-   * {@code categories} are header indexes.
+   * {@code categories} are header indexes, as are {@code uncountedColumns}, whose values some block
+   * has not counted.
    */
   private record BlockProfile(
       long rowCount,
       ColumnStatistics labels,
       LabelProfile classes,
       List<ColumnProfile> columns,
-      Map<Integer, CategoryCounts> categories) {
+      Map<Integer, CategoryCounts> categories,
+      BitSet uncountedColumns) {
     BlockProfile mergeProfile(BlockProfile later) {
       classes.addProfile(later.classes);
+      uncountedColumns.or(later.uncountedColumns);
       later.categories.forEach(
           (column, counts) -> categories.merge(column, counts, CategoryCounts::addCounts));
       return new BlockProfile(
@@ -55,7 +62,8 @@ final class JobInference {
           IntStream.range(0, columns.size())
               .mapToObj(index -> columns.get(index).mergeProfile(later.columns.get(index)))
               .toList(),
-          categories);
+          categories,
+          uncountedColumns);
     }
   }
 
@@ -116,7 +124,14 @@ final class JobInference {
       throws IOException, InterruptedException {
     try (CsvInput input = openInput(file, options, choices.getColumns())) {
       JobInference inference = new JobInference(input.getHeader(), options, choices, errors);
-      BlockProfile profile = inference.profileColumns(input);
+      BlockProfile profile = inference.profileColumns(input, inference.selectCountedColumns(input));
+      BitSet incompleteColumns = inference.findIncompleteColumns(profile);
+      if (!incompleteColumns.isEmpty()) {
+        inference.requireRegularFile(input, incompleteColumns.nextSetBit(0));
+        try (CsvInput repeatedInput = openInput(file, options, choices.getColumns())) {
+          profile = inference.profileColumns(repeatedInput, incompleteColumns);
+        }
+      }
       if (inference.layout.label() < 0) {
         errors.println(
             "note: there is no column 'label'; if another column is the label, pass --label-column");
@@ -152,21 +167,57 @@ final class JobInference {
     return requiredNames;
   }
 
-  private BlockProfile profileColumns(CsvInput input) throws InterruptedException {
+  private BitSet selectCountedColumns(CsvInput input) {
+    BitSet columns = new BitSet();
+    if (!input.isRegularFile() && candidateColumns.length <= MAX_COUNTED_PIPE_COLUMNS) {
+      Arrays.stream(candidateColumns).forEach(columns::set);
+    }
+    return columns;
+  }
+
+  /** Returns the columns of categories that looked numeric in some block. */
+  private BitSet findIncompleteColumns(BlockProfile profile) {
+    BitSet columns = new BitSet();
+    for (int index = 0; index < candidateColumns.length; index++) {
+      int column = candidateColumns[index];
+      columns.set(
+          column,
+          profile.uncountedColumns().get(column)
+              && featureInference.holdsCategories(column, profile.columns().get(index)));
+    }
+    return columns;
+  }
+
+  private void requireRegularFile(CsvInput input, int column) {
+    if (!input.isRegularFile()) {
+      throw new CsvException(
+          "%1$s: column '%2$s' has categories that look like numbers, and counting them in more than %3$d columns needs a second pass; save the input as a file, or pass --categorical '%2$s'"
+              .formatted(header.inputName(), header.names().get(column), MAX_COUNTED_PIPE_COLUMNS));
+    }
+  }
+
+  /** Counts the values of {@code countedColumns} in every block, even one with only numbers. */
+  private BlockProfile profileColumns(CsvInput input, BitSet countedColumns)
+      throws InterruptedException {
     BlockProfile total =
         new BlockProfile(
             0,
             ColumnStatistics.EMPTY,
             new LabelProfile(),
             Collections.nCopies(candidateColumns.length, ColumnProfile.EMPTY),
-            new HashMap<>());
+            new HashMap<>(),
+            new BitSet());
     int[] numberColumns =
         IntStream.concat(Arrays.stream(candidateColumns), IntStream.of(layout.label()))
             .filter(column -> column >= 0 && !featureInference.isDeclaredCategorical(column))
             .toArray();
     try (ProgressReporter progress = new ProgressReporter(errors, "rows read");
         BlockPipeline<BlockProfile> blocks =
-            input.parseBlocks(BLOCK_ROW_COUNT, layout, numberColumns, this::profileBlock)) {
+            input.parseBlocks(
+                BLOCK_ROW_COUNT,
+                layout,
+                numberColumns,
+                block -> profileBlock(block, countedColumns))) {
       for (BlockProfile block = blocks.takeBlock(); block != null; block = blocks.takeBlock()) {
         total = total.mergeProfile(block);
         labelInference.checkValues(total.classes().listValues());
@@ -180,7 +231,7 @@ final class JobInference {
     return total;
   }
 
-  private BlockProfile profileBlock(RowBlock block) {
+  private BlockProfile profileBlock(RowBlock block, BitSet countedColumns) {
     List<ColumnProfile.Collector> collectors =
         Arrays.stream(candidateColumns)
             .mapToObj(column -> new ColumnProfile.Collector(column, block.getMaxRowCount()))
@@ -204,20 +255,27 @@ final class JobInference {
     List<ColumnProfile> columns =
         collectors.stream().map(ColumnProfile.Collector::toProfile).toList();
     double[] presentLabels = labels.build().filter(Double::isFinite).toArray();
+    Map<Integer, CategoryCounts> categories = countCategories(block, columns, countedColumns);
+    BitSet uncountedColumns = new BitSet();
+    Arrays.stream(candidateColumns)
+        .filter(column -> !categories.containsKey(column))
+        .forEach(uncountedColumns::set);
     return new BlockProfile(
         block.getMaxRowCount(),
         ColumnStatistics.computeStatistics(presentLabels, presentLabels.length),
         classes.toProfile(),
         columns,
-        countCategories(block, columns));
+        categories,
+        uncountedColumns);
   }
 
   /** A second pass, which spares the numeric columns the cost of a string for each value. */
   private Map<Integer, CategoryCounts> countCategories(
-      RowBlock block, List<ColumnProfile> columns) {
+      RowBlock block, List<ColumnProfile> columns, BitSet countedColumns) {
     Map<Integer, CategoryCounts> countsByColumn = new HashMap<>();
     for (int index = 0; index < candidateColumns.length; index++) {
-      if (featureInference.mayHoldCategories(candidateColumns[index], columns.get(index))) {
+      if (countedColumns.get(candidateColumns[index])
+          || featureInference.mayHoldCategories(candidateColumns[index], columns.get(index))) {
         countsByColumn.put(candidateColumns[index], new CategoryCounts());
       }
     }

@@ -41,7 +41,7 @@ final class LabelProfile {
 
   private void addValue(Value value) {
     valuesByKey.merge(
-        LabelValues.normalizeValue(value.text()),
+        LabelValues.composeValue(value.text()),
         value,
         (earlier, later) -> earlier.addWeight(later.weightSum()));
   }
@@ -58,7 +58,7 @@ final class LabelProfile {
     Collector(EventLayout layout, CsvOptions options, List<String> namedValues) {
       this.layout = layout;
       this.options = options;
-      this.namedKeys = namedValues.stream().map(LabelValues::normalizeValue).toList();
+      this.namedKeys = namedValues.stream().map(LabelValues::composeValue).toList();
     }
 
     void addRow(CsvRow row) {
@@ -82,7 +82,7 @@ final class LabelProfile {
     }
 
     private boolean isMissing(CsvRow row, String text) {
-      return !namedKeys.contains(LabelValues.normalizeValue(text))
+      return !namedKeys.contains(LabelValues.composeValue(text))
           && options.isLabelMissing(row, layout.label());
     }
 

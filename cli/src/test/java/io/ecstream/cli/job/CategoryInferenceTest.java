@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.ecstream.cli.CommandResult;
 import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -128,5 +130,28 @@ class CategoryInferenceTest {
     return Files.write(
         directory.resolve("events.csv"),
         Stream.concat(Stream.of("label," + header), rows).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsCodesInBlocksThatLookNumeric(boolean isPipe) throws IOException {
+    Path file = writeRows("destination", 3000, row -> row < 500 ? "01067" : "20095");
+    InputStream originalInput = System.in;
+    try {
+      System.setIn(new ByteArrayInputStream(Files.readAllBytes(file)));
+      assertThat(listFeatures(runSuccessfully("job", "init", isPipe ? "-" : file)))
+          .containsExactly("destination=20095", "destination=01067");
+    } finally {
+      System.setIn(originalInput);
+    }
+  }
+
+  @Test
+  void listsEachValueOnceAndWithADecimalPoint() throws IOException {
+    String rows = "0;K\u00f6ln;7,5;1,5\n1;Ko\u0308ln;7,50;2,5\n".repeat(20);
+    Path file = Files.writeString(directory.resolve("events.csv"), "label;city;size;x\n" + rows);
+
+    assertThat(listFeatures(runSuccessfully("job", "init", file, "--categorical=size")))
+        .containsExactly("city=K\u00f6ln", "size=7.5", "x");
   }
 }

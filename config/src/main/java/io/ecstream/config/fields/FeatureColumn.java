@@ -40,6 +40,8 @@ public final class FeatureColumn {
     }
     for (int index : featureIndexes) {
       String category = job.getFeatures(index).getCategory();
+      indexesByNormalizedCategory.putIfAbsent(
+          LabelValues.composeValue(category), findIndexes(LabelValues.normalizeValue(category)));
       encodingsByCategory.put(category, computeEncoding(category));
     }
   }
@@ -86,6 +88,11 @@ public final class FeatureColumn {
     }
   }
 
+  /** Returns whether {@code text} spells a category of this column. */
+  public boolean hasCategory(String text) {
+    return !findEncoding(text).matchedIndexes().isEmpty();
+  }
+
   private Encoding findEncoding(String text) {
     Encoding encoding = encodingsByCategory.get(text);
     return encoding != null ? encoding : computeEncoding(text);
@@ -93,8 +100,14 @@ public final class FeatureColumn {
 
   private Encoding computeEncoding(String text) {
     String value = LabelValues.normalizeValue(text);
-    return new Encoding(
-        indexesByNormalizedCategory.getOrDefault(value, List.of()),
-        FieldValues.isMissingWord(value) ? Double.NaN : 0);
+    return new Encoding(findIndexes(value), FieldValues.isMissingWord(value) ? Double.NaN : 0);
+  }
+
+  private List<Integer> findIndexes(String normalizedValue) {
+    List<Integer> indexes = indexesByNormalizedCategory.get(normalizedValue);
+    return indexes != null
+        ? indexes
+        : indexesByNormalizedCategory.getOrDefault(
+            LabelValues.composeValue(normalizedValue), List.of());
   }
 }

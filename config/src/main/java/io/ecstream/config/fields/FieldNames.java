@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,7 @@ public final class FieldNames {
 
   /** Returns the form in which two names are compared if they are not equal. */
   public static String normalizeName(String name) {
-    return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
+    return InputColumns.normalizeColumnName(name);
   }
 
   /** Returns the current job. */

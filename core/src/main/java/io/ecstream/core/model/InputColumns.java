@@ -1,8 +1,9 @@
 package io.ecstream.core.model;
 
+import java.text.Normalizer;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,16 @@ import org.jspecify.annotations.Nullable;
 public record InputColumns(
     String stream, String eventId, String label, @Nullable LabelValues labelValues) {
   public static final InputColumns DEFAULTS = new InputColumns("stream", "event_id", "label");
+
+  /** How an input may spell the classes if the job has no label values. */
+  private static final List<LabelValues> STANDARD_SPELLINGS =
+      List.of(
+          new LabelValues("0", "1"),
+          new LabelValues("-1", "1"),
+          new LabelValues("false", "true"),
+          new LabelValues("f", "t"),
+          new LabelValues("no", "yes"),
+          new LabelValues("n", "y"));
 
   public InputColumns(String stream, String eventId, String label) {
     this(stream, eventId, label, null);
@@ -41,15 +52,33 @@ public record InputColumns(
 
   /** Throws {@link IllegalArgumentException} if a label value has another class in {@code next}. */
   void validateSuccessor(InputColumns next) {
-    LabelValues digits = new LabelValues("0", "1");
-    LabelValues values = Objects.requireNonNullElse(labelValues, digits);
-    LabelValues nextValues = Objects.requireNonNullElse(next.labelValues, digits);
-    if (Feature.normalizeName(label).equals(Feature.normalizeName(next.label))
-        && (nextValues.findLabel(values.negative()) == 1
-            || nextValues.findLabel(values.positive()) == 0)) {
-      throw new IllegalArgumentException(
-          "a job update cannot move a value of the column '%s' to the other class, since the model and running producers have '%s' as 0 and '%s' as 1; keep them or start a new cluster"
-              .formatted(label, values.negative(), values.positive()));
+    if (!normalizeColumnName(label).equals(normalizeColumnName(next.label))) {
+      return;
     }
+    for (LabelValues values : listSpellings()) {
+      for (LabelValues nextValues : next.listSpellings()) {
+        if (nextValues.findLabel(values.negative()) == 1
+            || nextValues.findLabel(values.positive()) == 0) {
+          throw new IllegalArgumentException(
+              "a job update cannot move a value of the column '%s' to the other class, since the model and running producers have '%s' as 0 and '%s' as 1; keep them or start a new cluster"
+                  .formatted(label, values.negative(), values.positive()));
+        }
+      }
+    }
+  }
+
+  private List<LabelValues> listSpellings() {
+    return labelValues == null ? STANDARD_SPELLINGS : List.of(labelValues);
+  }
+
+  /** Returns the form in which two column names are compared if they are not equal. */
+  public static String normalizeColumnName(String name) {
+    return Normalizer.normalize(name, Normalizer.Form.NFC)
+        .replace("\ufeff", "")
+        .replace('\u00a0', ' ')
+        .strip()
+        .toLowerCase(Locale.ROOT)
+        .replace(' ', '_')
+        .replace('-', '_');
   }
 }

@@ -1,6 +1,7 @@
 package io.ecstream.core.model;
 
 import java.math.BigDecimal;
+import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -31,7 +32,14 @@ public record LabelValues(String negative, String positive) {
     if (normalized.equals(normalizeValue(positive))) {
       return 1;
     }
-    return normalized.equals(normalizeValue(negative)) ? 0 : Double.NaN;
+    if (normalized.equals(normalizeValue(negative))) {
+      return 0;
+    }
+    String composed = composeValue(text);
+    if (composed.equals(composeValue(positive))) {
+      return 1;
+    }
+    return composed.equals(composeValue(negative)) ? 0 : Double.NaN;
   }
 
   /** Returns the value that spells {@code label}, which is 0 or 1. */
@@ -57,5 +65,13 @@ public record LabelValues(String negative, String positive) {
             && value.charAt(0) <= '9'
             && NUMBER.matcher(value).matches();
     return isNumber ? new BigDecimal(value).stripTrailingZeros().toString() : value;
+  }
+
+  /**
+   * Like {@link #normalizeValue}, but also equates the composed and decomposed forms of an accent.
+   * It is the second lookup, since a job may list both forms as separate values.
+   */
+  public static String composeValue(String text) {
+    return Normalizer.normalize(normalizeValue(text), Normalizer.Form.NFC);
   }
 }
