@@ -21,6 +21,11 @@ public final class FileIdentity {
     fileKey = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
+  /** Returns whether {@code other} names this file, after symbolic links. */
+  public boolean matchesFile(Path other) throws IOException {
+    return fileKey.equals(Files.readAttributes(other, BasicFileAttributes.class).fileKey());
+  }
+
   /**
    * Returns the attributes of the file, from one {@code stat} call.
    *

@@ -1,15 +1,18 @@
 package io.ecstream.cli.consume;
 
 import com.google.common.hash.Hashing;
+import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.files.FileSync;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -22,24 +25,28 @@ import org.jspecify.annotations.Nullable;
  * output, and outlasts the process, so a rotation can be completed at any later time. Big-endian:
  *
  * <pre>
- * int32  format version, 1
+ * int32  format version, 2
  * int64  hash of the cluster id and the subscription's name and creation token
  * int64  hash of the boot id while rows may be unsynced, else 0
  * int64  inode of the output, or -1 once it is deleted
  * int64  committedOffset
  * int64  nextOffset
  * int64  endBytes, the length of the output
+ * int64  syncedBytes, the length up to which the row buffer is synced; not in version 1
+ * int64  retractedOffset, the end of rows that were removed from the output; not in version 1
+ * int64  the overflowPosition of the row buffer; not in version 1
  * int32  length of the head, 0 if the output has no rows
  * byte[] the head: the first bytes of the output, which identify a copy of it
  * </pre>
  *
- * From {@code RING_OFFSET} on, a ring buffer holds the last {@code RING_BYTES} of the output.
+ * A {@link RowBuffer} follows.
  */
 final class OutputState implements Closeable {
-  private static final int FORMAT_VERSION = 1;
-  private static final int MAX_HEAD_BYTES = 2048;
-  private static final int RING_OFFSET = 4096;
-  private static final int RING_BYTES = 64 << 20;
+  static final int MAX_HEAD_BYTES = 2048;
+
+  private static final int FORMAT_VERSION = 2;
+  private static final int FIELDS_BYTES = RowBuffer.RING_OFFSET;
+  private static final int LOAD_BUFFER_BYTES = 1 << 20;
   private static final int MAX_LINK_COUNT = 40;
   private static final long DELETED_INODE = -1;
 
@@ -57,6 +64,9 @@ final class OutputState implements Closeable {
   private long committedOffset;
   private long nextOffset;
   private long endBytes;
+  private long syncedBytes;
+  private long retractedOffset;
+  private RowBuffer rowBuffer;
   private byte[] head = {};
 
   private OutputState(Path output, Path path, FileChannel channel) throws IOException {
@@ -66,11 +76,11 @@ final class OutputState implements Closeable {
     if (channel.tryLock() == null) {
       throw new IOException("another process is writing to %s; stop it first".formatted(output));
     }
-    byte[] content = Channels.newInputStream(channel).readNBytes(RING_OFFSET);
-    ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(content, RING_OFFSET));
+    byte[] content = Channels.newInputStream(channel).readNBytes(FIELDS_BYTES);
+    ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(content, FIELDS_BYTES));
     int version = fields.getInt();
     // Version 0 is a new file, or one that a power loss has zeroed.
-    if (version != FORMAT_VERSION && version != 0) {
+    if (version < 0 || version > FORMAT_VERSION) {
       throw new IOException(
           "%s has format version %d, which this release cannot read; continue with the release that wrote it"
               .formatted(path, version));
@@ -81,6 +91,9 @@ final class OutputState implements Closeable {
     committedOffset = fields.getLong();
     nextOffset = fields.getLong();
     endBytes = fields.getLong();
+    syncedBytes = version < 2 ? 0 : fields.getLong();
+    retractedOffset = version < 2 ? 0 : fields.getLong();
+    rowBuffer = new RowBuffer(channel, version < 2 ? RowBuffer.NO_OVERFLOW : fields.getLong());
     head = new byte[Math.clamp(fields.getInt(), 0, MAX_HEAD_BYTES)];
     fields.get(head);
   }
@@ -126,8 +139,31 @@ final class OutputState implements Closeable {
     return head;
   }
 
+  synchronized ResultFormat getFormat() {
+    return new String(head, StandardCharsets.UTF_8).startsWith(ResultFormat.DEFAULT.getHeaderLine())
+        ? ResultFormat.DEFAULT
+        : ResultFormat.WITH_SERVED_PREDICTION;
+  }
+
+  /** Returns whether the offset of the output's first row is below {@code offset}. */
+  synchronized boolean hasRowsBelow(long offset) {
+    String text = new String(head, StandardCharsets.UTF_8);
+    int rowStart = text.indexOf('\n') + 1;
+    return hasRows() && Long.parseLong(text, rowStart, text.indexOf(',', rowStart), 10) < offset;
+  }
+
+  /** Returns the position of the output's first byte that {@link #openRange} can read. */
+  synchronized long getStartBytes() {
+    return rowBuffer.getStartBytes(endBytes);
+  }
+
   synchronized long getEndBytes() {
     return endBytes;
+  }
+
+  /** Like {@link #getEndBytes}, but excludes the bytes that a power loss may have damaged. */
+  synchronized long getValidEndBytes() {
+    return isAfterPowerLoss() ? syncedBytes : endBytes;
   }
 
   synchronized boolean isDeleted() {
@@ -135,11 +171,19 @@ final class OutputState implements Closeable {
   }
 
   /** Returns whether {@code file} is the output, under whichever name. */
-  synchronized boolean hasInodeOf(Path file) throws IOException {
-    return Files.exists(file) && readInode(file) == inode;
+  boolean hasInodeOf(Path file) throws IOException {
+    try {
+      return hasInode(readInode(file));
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
-  /** If so, the ring buffer and the offsets may be older than the output. */
+  synchronized boolean hasInode(long number) {
+    return inode == number;
+  }
+
+  /** If so, the row buffer and the offsets may be older than the output. */
   synchronized boolean isAfterPowerLoss() {
     return bootHash != 0 && bootHash != currentBootHash;
   }
@@ -148,37 +192,60 @@ final class OutputState implements Closeable {
     return nextOffset > offset || isAfterPowerLoss();
   }
 
-  /** Returns the output's bytes from {@code startBytes} on, or the last ones that are kept. */
-  synchronized byte[] readTail(long startBytes) throws IOException {
-    long position = Math.max(startBytes, endBytes - RING_BYTES);
-    ByteBuffer tail = ByteBuffer.allocate(Math.toIntExact(endBytes - position));
-    while (tail.hasRemaining()) {
-      long ringIndex = (position + tail.position()) % RING_BYTES;
-      if (channel.read(tail, RING_OFFSET + ringIndex) < 0) {
-        break; // A power loss has shortened the file.
-      }
-    }
-    return tail.array();
+  /** Like {@link #mayHaveRowsFrom}, but includes the rows that were retracted. */
+  synchronized boolean mayCopyHaveRowsFrom(long offset) {
+    return retractedOffset > offset || mayHaveRowsFrom(offset);
   }
 
-  /** Records the output that {@code source} reads. Returns false if it was truncated meanwhile. */
-  synchronized boolean tryLoadOutput(FileChannel source, ResultFileLayout layout, long position)
-      throws IOException {
+  /** Returns the kept bytes of the output between two positions. */
+  synchronized InputStream openRange(long rangeStart, long rangeEnd) {
+    return rowBuffer.openRange(rangeStart, rangeEnd);
+  }
+
+  /**
+   * Records the output that {@code source} reads. Returns false if it was truncated meanwhile.
+   *
+   * @param hasCopy whether a copy exists, whose missing rows must stay in the row buffer
+   */
+  synchronized boolean tryLoadOutput(
+      OpenFile source, ResultFileLayout layout, long position, boolean hasCopy) throws IOException {
     long length = layout.completeBytes();
+    boolean keepsOverflow = hasCopy && rowBuffer.overflowPosition() <= length;
+    RowBuffer buffer = keepsOverflow ? rowBuffer : new RowBuffer(channel, RowBuffer.NO_OVERFLOW);
     ByteBuffer newHead = ByteBuffer.allocate((int) Math.min(length, MAX_HEAD_BYTES));
-    ByteBuffer tail = ByteBuffer.allocate((int) Math.min(length, RING_BYTES));
-    if (!tryFill(newHead, source, 0) || !tryFill(tail, source, length - tail.capacity())) {
+    if (!tryFill(newHead, source.channel(), 0)) {
       return false;
     }
-    writeRing(tail.flip(), length - tail.capacity());
+    for (long start = buffer.getStartBytes(length); start < length; start += LOAD_BUFFER_BYTES) {
+      ByteBuffer part = ByteBuffer.allocate((int) Math.min(length - start, LOAD_BUFFER_BYTES));
+      if (!tryFill(part, source.channel(), start)) {
+        return false;
+      }
+      buffer.writeBytes(part.flip(), start);
+    }
+    channel.force(false);
+    rowBuffer = buffer;
     head = layout.hasRows() ? newHead.array() : new byte[0];
     bootHash = currentBootHash;
-    inode = readInode(output);
+    inode = source.inode();
     committedOffset = position;
     nextOffset = layout.nextOffset();
+    retractedOffset = 0;
     endBytes = length;
+    syncedBytes = length;
     syncFields();
+    if (!keepsOverflow) {
+      buffer.truncateOverflow();
+    }
     return true;
+  }
+
+  /** Keeps the rows of the row buffer and all later ones, until the output is rotated. */
+  synchronized void retainRows() throws IOException {
+    if (rowBuffer.overflowPosition() == RowBuffer.NO_OVERFLOW) {
+      rowBuffer = new RowBuffer(channel, endBytes);
+      syncFields();
+    }
   }
 
   /** Records {@code rows}, which follow {@code headerLine} and end before {@code endOffset}. */
@@ -191,7 +258,7 @@ final class OutputState implements Closeable {
       start.put(rows.slice(rows.position(), Math.min(rows.remaining(), start.remaining())));
       head = Arrays.copyOf(start.array(), start.position());
     }
-    writeRing(rows.duplicate(), endBytes);
+    rowBuffer.writeBytes(rows.duplicate(), endBytes);
     endBytes += rows.remaining();
     nextOffset = endOffset;
     writeFields();
@@ -200,14 +267,36 @@ final class OutputState implements Closeable {
     }
   }
 
+  /**
+   * Records that the output was cut back to {@code length} bytes, which end before {@code offset}.
+   */
+  synchronized void recordRetraction(long length, long offset) throws IOException {
+    retractedOffset = nextOffset;
+    nextOffset = offset;
+    endBytes = length;
+    syncedBytes = Math.min(syncedBytes, length);
+    syncFields();
+  }
+
+  /** Makes the recorded rows survive a power loss. Does not block {@link #recordRows}. */
+  void syncRows() throws IOException {
+    long length = getEndBytes();
+    channel.force(false);
+    synchronized (this) {
+      syncedBytes = Math.min(length, endBytes);
+      writeFields();
+    }
+    channel.force(false);
+  }
+
   synchronized void recordCommit(long offset) throws IOException {
     committedOffset = offset;
     writeFields();
   }
 
   /** Records the file that has replaced a deleted output. */
-  synchronized void recordInode() throws IOException {
-    inode = readInode(output);
+  synchronized void recordInode(long number) throws IOException {
+    inode = number;
     syncFields();
   }
 
@@ -230,20 +319,11 @@ final class OutputState implements Closeable {
     channel.close();
   }
 
-  private void writeRing(ByteBuffer bytes, long startBytes) throws IOException {
-    for (long position = startBytes; bytes.hasRemaining(); ) {
-      int ringIndex = (int) (position % RING_BYTES);
-      int length = Math.min(bytes.remaining(), RING_BYTES - ringIndex);
-      int byteCount = channel.write(bytes.slice(bytes.position(), length), RING_OFFSET + ringIndex);
-      bytes.position(bytes.position() + byteCount);
-      position += byteCount;
-    }
-  }
-
   private void writeFields() throws IOException {
-    ByteBuffer fields = ByteBuffer.allocate(RING_OFFSET).putInt(FORMAT_VERSION);
+    ByteBuffer fields = ByteBuffer.allocate(FIELDS_BYTES).putInt(FORMAT_VERSION);
     fields.putLong(ownerHash).putLong(bootHash).putLong(inode);
     fields.putLong(committedOffset).putLong(nextOffset).putLong(endBytes);
+    fields.putLong(syncedBytes).putLong(retractedOffset).putLong(rowBuffer.overflowPosition());
     fields.putInt(head.length).put(head).flip();
     while (fields.hasRemaining()) {
       channel.write(fields, fields.position());
@@ -265,7 +345,7 @@ final class OutputState implements Closeable {
     return true;
   }
 
-  private static long readInode(Path file) throws IOException {
+  static long readInode(Path file) throws IOException {
     return (Long) Files.getAttribute(file, "unix:ino");
   }
 

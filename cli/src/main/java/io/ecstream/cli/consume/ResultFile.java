@@ -2,8 +2,6 @@ package io.ecstream.cli.consume;
 
 import io.ecstream.cli.csv.FormulaEscaping;
 import io.ecstream.cli.csv.ResultFormat;
-import io.ecstream.files.FileIdentity;
-import io.ecstream.files.FileLostException;
 import io.ecstream.files.FileSync;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.Closeable;
@@ -12,11 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +23,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The file is rotated once its path names another file or none, or another process has changed
  * its size. It then accepts no more rows. {@link RotationRecovery} starts the next file.
+ *
+ * <p>A write counts only if the file is unrotated after it, since a process that has renamed the
+ * file may read it once and delete it.
  */
 final class ResultFile implements ResultOutput, Closeable {
+  /** A new copy is found before the ring buffer overwrites the first row that the copy lacks. */
+  private static final int COPY_CHECK_INTERVAL_BYTES = RowBuffer.RING_BYTES / 4;
+
   private final Path file;
   private final String subscriptionName;
+  private final OpenFile openFile;
   private final FileChannel channel;
-  private final FileIdentity identity;
-  private final Path realPath;
   private final OutputState state;
+  private final ArchiveFinder archives;
   private final ResultFormat format;
   private long completeBytes;
   private long expectedFileBytes;
+
+  /** Follows the last row in the file, which may be an unverified row of a killed run. */
+  private long fileEndOffset;
+
+  private boolean isTruncated;
+  private boolean mayCopyHaveRetractedRows;
   private volatile long writtenOffset;
 
   private ResultFile(
@@ -47,39 +53,40 @@ final class ResultFile implements ResultOutput, Closeable {
       OutputState state,
       Subscription subscription,
       ResultFormat format,
-      FileChannel channel)
+      OpenFile openFile)
       throws IOException {
     this.file = file;
     this.state = state;
+    this.archives = new ArchiveFinder(state, subscription);
     this.format = format;
     this.subscriptionName = subscription.getName();
-    this.channel = channel;
-    this.identity = new FileIdentity(file);
+    this.openFile = openFile;
+    this.channel = openFile.channel();
     this.expectedFileBytes = channel.size();
     this.writtenOffset = subscription.getPosition();
-    this.realPath = file.toRealPath();
   }
 
   /** Opens or creates {@code file}, and locks it. Returns null if it was rotated meanwhile. */
   static @Nullable ResultFile tryOpen(
       Path file, OutputState state, Subscription subscription, ResultFormat format)
       throws IOException {
-    FileChannel channel =
-        FileChannel.open(
-            file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    OpenFile openFile = OpenFile.tryOpen(file);
+    if (openFile == null) {
+      return null;
+    }
     try {
-      if (channel.tryLock() == null) {
+      if (openFile.channel().tryLock() == null) {
         throw new IOException("another process is writing to %s; stop it first".formatted(file));
       }
-      ResultFile resultFile = new ResultFile(file, state, subscription, format, channel);
+      ResultFile resultFile = new ResultFile(file, state, subscription, format, openFile);
       if (resultFile.trySeekPosition(subscription)) {
         return resultFile;
       }
     } catch (IOException | RuntimeException e) {
-      channel.close();
+      openFile.close();
       throw e;
     }
-    channel.close();
+    openFile.close();
     return null;
   }
 
@@ -107,7 +114,8 @@ final class ResultFile implements ResultOutput, Closeable {
               .formatted(layout.nextOffset() - 1, resultCount));
     }
     completeBytes = layout.completeBytes();
-    if (completeBytes == 0 && state.hasRows()) {
+    if ((state.hasRows() && expectedFileBytes <= format.getHeaderLine().length())
+        || (state.hasRowsBelow(position) && !layout.hasRows())) {
       return false;
     }
     channel.position(layout.committedBytes());
@@ -119,25 +127,32 @@ final class ResultFile implements ResultOutput, Closeable {
       long offset = layout.firstOffset();
       layout = new ResultFileLayout(offset, offset, expectedFileBytes, expectedFileBytes);
     }
-    FileSync.syncPath(realPath.resolveSibling("."));
-    return state.tryLoadOutput(channel, layout, subscription.getPosition());
+    fileEndOffset = layout.nextOffset();
+    FileSync.syncPath(openFile.realPath().resolveSibling("."));
+    return state.tryLoadOutput(openFile, layout, subscription.getPosition(), archives.hasCopy());
   }
 
   @Override
   public boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException {
-    if (isRotated()) {
-      return false;
-    }
+    return !isRotated() && tryAppendRows(rows, nextOffset);
+  }
+
+  /** The part of {@link #tryWriteRows} that follows its check, and so can race with a rotation. */
+  boolean tryAppendRows(byte[] rows, long nextOffset) throws IOException {
     int matchedBytes = verifyExistingRows(rows);
     ByteBuffer newRows = ByteBuffer.wrap(rows, matchedBytes, rows.length - matchedBytes);
     if (newRows.hasRemaining()) {
+      long startBytes = expectedFileBytes;
+      if (startBytes % COPY_CHECK_INTERVAL_BYTES + newRows.remaining() >= COPY_CHECK_INTERVAL_BYTES
+          && archives.hasCopy()) {
+        state.retainRows();
+      }
       state.recordRows(format.getHeaderLine(), newRows, nextOffset);
       appendBytes(newRows);
-    }
-    if (isHeaderErased()) {
-      // A truncation raced with this write, which left at most a hole followed by these rows.
-      channel.truncate(0);
-      return false;
+      if (!confirmAppend(startBytes)) {
+        return false;
+      }
+      fileEndOffset = nextOffset;
     }
     writtenOffset = nextOffset;
     return true;
@@ -147,6 +162,7 @@ final class ResultFile implements ResultOutput, Closeable {
   public long confirmDelivery() throws IOException {
     long offset = writtenOffset;
     channel.force(false);
+    state.syncRows();
     return offset;
   }
 
@@ -160,56 +176,50 @@ final class ResultFile implements ResultOutput, Closeable {
    * deleted, so that rows may have to be restored.
    */
   boolean finishWrites() throws IOException {
-    try {
-      state.recordEnd(false);
-      return identity.verifyPath().size() == 0;
-    } catch (FileLostException _) {
-      if (isDeleted()) {
-        state.recordEnd(true);
-        return true;
-      }
-      // The renamed file can still have uncommitted rows of a killed run.
-      if (!state.mayHaveRowsFrom(writtenOffset)) {
-        state.clearRows();
-      }
-      return false;
+    state.recordEnd(false);
+    long size = openFile.readSizeAtPath();
+    if (size >= 0) {
+      return isTruncated || size < expectedFileBytes;
     }
-  }
-
-  @Override
-  public void close() throws IOException {
-    channel.close();
-  }
-
-  /** The link of an open descriptor follows a rename, and has this suffix after an unlink. */
-  private boolean isDeleted() throws IOException {
-    Path deletedPath = Path.of(realPath + " (deleted)");
-    try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
-      for (Path descriptor : descriptors) {
-        try {
-          if (Files.readSymbolicLink(descriptor).equals(deletedPath)) {
-            return true;
-          }
-        } catch (NoSuchFileException _) {
-          // Another thread closed the descriptor.
-        }
-      }
+    if (openFile.isDeleted()) {
+      state.recordEnd(true);
+      return true;
+    }
+    // The renamed file can still have uncommitted rows of a killed run, or have been truncated.
+    if (!state.mayHaveRowsFrom(writtenOffset)
+        && !mayCopyHaveRetractedRows
+        && !isTruncated
+        && channel.size() >= expectedFileBytes) {
+      state.clearRows();
     }
     return false;
   }
 
   @Override
-  public boolean isRotated() throws IOException {
-    try {
-      return identity.verifyPath().size() != expectedFileBytes;
-    } catch (FileLostException _) {
-      return true;
-    }
+  public void close() throws IOException {
+    openFile.close();
   }
 
-  private boolean isHeaderErased() throws IOException {
-    ByteBuffer firstByte = ByteBuffer.allocate(1);
-    return channel.read(firstByte, 0) < 1 || firstByte.get(0) == 0;
+  @Override
+  public boolean isRotated() throws IOException {
+    return isTruncated || openFile.readSizeAtPath() != expectedFileBytes;
+  }
+
+  /** Returns whether the bytes from {@code startBytes} on were appended before any rotation. */
+  private boolean confirmAppend(long startBytes) throws IOException {
+    // A write after a truncation leaves a hole in place of the preceding line break.
+    ByteBuffer precedingByte = ByteBuffer.allocate(1);
+    isTruncated = channel.read(precedingByte, startBytes - 1) < 1 || precedingByte.get(0) == 0;
+    long size = openFile.readSizeAtPath();
+    if (size < 0) {
+      channel.truncate(startBytes);
+      expectedFileBytes = startBytes;
+      mayCopyHaveRetractedRows = openFile.mayBeCompressed();
+      channel.force(false);
+      state.recordRetraction(startBytes, fileEndOffset);
+      return false;
+    }
+    return !isTruncated && size == expectedFileBytes;
   }
 
   /** Returns the length of the prefix of {@code rows} that the file already holds. */

@@ -1,45 +1,61 @@
 package io.ecstream.cli.consume;
 
-import com.google.common.primitives.Bytes;
-import io.ecstream.cli.csv.ResultFormat;
+import io.ecstream.cli.consume.ArchiveFinder.Archive;
+import io.ecstream.files.FileLostException;
 import io.ecstream.files.FileSync;
 import io.ecstream.protocol.v1.Subscription;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.List;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Makes a new output file start where the archive of the earlier one ends. An archive is a file in
- * the same directory that starts with the same rows, and is either the renamed output or a plain or
- * gzip copy whose name starts with the output's.
- */
+/** Makes a new output file start where the archive of the earlier one ends. */
 final class RotationRecovery {
-  private record Archive(Path path, ResultFileLayout layout) {}
+  /** Bytes of the earlier output that the state has kept. */
+  private record Range(long startBytes, long endBytes) {}
+
+  /** Bounds the repetitions of a recovery whose files another process renames or deletes. */
+  private static final int MAX_ATTEMPT_COUNT = 10;
 
   private final Path file;
   private final OutputState state;
   private final Subscription subscription;
+  private final ArchiveFinder archives;
+  private final byte[] header;
 
   RotationRecovery(OutputState state, Subscription subscription) {
     this.file = state.output;
     this.state = state;
     this.subscription = subscription;
+    this.archives = new ArchiveFinder(state, subscription);
+    this.header = state.getFormat().getHeaderLine().getBytes(StandardCharsets.UTF_8);
   }
 
   /** Returns whether the recorded rows are no longer at the output's path. */
   boolean isNeeded() throws IOException {
-    return state.hasRows() && !(Files.exists(file) && agreesWithHead(file, state.getHead()));
+    byte[] head = state.getHead();
+    byte[] start = readStart(head.length);
+    int mismatch = Arrays.mismatch(start, head);
+    if (mismatch < 0) {
+      return false;
+    }
+    // A kill leaves a prefix of the head, and a power loss can leave zeros after that prefix.
+    boolean isPrefix = mismatch == start.length || start[mismatch] == 0;
+    return !(isPrefix && archives.scanRows(new ByteArrayInputStream(head, 0, mismatch)).hasRows());
   }
 
   /**
@@ -48,31 +64,50 @@ final class RotationRecovery {
    *
    * @throws IOException if rows may have been lost, or would be repeated
    */
-  long completeRotation() throws IOException {
+  long completeRotation() throws IOException, InterruptedException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return attemptRecovery();
+      } catch (NoSuchFileException | FileLostException e) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private long attemptRecovery() throws IOException, InterruptedException {
     long position = subscription.getPosition();
-    boolean isEmpty = !Files.exists(file) || Files.size(file) == 0;
+    if (state.mayCopyHaveRowsFrom(position)) {
+      archives.awaitCompression();
+    }
+    dropHole();
+    byte[] start = readStart(header.length + 1);
+    boolean isEmpty =
+        start.length <= header.length && Arrays.equals(start, Arrays.copyOf(header, start.length));
     boolean isErased = state.isDeleted() || state.hasInodeOf(file);
-    Archive archive = findLongestArchive(state.getHead());
-    byte[] missingRows = archive == null ? null : readMissingRows(archive.layout());
-    if (missingRows != null) {
+    Archive archive = archives.findLongestArchive(state.getHead());
+    Range missingRows = archive == null ? null : findMissingRows(archive.layout());
+    if (archive != null && missingRows != null) {
+      FileSync.syncPath(archive.path());
       // A run that was killed may have restored them, in a file that was then rotated too.
-      Archive restored = findLongestArchive(missingRows);
+      Archive restored =
+          archives.findLongestArchive(openRows(missingRows).readNBytes(OutputState.MAX_HEAD_BYTES));
       archive = restored != null && isComplete(restored.layout()) ? restored : archive;
     }
     if (archive != null && isComplete(archive.layout())) {
-      if (state.hasInodeOf(archive.path()) && !isCompressed(archive.path())) {
-        dropTornTail(archive);
-      }
-      FileSync.syncPath(archive.path());
-      return isEmpty ? Math.max(position, archive.layout().nextOffset()) : position;
+      long archiveEnd = finishArchive(archive);
+      return isEmpty ? Math.max(position, archiveEnd) : position;
     }
-    if ((missingRows != null && isErased && tryRestoreRows(missingRows)) || !isEmpty) {
+    if (missingRows != null && isErased && tryRestoreRows(missingRows)) {
       return position;
     }
-    if (archive != null || isErased) {
+    // The header is synced first, so a kill or a power loss can remove only uncommitted rows.
+    boolean mayBeIntact = start.length >= header.length && !state.hasRowsBelow(position);
+    if (archive != null || (isErased && !mayBeIntact)) {
       throw saveRecentRows();
     }
-    if (state.mayHaveRowsFrom(position)) {
+    if (isEmpty && !isErased && state.mayHaveRowsFrom(position)) {
       throw new IOException(
           "%s was moved or deleted, and may have uncommitted rows from offset %d on, which a new file would repeat. Move it back and run the command again, or delete %s to write those rows again"
               .formatted(file, position, state.path));
@@ -80,153 +115,129 @@ final class RotationRecovery {
     return position;
   }
 
-  /** The skipped offsets have no row, so an archive must reach only the offset before them. */
-  private long getCommittedEnd() {
-    return subscription.getPosition() - subscription.getSkippedCount();
-  }
-
-  private boolean isComplete(ResultFileLayout archive) {
-    return archive.nextOffset() >= getCommittedEnd()
-        || archive.completeBytes() >= state.getEndBytes();
-  }
-
-  private static void dropTornTail(Archive archive) throws IOException {
-    if (Files.size(archive.path()) > archive.layout().completeBytes()) {
-      try (FileChannel channel = FileChannel.open(archive.path(), StandardOpenOption.WRITE)) {
-        channel.truncate(archive.layout().completeBytes());
+  /** A write that raced with a truncation has left zeros, followed by its uncommitted rows. */
+  private void dropHole() throws IOException {
+    byte[] start = readStart(header.length + 1);
+    int mismatch = Arrays.mismatch(start, header);
+    if (mismatch >= 0 && mismatch < start.length && start[mismatch] == 0) {
+      try (OpenFile output = openOutput()) {
+        if (state.hasInode(output.inode()) && output.channel().size() <= state.getEndBytes()) {
+          output.channel().truncate(mismatch);
+        }
       }
     }
   }
 
-  /**
-   * Returns the header and the rows that {@code archive} lacks; null if none or not all are kept.
-   */
-  private byte @Nullable [] readMissingRows(ResultFileLayout archive) throws IOException {
-    if (isComplete(archive) || state.isAfterPowerLoss()) {
+  private boolean isComplete(ResultFileLayout archive) {
+    return archive.nextOffset() >= archives.getCommittedEnd()
+        || archive.completeBytes() >= state.getEndBytes();
+  }
+
+  /** Syncs {@code archive}, and returns the offset after the last row that it will keep. */
+  private long finishArchive(Archive archive) throws IOException {
+    Path path = archive.path();
+    ResultFileLayout layout = archive.layout();
+    if (state.hasInodeOf(path) && !ArchiveFinder.isCompressed(path)) {
+      // gzip deletes the renamed file next, with the rows that were appended after its last read.
+      Archive compressed =
+          archives.scanArchive(ArchiveFinder.getCompressedPath(path), state.getHead());
+      if (compressed != null && isComplete(compressed.layout())) {
+        layout = compressed.layout();
+      }
+      if (Files.size(path) > layout.completeBytes()) {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+          channel.truncate(layout.completeBytes());
+        }
+      }
+    }
+    FileSync.syncPath(path);
+    return layout.nextOffset();
+  }
+
+  /** Returns the rows that {@code archive} lacks; null if there are none or not all are kept. */
+  private @Nullable Range findMissingRows(ResultFileLayout archive) throws IOException {
+    if (isComplete(archive) || archive.completeBytes() < state.getStartBytes()) {
       return null;
     }
-    byte[] rows = state.readTail(archive.completeBytes());
-    byte[] content = prependHeader(rows, 0);
+    Range range = new Range(archive.completeBytes(), state.getValidEndBytes());
     try {
-      boolean isWhole = archive.completeBytes() + rows.length == state.getEndBytes();
-      return isWhole && scanRows(new ByteArrayInputStream(content)).hasRows() ? content : null;
+      ResultFileLayout rows = archives.scanRows(openRows(range));
+      boolean isWhole =
+          !state.isAfterPowerLoss() || rows.nextOffset() >= archives.getCommittedEnd();
+      return rows.hasRows() && isWhole ? range : null;
     } catch (IllegalArgumentException _) {
       return null; // A kill during a write has left newer rows in place of the oldest ones.
     }
   }
 
-  /** {@code file} may have the start of {@code content}, from a restoration that was killed. */
-  private boolean tryRestoreRows(byte[] content) throws IOException {
-    if (!Files.exists(file)) {
-      Files.createFile(file);
-    }
-    try (InputStream existing = Files.newInputStream(file)) {
-      byte[] start = existing.readNBytes(content.length + 1);
-      if (!Arrays.equals(start, Arrays.copyOf(content, start.length))) {
+  /** The output may have the start of {@code rows}, from a restoration that was killed. */
+  private boolean tryRestoreRows(Range rows) throws IOException {
+    try (OpenFile output = openOutput()) {
+      FileChannel channel = output.channel();
+      InputStream content = openRows(rows);
+      InputStream expectedStart =
+          BoundedInputStream.builder().setInputStream(content).setMaxCount(channel.size()).get();
+      if (!IOUtils.contentEquals(Channels.newInputStream(channel), expectedStart)) {
         return false;
       }
+      state.recordInode(output.inode());
+      content.transferTo(Channels.newOutputStream(channel));
+      channel.force(false);
+      FileSync.syncPath(file.resolveSibling("."));
+      if (output.readSizeAtPath() != channel.position()
+          || !Arrays.equals(readStart(header.length), header)) {
+        throw new FileLostException(file + " was rotated again while its rows were restored");
+      }
+      return true;
     }
-    state.recordInode();
-    writeFile(file, content);
-    return true;
   }
 
   private IOException saveRecentRows() throws IOException {
-    byte[] tail = state.readTail(0);
-    int rowStart = Bytes.indexOf(tail, (byte) '\n') + 1;
-    Path recoveryFile =
-        file.resolveSibling(
-            "recovered-%d-%s".formatted(Instant.now().getEpochSecond(), file.getFileName()));
-    writeFile(recoveryFile, prependHeader(tail, rowStart));
+    InputStream rows =
+        new BufferedInputStream(state.openRange(state.getStartBytes(), state.getEndBytes()));
+    int value = rows.read();
+    while (value >= 0 && value != '\n') {
+      value = rows.read();
+    }
+    Path recoveryFile;
+    long epochSecond = Instant.now().getEpochSecond();
+    do {
+      recoveryFile =
+          file.resolveSibling("recovered-%d-%s".formatted(epochSecond++, file.getFileName()));
+    } while (Files.exists(recoveryFile));
+    try (OutputStream output = Files.newOutputStream(recoveryFile)) {
+      prependHeader(rows).transferTo(output);
+    }
+    FileSync.syncPath(recoveryFile);
+    FileSync.syncPath(file.resolveSibling("."));
     state.clearRows();
     return new IOException(
         "%s was truncated or deleted, and no file named %s* holds its rows up to the recent ones, so a copy may lack some. The recent rows are saved in %s. Run the command again to continue after them, and rotate the file by renaming it"
             .formatted(file, file.getFileName(), recoveryFile));
   }
 
-  /** Plain files are read first, since compression deletes one only after its copy is complete. */
-  private @Nullable Archive findLongestArchive(byte[] head) throws IOException {
-    Archive longest = null;
-    for (boolean isCompressed : List.of(false, true)) {
-      try (DirectoryStream<Path> siblings =
-          Files.newDirectoryStream(
-              file.resolveSibling("."), sibling -> isCompressed(sibling) == isCompressed)) {
-        for (Path sibling : siblings) {
-          ResultFileLayout layout = scanArchive(sibling, head);
-          if (layout != null
-              && (longest == null || layout.nextOffset() > longest.layout().nextOffset())) {
-            longest = new Archive(sibling, layout);
-          }
-        }
-      }
+  private OpenFile openOutput() throws IOException {
+    OpenFile output = OpenFile.tryOpen(file);
+    if (output == null) {
+      throw new FileLostException(file + " was rotated again while it was opened");
     }
-    return longest;
+    return output;
   }
 
-  private @Nullable ResultFileLayout scanArchive(Path candidate, byte[] head) {
-    try {
-      if (!Files.isRegularFile(candidate)
-          || !(candidate.getFileName().toString().startsWith(file.getFileName().toString())
-              || state.hasInodeOf(candidate))
-          || !agreesWithHead(candidate, head)) {
-        return null;
-      }
-      try (InputStream content = openContent(candidate)) {
-        ResultFileLayout layout = scanRows(content);
-        // The output of another subscription has the same first rows, but can have later ones.
-        return layout.hasRows() && state.mayHaveRowsFrom(layout.nextOffset() - 1) ? layout : null;
-      }
-    } catch (IOException | IllegalArgumentException _) {
-      return null; // It is unreadable or damaged, or was deleted after its compression.
+  /** Returns up to {@code length} bytes of the output; none if it does not exist. */
+  private byte[] readStart(int length) throws IOException {
+    try (InputStream content = Files.newInputStream(file)) {
+      return content.readNBytes(length);
+    } catch (NoSuchFileException _) {
+      return new byte[0];
     }
   }
 
-  /**
-   * Returns whether {@code candidate} has the header, and then no other bytes than {@code head}.
-   */
-  private boolean agreesWithHead(Path candidate, byte[] head) throws IOException {
-    try (InputStream content = openContent(candidate)) {
-      byte[] start = content.readNBytes(head.length);
-      return start.length >= getFormat().getHeaderLine().length()
-          && Arrays.equals(start, Arrays.copyOf(head, start.length));
-    }
+  private InputStream openRows(Range rows) {
+    return prependHeader(state.openRange(rows.startBytes(), rows.endBytes()));
   }
 
-  private ResultFileLayout scanRows(InputStream content) throws IOException {
-    long syncedOffset = state.isAfterPowerLoss() ? getCommittedEnd() : Long.MAX_VALUE;
-    return ResultFileLayout.scanFile(content, syncedOffset, subscription.hasFilter(), getFormat());
-  }
-
-  private ResultFormat getFormat() {
-    String head = new String(state.getHead(), StandardCharsets.UTF_8);
-    return head.startsWith(ResultFormat.DEFAULT.getHeaderLine())
-        ? ResultFormat.DEFAULT
-        : ResultFormat.WITH_SERVED_PREDICTION;
-  }
-
-  private byte[] prependHeader(byte[] rows, int startIndex) {
-    return Bytes.concat(
-        getFormat().getHeaderLine().getBytes(StandardCharsets.UTF_8),
-        Arrays.copyOfRange(rows, startIndex, rows.length));
-  }
-
-  private static InputStream openContent(Path path) throws IOException {
-    InputStream bytes = Files.newInputStream(path);
-    try {
-      return isCompressed(path) ? new GZIPInputStream(bytes) : bytes;
-    } catch (IOException e) {
-      bytes.close();
-      throw e;
-    }
-  }
-
-  private static boolean isCompressed(Path path) {
-    return path.toString().endsWith(".gz");
-  }
-
-  private static void writeFile(Path target, byte[] content) throws IOException {
-    Files.write(target, content);
-    FileSync.syncPath(target);
-    FileSync.syncPath(target.resolveSibling("."));
+  private InputStream prependHeader(InputStream rows) {
+    return new SequenceInputStream(new ByteArrayInputStream(header), rows);
   }
 }

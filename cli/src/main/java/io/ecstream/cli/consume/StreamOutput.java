@@ -1,15 +1,25 @@
 package io.ecstream.cli.consume;
 
+import io.ecstream.cli.StandardOutput;
+import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
-/** An output without feedback, such as a terminal. A row is delivered once it is written. */
+/**
+ * An output without feedback, such as a terminal. A row is delivered once it is written and, if
+ * standard output is redirected to a file, synced.
+ */
 final class StreamOutput implements ResultOutput {
   private final OutputStream stream;
+  private final boolean isRedirectedToFile;
   private volatile long writtenOffset;
 
   StreamOutput(OutputStream stream) {
     this.stream = stream;
+    this.isRedirectedToFile =
+        stream instanceof StandardOutput && Files.isRegularFile(Path.of("/dev/stdout"));
   }
 
   @Override
@@ -20,7 +30,11 @@ final class StreamOutput implements ResultOutput {
   }
 
   @Override
-  public long confirmDelivery() {
-    return writtenOffset;
+  public long confirmDelivery() throws IOException {
+    long offset = writtenOffset;
+    if (isRedirectedToFile) {
+      FileDescriptor.out.sync();
+    }
+    return offset;
   }
 }

@@ -18,9 +18,11 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.LocalCluster;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -226,6 +228,17 @@ class ConsumeCommandTest {
       assertThat(consume.process().waitFor()).isZero();
     }
     assertThat(cluster.getPosition("default")).isEqualTo(firstOffset + ROW_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure("a pipe does not report whether its reader has stored the rows that it has read")
+  void repeatsTheRowsOfAPipeReaderThatCrashes() throws Exception {
+    produceEvents();
+    try (JavaProcess consume = startConsume("-");
+        InputStream pipe = openPipe(consume, "-")) {
+      pipe.transferTo(OutputStream.nullOutputStream());
+    }
+    assertRows(runSuccessfully("consume", config, "--until-end").output(), firstOffset);
   }
 
   private static void rotateFile(Rotation rotation, Path file, Path archive) throws IOException {

@@ -82,7 +82,7 @@ class ResultFileTest {
     return Subscription.newBuilder()
         .setName("default")
         .setPosition(position)
-        .setLag(ROWS.size() - position)
+        .setLag(Math.max(0, ROWS.size() - position))
         .build();
   }
 

@@ -10,43 +10,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.BeforeEach;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only the files connect the run that writes the rows with the run that completes the rotation. */
-@SuppressWarnings("NullAway.Init") // JUnit calls resolvePaths before a test.
-class RotationRecoveryTest {
-  private static final String COMPLETE = joinRows(ROWS.size());
-  private static final int BOOT_HASH_OFFSET = 12;
-
-  @TempDir Path directory;
-  private Path file;
-  private Path stateFile;
-
-  private interface FileAction {
-    void apply(ResultFile output) throws IOException;
-  }
-
-  @BeforeEach
-  void resolvePaths() {
-    file = directory.resolve("results.csv");
-    stateFile = directory.resolve(".results.csv.state");
-  }
-
+class RotationRecoveryTest extends RotationFixture {
   @ParameterizedTest
   @CsvSource({"results.csv.1, false", "results.csv.1.gz, false", "results.csv-20270108, true"})
-  void restoresTheRowsThatACopyLacks(String copyName, boolean deletesFile) throws IOException {
+  void restoresTheRowsThatACopyLacks(String copyName, boolean deletesFile) throws Exception {
     Files.writeString(directory.resolve("results.csv.2"), joinRows(0) + "9" + COMPLETE);
     Files.writeString(directory.resolve("another-subscription.csv"), COMPLETE);
     Files.writeString(directory.resolve("results.csv-audit"), COMPLETE + "4,1,1,e,14,0,0.5\n");
@@ -63,7 +41,7 @@ class RotationRecoveryTest {
   }
 
   @Test
-  void repeatsARestorationThatWasKilled() throws IOException {
+  void repeatsARestorationThatWasKilled() throws Exception {
     String expected = joinRows(0) + ROWS.get(2) + ROWS.get(3);
     writeCopy("results.csv.1", joinRows(2));
     writeRows(_ -> Files.writeString(file, expected.substring(0, expected.length() - 5)));
@@ -74,7 +52,7 @@ class RotationRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void repeatsNoRestorationWhoseFileWasRenamedAfterAKill(boolean deletesFile) throws IOException {
+  void repeatsNoRestorationWhoseFileWasRenamedAfterAKill(boolean deletesFile) throws Exception {
     writeCopy("results.csv.1", joinRows(2));
     writeRows(output -> eraseFile(output, deletesFile));
     completeRotation(4);
@@ -85,7 +63,7 @@ class RotationRecoveryTest {
   }
 
   @Test
-  void restoresRowsAcrossTheEndOfTheRingBuffer() throws IOException {
+  void restoresRowsAcrossTheEndOfTheRingBuffer() throws Exception {
     String padding = "s".repeat(1 << 20);
     StringBuilder expected = new StringBuilder(joinRows(0));
     try (OutputState state = OutputState.open(file);
@@ -107,7 +85,7 @@ class RotationRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void savesTheRecentRowsAndFailsOnceIfNoCopyIsFound(boolean deletesFile) throws IOException {
+  void savesTheRecentRowsAndFailsOnceIfNoCopyIsFound(boolean deletesFile) throws Exception {
     writeRows(output -> eraseFile(output, deletesFile));
 
     assertThatThrownBy(() -> completeRotation(4))
@@ -119,7 +97,7 @@ class RotationRecoveryTest {
   }
 
   @Test
-  void restoresNoUnsyncedRowsAfterAPowerLoss() throws IOException {
+  void restoresNoUnsyncedRowsAfterAPowerLoss() throws Exception {
     writeCopy("results.csv.1", joinRows(1));
     writeRows(_ -> Files.writeString(file, ""));
     overwriteState(BOOT_HASH_OFFSET, 1);
@@ -130,7 +108,7 @@ class RotationRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void skipsTheUncommittedRowsOfARenamedFile(boolean isCompressed) throws IOException {
+  void skipsTheUncommittedRowsOfARenamedFile(boolean isCompressed) throws Exception {
     writeRows(_ -> Files.move(file, directory.resolve("archive.csv")));
     if (isCompressed) {
       Files.delete(directory.resolve("archive.csv"));
@@ -140,7 +118,7 @@ class RotationRecoveryTest {
   }
 
   @Test
-  void dropsTheTornRowOfARenamedFile() throws IOException {
+  void dropsTheTornRowOfARenamedFile() throws Exception {
     Path archive = directory.resolve("archive.csv");
     writeRows(_ -> Files.move(Files.writeString(file, joinRows(3) + "3,1"), archive));
 
@@ -149,7 +127,7 @@ class RotationRecoveryTest {
   }
 
   @Test
-  void refusesAFileInAnotherDirectoryOnlyIfItMayHaveUncommittedRows() throws IOException {
+  void refusesAFileInAnotherDirectoryOnlyIfItMayHaveUncommittedRows() throws Exception {
     Path archive = Files.createDirectory(directory.resolve("old")).resolve("results.csv");
     writeRows(_ -> Files.move(file, archive));
 
@@ -161,7 +139,7 @@ class RotationRecoveryTest {
   }
 
   @Test
-  void ignoresAnEarlierCopyOfAFileThatWasMovedWhileItWasOpen() throws IOException {
+  void ignoresAnEarlierCopyOfAFileThatWasMovedWhileItWasOpen() throws Exception {
     Path archive = Files.createDirectory(directory.resolve("old")).resolve("results.csv");
     writeCopy("results.csv.backup", joinRows(1));
     writeRows(
@@ -175,7 +153,7 @@ class RotationRecoveryTest {
   }
 
   @Test
-  void ignoresTheStateOfAnotherClusterOrSubscriptionOrOfALaterPosition() throws IOException {
+  void ignoresTheStateOfAnotherClusterOrSubscriptionOrOfALaterPosition() throws Exception {
     writeRows(_ -> Files.move(file, directory.resolve("results.csv.1")));
 
     assertThat(completeRotation("other", createSubscription(1))).isOne();
@@ -185,7 +163,7 @@ class RotationRecoveryTest {
   }
 
   @Test
-  void keepsTheStateOfAFileThatIsTruncatedWhileItIsOpened() throws IOException {
+  void keepsTheStateOfAFileThatIsTruncatedWhileItIsOpened() throws Exception {
     writeCopy("results.csv.1", joinRows(3));
     writeRows(_ -> Files.writeString(file, ""));
     try (OutputState state = OutputState.open(file)) {
@@ -197,27 +175,106 @@ class RotationRecoveryTest {
   }
 
   @Test
-  void refusesAStateOfAnUnknownVersion() throws IOException {
-    overwriteState(0, 2L << 32);
-    assertThatThrownBy(() -> completeRotation(0)).hasMessageContaining("format version 2");
+  void refusesAStateOfAnUnknownVersion() throws Exception {
+    overwriteState(0, 3L << 32);
+    assertThatThrownBy(() -> completeRotation(0)).hasMessageContaining("format version 3");
   }
 
-  /** Continues a file of one committed row with the other rows, and applies {@code action}. */
-  private void writeRows(FileAction action) throws IOException {
-    Files.writeString(file, joinRows(1));
-    try (OutputState state = OutputState.open(file);
-        ResultFile output = openOutput(state, 1)) {
-      output.tryWriteRows((ROWS.get(1) + ROWS.get(2)).getBytes(UTF_8), 3);
-      output.tryWriteRows(ROWS.get(3).getBytes(UTF_8), 4);
-      action.apply(output);
+  @Test
+  void restoresTheRowsAfterATruncationThatKeepsTheHeader() throws Exception {
+    writeCopy("results.csv.1", joinRows(3));
+    writeRows(_ -> Files.writeString(file, joinRows(0)));
+
+    assertThat(completeRotation(4)).isEqualTo(4);
+    assertThat(Files.readString(file)).isEqualTo(joinRows(0) + ROWS.get(3));
+  }
+
+  @Test
+  void skipsTheUncommittedRowsOfACopyAfterATruncationThatKeepsTheHeader() throws Exception {
+    writeCopy("results.csv.1", joinRows(3));
+    writeRows(_ -> Files.writeString(file, joinRows(0)));
+
+    assertThat(completeRotation(1)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "'', true", "0, false", "notes, true"})
+  void savesTheRecentRowsIfTheyCannotBeRestoredAfterTheHeader(String suffix, boolean hasCopy)
+      throws Exception {
+    if (hasCopy) {
+      writeCopy(suffix.isEmpty() ? "other-name.csv" : "results.csv.1", joinRows(3));
     }
+    writeRows(_ -> Files.writeString(file, joinRows(0) + suffix));
+
+    assertThatThrownBy(() -> completeRotation(4)).hasMessageContaining("recovered-");
+    assertThat(Files.readString(file)).isEqualTo(joinRows(0) + suffix);
   }
 
-  private ResultFile openOutput(OutputState state, int position) throws IOException {
-    Subscription subscription = createSubscription(position);
-    state.selectOwner("cluster", subscription);
-    return Objects.requireNonNull(
-        ResultFile.tryOpen(file, state, subscription, ResultFormat.DEFAULT));
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void continuesAFileWhoseUncommittedRowsAPowerLossZeroed(int position) throws Exception {
+    try (OutputState state = OutputState.open(file);
+        ResultFile output = openOutput(state, 0)) {
+      output.tryWriteRows(String.join("", ROWS).getBytes(UTF_8), 4);
+    }
+    Files.writeString(file, joinRows(position) + "\0".repeat(20));
+    overwriteState(BOOT_HASH_OFFSET, 1);
+
+    assertThat(completeRotation(position)).isEqualTo(position);
+    assertThat(Files.readString(file)).startsWith(joinRows(position));
+  }
+
+  @Test
+  void restoresTheCommittedRowsAfterAPowerLoss() throws Exception {
+    try (OutputState state = OutputState.open(file);
+        ResultFile output = openOutput(state, 0)) {
+      output.tryWriteRows(String.join("", ROWS.subList(0, 3)).getBytes(UTF_8), 3);
+      assertThat(output.confirmDelivery()).isEqualTo(3);
+      output.tryWriteRows(ROWS.get(3).getBytes(UTF_8), 4);
+    }
+    writeCopy("results.csv.1", joinRows(1));
+    Files.writeString(file, "");
+    overwriteState(BOOT_HASH_OFFSET, 1);
+    overwriteState(4096 + joinRows(3).length(), -1);
+
+    assertThat(completeRotation(3)).isEqualTo(3);
+    assertThat(Files.readString(file)).isEqualTo(joinRows(0) + ROWS.get(1) + ROWS.get(2));
+  }
+
+  @Test
+  void restoresMoreRowsThanTheRingBufferHoldsAcrossARestart() throws Exception {
+    String padding = "s".repeat(1 << 20);
+    Path expected = Files.writeString(directory.resolve("expected"), joinRows(0));
+    for (int position : new int[] {0, 50}) {
+      try (OutputState state = OutputState.open(file);
+          ResultFile output = openOutput(state, position)) {
+        for (int offset = position; offset < position + 50; offset++) {
+          byte[] row = (offset + ",0,0," + padding + ",1,1,0.5\n").getBytes(UTF_8);
+          if (offset == 2) {
+            Files.copy(file, directory.resolve("results.csv.1"));
+          }
+          Files.write(expected, offset >= 2 ? row : new byte[0], StandardOpenOption.APPEND);
+          output.tryWriteRows(row, offset + 1);
+        }
+      }
+    }
+    Files.writeString(file, "");
+
+    assertThat(completeRotation(100)).isEqualTo(100);
+    assertThat(Files.mismatch(file, expected)).isEqualTo(-1);
+  }
+
+  @Test
+  void restoresTheRowsFromAStateOfFormatVersion1() throws Exception {
+    writeRows(_ -> Files.writeString(file, ""));
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(stateFile)).putInt(0, 1);
+    byte[] head = joinRows(1).getBytes(UTF_8);
+    content.putInt(52, head.length).put(56, Arrays.copyOf(head, 2048));
+    Files.write(stateFile, content.array());
+    writeCopy("results.csv.1", joinRows(3));
+
+    assertThat(completeRotation(4)).isEqualTo(4);
+    assertThat(Files.readString(file)).isEqualTo(joinRows(0) + ROWS.get(3));
   }
 
   private void eraseFile(ResultFile output, boolean deletesFile) throws IOException {
@@ -228,32 +285,5 @@ class RotationRecoveryTest {
     }
     assertThat(output.isRotated()).isTrue();
     assertThat(output.finishWrites()).isTrue();
-  }
-
-  private long completeRotation(int position) throws IOException {
-    return completeRotation("cluster", createSubscription(position));
-  }
-
-  /** Returns the offset at which the subscription continues. */
-  private long completeRotation(String clusterId, Subscription subscription) throws IOException {
-    try (OutputState state = OutputState.open(file)) {
-      state.selectOwner(clusterId, subscription);
-      RotationRecovery recovery = new RotationRecovery(state, subscription);
-      return recovery.isNeeded() ? recovery.completeRotation() : subscription.getPosition();
-    }
-  }
-
-  private void writeCopy(String name, String content) throws IOException {
-    try (OutputStream bytes = Files.newOutputStream(directory.resolve(name));
-        OutputStream stream = name.endsWith(".gz") ? new GZIPOutputStream(bytes) : bytes) {
-      stream.write(content.getBytes(UTF_8));
-    }
-  }
-
-  private void overwriteState(long position, long value) throws IOException {
-    try (RandomAccessFile state = new RandomAccessFile(stateFile.toFile(), "rw")) {
-      state.seek(position);
-      state.writeLong(value);
-    }
   }
 }

@@ -1,0 +1,79 @@
+package io.ecstream.cli.consume;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+
+/**
+ * The part of an {@link OutputState} file that holds the recent bytes of the output. A ring buffer
+ * of {@link #RING_BYTES} starts at {@link #RING_OFFSET}. Positions are those of the output.
+ *
+ * @param overflowPosition the position from which bytes are appended after the ring buffer, so that
+ *     none is overwritten; {@link #NO_OVERFLOW} if all go to the ring buffer
+ */
+record RowBuffer(FileChannel channel, long overflowPosition) {
+  static final int RING_OFFSET = 4096;
+  static final int RING_BYTES = 64 << 20;
+  static final long NO_OVERFLOW = Long.MAX_VALUE;
+
+  /** Returns the first position that is kept of an output of {@code endBytes}. */
+  long getStartBytes(long endBytes) {
+    return Math.max(0, Math.min(endBytes, overflowPosition) - RING_BYTES);
+  }
+
+  void writeBytes(ByteBuffer bytes, long startBytes) throws IOException {
+    for (long position = startBytes; bytes.hasRemaining(); ) {
+      ByteBuffer part = bytes.slice(bytes.position(), limitLength(position, bytes.remaining()));
+      int byteCount = channel.write(part, getFileOffset(position));
+      bytes.position(bytes.position() + byteCount);
+      position += byteCount;
+    }
+  }
+
+  /** The stream ends before {@code endBytes} if a power loss has shortened the file. */
+  InputStream openRange(long startBytes, long endBytes) {
+    return new InputStream() {
+      private long position = startBytes;
+
+      @Override
+      public int read() throws IOException {
+        byte[] value = readNBytes(1);
+        return value.length == 0 ? -1 : Byte.toUnsignedInt(value[0]);
+      }
+
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        if (position >= endBytes) {
+          return -1;
+        }
+        int partLength = limitLength(position, (int) Math.min(length, endBytes - position));
+        int byteCount =
+            channel.read(ByteBuffer.wrap(bytes, offset, partLength), getFileOffset(position));
+        position += Math.max(0, byteCount);
+        return byteCount;
+      }
+    };
+  }
+
+  /** Frees the space after the ring buffer. */
+  void truncateOverflow() throws IOException {
+    channel.truncate(RING_OFFSET + RING_BYTES);
+  }
+
+  private long getFileOffset(long position) {
+    return RING_OFFSET
+        + (position < overflowPosition
+            ? position % RING_BYTES
+            : RING_BYTES + position - overflowPosition);
+  }
+
+  /** Returns how many of {@code length} bytes from {@code position} on are contiguous. */
+  private int limitLength(long position, int length) {
+    return position < overflowPosition
+        ? (int)
+            Math.min(
+                length, Math.min(RING_BYTES - position % RING_BYTES, overflowPosition - position))
+        : length;
+  }
+}
