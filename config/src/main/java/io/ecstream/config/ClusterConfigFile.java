@@ -1,12 +1,10 @@
 package io.ecstream.config;
 
-import io.ecstream.files.FileSync;
+import io.ecstream.files.FileReplacement;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,12 +106,8 @@ public final class ClusterConfigFile {
     ClusterConfigValidator.validate(config);
     Path directory = Objects.requireNonNull(file.toAbsolutePath().normalize().getParent());
     String text = YamlFormatter.format(toDocument(config, directory));
-    Path temporaryFile = directory.resolve(file.getFileName() + ".tmp");
     try {
-      Files.writeString(temporaryFile, text);
-      FileSync.syncPath(temporaryFile);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      FileSync.syncPath(directory);
+      FileReplacement.replaceText(file, text);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

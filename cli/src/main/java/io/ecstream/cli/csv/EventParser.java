@@ -104,7 +104,7 @@ final class EventParser {
     void addRow(CsvRow row) {
       String stream =
           layout.stream() < 0 ? FieldValues.DEFAULT_STREAM : row.getDecodedText(layout.stream());
-      String textId = layout.eventId() < 0 ? null : IdParser.findTextId(row, layout.eventId());
+      String textId = layout.eventId() < 0 ? null : IdParser.findInputTextId(row, layout.eventId());
       long eventId = layout.eventId() < 0 || textId != null ? 0 : row.getInteger(layout.eventId());
       double servedPrediction = readOptionalNumber(row, layout.servedPrediction());
       double label = parseLabel(row);

@@ -45,10 +45,16 @@ public final class IdParser {
       throw row.createException(
           column, "is an id that a spreadsheet has rounded; export the column as text");
     }
-    if (TOTALS_CAPTION.matcher(digits).matches()) {
+    return field;
+  }
+
+  /** Like {@link #findTextId}, for a row of an input, which may be a row of totals. */
+  public static @Nullable String findInputTextId(CsvRow row, int column) {
+    String textId = findTextId(row, column);
+    if (textId != null && TOTALS_CAPTION.matcher(textId.strip()).matches()) {
       throw row.createException(
           column, "marks a row of totals; remove the row, or give the event another id");
     }
-    return field;
+    return textId;
   }
 }

@@ -34,6 +34,10 @@ public final class ResultCsvReader implements Closeable {
             block -> parseRows(block, columns, layout.servedPrediction()));
   }
 
+  public boolean hasServedPredictions() {
+    return input.getHeader().findColumn(EventLayout.SERVED_PREDICTION) >= 0;
+  }
+
   /** Returns the next row, or null at the end. */
   public @Nullable Result readResult() throws InterruptedException {
     while (!rows.hasNext()) {

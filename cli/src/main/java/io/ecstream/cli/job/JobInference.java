@@ -289,7 +289,7 @@ final class JobInference {
   /** Fails for an id that {@code produce} would refuse. */
   private void checkEventId(CsvRow row) {
     if (layout.eventId() >= 0) {
-      IdParser.findTextId(row, layout.eventId());
+      IdParser.findInputTextId(row, layout.eventId());
     }
   }
 

@@ -133,6 +133,7 @@ public final class ModelCommand {
   void rollBackModel(
       @Mixin ConfigOption configOption, @ArgGroup(multiplicity = "1") ModelSelection selection)
       throws IOException, InterruptedException {
+    selection.requirePastTime();
     try (AdminClient admin = configOption.createAdminClient()) {
       ExportModelResponse model = admin.exportModel(selection.createRequest().build());
       Job job = JobFile.parseText(admin.fetchLatestJobFile().getJobFile());

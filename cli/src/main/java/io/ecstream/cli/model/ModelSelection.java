@@ -31,6 +31,16 @@ final class ModelSelection {
     return request;
   }
 
+  /** A future time would select the current version, and hide a mistyped date or zone. */
+  void requirePastTime() {
+    Instant now = Instant.now();
+    if (time != null && time.isAfter(now)) {
+      throw new IllegalArgumentException(
+          "--at %s is in the future, since it is now %s; check the date and the zone, or pass --version"
+              .formatted(time, now));
+    }
+  }
+
   static final class TimeConverter implements ITypeConverter<Instant> {
     @Override
     public Instant convert(String text) {

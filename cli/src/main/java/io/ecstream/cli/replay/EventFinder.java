@@ -8,11 +8,15 @@ import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +24,9 @@ import org.jspecify.annotations.Nullable;
  * just the events that results of other producers have overtaken.
  */
 final class EventFinder {
-  /** What a result repeats of its event. Events with equal keys are found in input order. */
+  /** What a result repeats of its event. An input's events with equal keys are found in order. */
   record Key(String stream, String eventId, double label) {
     Key {
-      // Release 0.2.0 wrote stream names without escaping, and the id 007 as 7.
-      stream = FormulaEscaping.removeEscapeCharacters(stream);
-      eventId = Objects.toString(IdParser.findIntegerValue(eventId), eventId);
       label += 0.0; // A result prints the label -0 as 0.
     }
 
@@ -36,53 +37,127 @@ final class EventFinder {
     }
   }
 
-  /** An event, with the raw values of the features that {@code reader} parses. */
-  record Event(EventCsvReader reader, ByteBuffer features, double sampleWeight) {}
+  /**
+   * An event at {@code index} of its input.
+   *
+   * @param sentNames the name of each raw value in {@code features}; empty if it was not sent
+   */
+  record Event(
+      long index,
+      List<String> sentNames,
+      ByteBuffer features,
+      double sampleWeight,
+      double servedPrediction) {}
 
-  private final Queue<EventCsvReader> unfinishedReaders;
-  private final Map<Key, Queue<Event>> pendingEvents = new HashMap<>();
+  /** One input file, with the events that have been read and not taken. */
+  static final class Input {
+    private final EventCsvReader reader;
+    private final NavigableMap<Long, List<String>> sentNamesByEventIndex;
+    private final Map<Key, Queue<Event>> pendingEvents = new HashMap<>();
+    private long readCount;
 
-  EventFinder(List<EventCsvReader> readers) {
-    unfinishedReaders = new ArrayDeque<>(readers);
+    /** The index after the event that was taken last. A producer's events keep their order. */
+    private long nextIndex;
+
+    Input(EventCsvReader reader, NavigableMap<Long, List<String>> sentNamesByEventIndex) {
+      this.reader = reader;
+      this.sentNamesByEventIndex = sentNamesByEventIndex;
+    }
   }
 
-  /** Removes and returns the first event with {@code key}, or null if the inputs have none left. */
-  @Nullable Event takeEvent(Key key) throws InterruptedException {
-    Queue<Event> events = pendingEvents.get(key);
-    while (events == null) {
-      if (!readEvents()) {
+  private record Candidate(Input input, Queue<Event> events) {}
+
+  private final List<Input> inputs;
+  private final Queue<Input> unfinishedInputs;
+  private final boolean usesKeysOfRelease020;
+  private @Nullable Input previousInput;
+
+  EventFinder(List<Input> inputs, boolean usesKeysOfRelease020) {
+    this.inputs = inputs;
+    this.usesKeysOfRelease020 = usesKeysOfRelease020;
+    unfinishedInputs = new ArrayDeque<>(inputs);
+  }
+
+  Key createKey(String stream, String eventId, double label) {
+    // Release 0.2.0 wrote stream names without escaping, and the id 007 as 7.
+    return usesKeysOfRelease020
+        ? new Key(
+            FormulaEscaping.removeEscapeCharacters(stream),
+            Objects.toString(IdParser.findIntegerValue(eventId), eventId),
+            label)
+        : new Key(stream, eventId, label);
+  }
+
+  /**
+   * Removes and returns an event with {@code key}, or null if the inputs have none left. Among
+   * several inputs, it prefers an event that {@code givesResult}, then the next event of an input,
+   * then the input of the previous result, and then the first input.
+   */
+  @Nullable Event takeEvent(Key key, Predicate<Event> givesResult) throws InterruptedException {
+    for (Input input : inputs) {
+      if (input.nextIndex == input.readCount) {
+        readEvents(input);
+      }
+    }
+    List<Candidate> candidates = listCandidates(key);
+    while (candidates.isEmpty()) {
+      if (!readEventsInRotation()) {
         return null;
       }
-      events = pendingEvents.get(key);
+      candidates = listCandidates(key);
     }
+    candidates.sort(
+        Comparator.comparing((Candidate next) -> !givesResult.test(next.events().element()))
+            .thenComparing(next -> next.events().element().index() != next.input().nextIndex)
+            .thenComparing(next -> !next.input().equals(previousInput)));
+    Input input = candidates.getFirst().input();
+    Queue<Event> events = candidates.getFirst().events();
     if (events.size() == 1) {
-      pendingEvents.remove(key);
+      input.pendingEvents.remove(key);
     }
+    input.nextIndex = events.element().index() + 1;
+    previousInput = input;
     return events.remove();
   }
 
   /** Returns the key of an event that has not been taken, if there is one. */
   @Nullable Key findRemainingEvent() throws InterruptedException {
-    return pendingEvents.isEmpty() && !readEvents()
-        ? null
-        : pendingEvents.keySet().iterator().next();
+    for (Input input : inputs) {
+      if (!input.pendingEvents.isEmpty() || readEvents(input)) {
+        return input.pendingEvents.keySet().iterator().next();
+      }
+    }
+    return null;
+  }
+
+  private List<Candidate> listCandidates(Key key) {
+    List<Candidate> candidates = new ArrayList<>(1);
+    for (Input input : inputs) {
+      Queue<Event> events = input.pendingEvents.get(key);
+      if (events != null) {
+        candidates.add(new Candidate(input, events));
+      }
+    }
+    return candidates;
   }
 
   /** Reads one block from the inputs in rotation; returns false at the end of all. */
-  private boolean readEvents() throws InterruptedException {
-    while (!unfinishedReaders.isEmpty()) {
-      EventCsvReader reader = unfinishedReaders.remove();
-      EventColumns events = reader.readEvents();
-      if (events != null) {
-        unfinishedReaders.add(reader);
-        addEvents(reader, events);
+  private boolean readEventsInRotation() throws InterruptedException {
+    while (!unfinishedInputs.isEmpty()) {
+      Input input = unfinishedInputs.remove();
+      if (readEvents(input)) {
+        unfinishedInputs.add(input);
         return true;
       }
     }
     return false;
   }
 
-  private void addEvents(EventCsvReader reader, EventColumns events) {
+  private boolean readEvents(Input input) throws InterruptedException {
+    EventColumns events = input.reader.readEvents();
+    if (events == null) {
+      return false;
+    }
     int eventCount = Columns.countEvents(events);
     EventView view = new EventView(events);
     ByteBuffer sampleWeights = Columns.viewColumn(events.getSampleWeights());
@@ -90,11 +165,20 @@ final class EventFinder {
     int rowBytes = features.remaining() / eventCount;
 
     for (int row = 0; row < eventCount; row++) {
-      Key key = new Key(view.getStream(row), view.formatId(row), view.getLabel(row));
-      double sampleWeight = sampleWeights.hasRemaining() ? sampleWeights.getDouble() : 1;
-      pendingEvents
-          .computeIfAbsent(key, _ -> new ArrayDeque<>(1))
-          .add(new Event(reader, features.slice(row * rowBytes, rowBytes), sampleWeight));
+      long index = input.readCount++;
+      input
+          .pendingEvents
+          .computeIfAbsent(
+              createKey(view.getStream(row), view.formatId(row), view.getLabel(row)),
+              _ -> new ArrayDeque<>(1))
+          .add(
+              new Event(
+                  index,
+                  input.sentNamesByEventIndex.floorEntry(index).getValue(),
+                  features.slice(row * rowBytes, rowBytes),
+                  sampleWeights.hasRemaining() ? sampleWeights.getDouble() : 1,
+                  view.getServedPrediction(row)));
     }
+    return true;
   }
 }

@@ -1,7 +1,5 @@
 package io.ecstream.cli.replay;
 
-import io.ecstream.cli.csv.EventCsvReader;
-import io.ecstream.cli.csv.InputFeatures;
 import io.ecstream.client.Result;
 import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.Learner;
@@ -9,9 +7,8 @@ import io.ecstream.core.model.ReferenceRun;
 import io.ecstream.core.numeric.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +21,9 @@ final class ReplayChecker {
 
   private final ReplayedRun run;
   private final EventFinder finder;
+  private final boolean hasServedPredictions;
   private final int maxBatchEvents;
-  private final Map<EventCsvReader, FeatureMapping> mappings = new HashMap<>();
+  private final IdentityHashMap<List<String>, FeatureMapping> mappings = new IdentityHashMap<>();
   private @Nullable Learner mappedLearner;
 
   // The current micro-batch.
@@ -35,7 +33,8 @@ final class ReplayChecker {
   private long nextOffset;
   private long batchCount;
 
-  ReplayChecker(ReplayedRun run, EventFinder finder) {
+  ReplayChecker(ReplayedRun run, EventFinder finder, boolean hasServedPredictions) {
+    this.hasServedPredictions = hasServedPredictions;
     this.run = run;
     this.finder = finder;
     nextOffset = run.getFirstOffset();
@@ -59,10 +58,18 @@ final class ReplayChecker {
       throw createMismatch(
           result, "batch %d has more than %d events".formatted(result.batch(), results.size()));
     }
-    EventFinder.Key key = new EventFinder.Key(result.stream(), result.formatId(), result.label());
-    EventFinder.Event event = finder.takeEvent(key);
+    EventFinder.Key key = finder.createKey(result.stream(), result.formatId(), result.label());
+    EventFinder.Event event =
+        finder.takeEvent(key, candidate -> givesPrediction(candidate, result));
     if (event == null) {
       throw createMismatch(result, "the result is a duplicate or has no input event (" + key + ")");
+    }
+    if (hasServedPredictions
+        && Double.compare(result.servedPrediction(), event.servedPrediction()) != 0) {
+      throw createMismatch(
+          result,
+          "served_prediction is %s, expected %s"
+              .formatted(result.servedPrediction(), event.servedPrediction()));
     }
     results.add(result);
     events.add(event);
@@ -82,7 +89,7 @@ final class ReplayChecker {
     ByteBuffer sampleWeights = LittleEndian.allocateBytes(columnBytes);
     for (int row = 0; row < results.size(); row++) {
       EventFinder.Event event = events.get(row);
-      features.put(getMapping(event.reader(), learner).mapRows(event.features()));
+      features.put(getMapping(event, learner).mapRows(event.features()));
       labels.putDouble(results.get(row).label());
       sampleWeights.putDouble(event.sampleWeight());
     }
@@ -101,16 +108,24 @@ final class ReplayChecker {
     return batchCount;
   }
 
-  private FeatureMapping getMapping(EventCsvReader reader, Learner learner) {
+  /** The earlier micro-batches must have been checked. */
+  private boolean givesPrediction(EventFinder.Event event, Result result) {
+    ReferenceRun reference = run.advanceToBatch(result.batch());
+    Learner learner = reference.getLearner();
+    ByteBuffer row = LittleEndian.allocateBytes(learner.getFeatureCount() * Double.BYTES);
+    learner.standardizeRows(row.put(getMapping(event, learner).mapRows(event.features())).flip());
+    double[] margins = learner.computeMargins(reference.getModel().getCoefficients(), row);
+    double prediction = LittleEndian.decodeDoubles(learner.computePredictions(margins))[0];
+    return Double.compare(prediction, result.prediction()) == 0;
+  }
+
+  private FeatureMapping getMapping(EventFinder.Event event, Learner learner) {
     if (learner != mappedLearner) {
       mappedLearner = learner;
       mappings.clear();
     }
     return mappings.computeIfAbsent(
-        reader,
-        _ ->
-            new FeatureMapping(
-                InputFeatures.listNames(reader.getJob()), learner.getJob().getFeatureNames()));
+        event.sentNames(), names -> new FeatureMapping(names, learner.getJob().getFeatureNames()));
   }
 
   private static void checkResult(Result result, long version, double prediction) {

@@ -8,15 +8,20 @@ import io.ecstream.cli.csv.InputFeatures;
 import io.ecstream.cli.csv.ResultCsvReader;
 import io.ecstream.client.Result;
 import io.ecstream.config.JobDescriptions;
+import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,10 +56,21 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Option(
       names = "--input-epoch",
-      paramLabel = "FILE=EPOCH",
+      paramLabel = "FILE=EPOCH[,EPOCH@COUNT]...",
       description =
-          "The producer of this input started under job EPOCH, so it sent no column that a later job appended. Repeatable.")
-  private Map<Path, Long> inputEpochs = new HashMap<>();
+          "The producer of this input started under job EPOCH, so it sent no column that a later job appended. Add EPOCH@COUNT for each restart under another job, after COUNT committed events. Repeatable.")
+  private Map<Path, String> inputEpochs = new HashMap<>();
+
+  @Option(
+      names = "--earlier-job",
+      paramLabel = "EPOCH=FILE",
+      description = "A job from before --model that --input-epoch names. Repeatable.")
+  private Map<Long, Path> earlierJobFiles = new HashMap<>();
+
+  @Option(
+      names = "--results-of-0.2.0",
+      description = "Release 0.2.0 wrote the results, with the id 007 as 7 and unescaped streams.")
+  private boolean hasResultsOfRelease020;
 
   @Option(names = "--partial", description = "Accept input events that have no result yet.")
   private boolean isPartial;
@@ -72,11 +88,14 @@ public final class ReplayCommand implements Callable<Integer> {
     ReplayedRun run = new ReplayedRun(history);
     List<EventCsvReader> readers = new ArrayList<>();
     try {
+      List<EventFinder.Input> inputs = new ArrayList<>();
       for (Path file : inputFiles) {
-        readers.add(openInput(file, run));
+        NavigableMap<Long, JobDescription> sentJobs = listSentJobs(file, run);
+        EventCsvReader reader = openInput(file, run, sentJobs.values());
+        readers.add(reader);
+        inputs.add(new EventFinder.Input(reader, listSentNames(reader, sentJobs)));
       }
-      EventFinder finder = new EventFinder(readers);
-      checkResults(run, finder);
+      checkResults(run, new EventFinder(inputs, hasResultsOfRelease020));
     } finally {
       for (EventCsvReader reader : readers) {
         reader.close();
@@ -85,19 +104,39 @@ public final class ReplayCommand implements Callable<Integer> {
     return 0;
   }
 
-  private EventCsvReader openInput(Path file, ReplayedRun run) throws IOException {
-    Long epoch = inputEpochs.get(file);
-    Map<Long, Job> candidates =
-        epoch == null
-            ? run.getJobsByEpoch()
-            : run.getJobsByEpoch().subMap(epoch, true, epoch, true);
-    List<JobDescription> jobs =
-        candidates.values().stream().map(JobDescriptions::describeJob).toList();
-    if (jobs.isEmpty()) {
-      throw new IllegalArgumentException(
-          "--input-epoch of %s is not the epoch of --job or a --job-update; correct it, or remove the columns that were not sent"
-              .formatted(file));
+  /** Returns the jobs of --input-epoch by the index of their first event; none without it. */
+  private NavigableMap<Long, JobDescription> listSentJobs(Path file, ReplayedRun run) {
+    NavigableMap<Long, JobDescription> jobs = new TreeMap<>();
+    String epochs = inputEpochs.get(file);
+    if (epochs != null) {
+      InputEpochs.parseEpochs(epochs)
+          .forEach(
+              (eventIndex, epoch) ->
+                  jobs.put(eventIndex, JobDescriptions.describeJob(findJob(epoch, run))));
     }
+    return jobs;
+  }
+
+  private Job findJob(long epoch, ReplayedRun run) {
+    Job job = run.getJobsByEpoch().get(epoch);
+    if (job != null) {
+      return job;
+    }
+    Path jobFile = earlierJobFiles.get(epoch);
+    if (jobFile == null) {
+      throw new IllegalArgumentException(
+          "--input-epoch %1$d is not the epoch of --job or a --job-update; correct it, or pass --earlier-job %1$d=FILE with the output of 'ecstream job show --epoch %1$d'"
+              .formatted(epoch));
+    }
+    return JobFile.read(jobFile);
+  }
+
+  private EventCsvReader openInput(Path file, ReplayedRun run, Collection<JobDescription> sentJobs)
+      throws IOException {
+    List<JobDescription> jobs =
+        sentJobs.isEmpty()
+            ? run.getJobsByEpoch().values().stream().map(JobDescriptions::describeJob).toList()
+            : List.copyOf(sentJobs);
     // With --model, the input may belong to an earlier job than any that is given.
     return EventCsvReader.open(
         file,
@@ -108,12 +147,27 @@ public final class ReplayCommand implements Callable<Integer> {
                 : InputFeatures.retainColumns(header, InputFeatures.mergeFeatures(jobs)));
   }
 
+  /** Returns the names of the reader's features, with "" for each that a producer did not send. */
+  private static NavigableMap<Long, List<String>> listSentNames(
+      EventCsvReader reader, NavigableMap<Long, JobDescription> sentJobs) {
+    List<String> names = InputFeatures.listNames(reader.getJob());
+    NavigableMap<Long, List<String>> namesByEventIndex = new TreeMap<>(Map.of(0L, names));
+    sentJobs.forEach(
+        (eventIndex, job) -> {
+          Set<String> sentNames = Set.copyOf(InputFeatures.listNames(job));
+          namesByEventIndex.put(
+              eventIndex,
+              names.stream().map(name -> sentNames.contains(name) ? name : "").toList());
+        });
+    return namesByEventIndex;
+  }
+
   private void checkResults(ReplayedRun run, EventFinder finder)
       throws IOException, InterruptedException {
-    ReplayChecker checker = new ReplayChecker(run, finder);
     try (ResultCsvReader results = new ResultCsvReader(resultFile);
         ProgressReporter progress =
             new ProgressReporter(spec.commandLine().getErr(), "results checked")) {
+      ReplayChecker checker = new ReplayChecker(run, finder, results.hasServedPredictions());
       for (Result result = results.readResult(); result != null; result = results.readResult()) {
         if (result.offset() >= run.getFirstOffset() || progress.getCount() > 0) {
           checker.addResult(result);

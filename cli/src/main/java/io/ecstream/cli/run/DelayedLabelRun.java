@@ -68,6 +68,7 @@ final class DelayedLabelRun {
     while (labels.hasRemaining()) {
       int endRow = findBatchEnd(row, Columns.countEvents(events), epochSeconds);
       advanceTime(delay.isDuration() ? epochSeconds[row] : (double) eventCount);
+      int firstRow = row;
       batches.add(scoreBatch(standardizedRows.slice(row * rowBytes, (endRow - row) * rowBytes)));
       for (; row < endRow; row++) {
         double label = labels.getDouble();
@@ -75,7 +76,7 @@ final class DelayedLabelRun {
         if (!Double.isNaN(label)) {
           pendingLabels.add(
               new PendingLabel(
-                  currentTime + delay.amount(),
+                  currentTime + (delay.isDuration() ? 0 : row - firstRow) + delay.amount(),
                   standardizedRows.slice(row * rowBytes, rowBytes),
                   label,
                   weight));

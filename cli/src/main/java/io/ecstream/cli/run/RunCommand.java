@@ -10,6 +10,7 @@ import io.ecstream.cli.job.JobInferenceOptions;
 import io.ecstream.cli.model.ModelFile;
 import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
+import io.ecstream.files.FileReplacement;
 import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import java.io.IOException;
@@ -106,7 +107,7 @@ public final class RunCommand implements Callable<Integer> {
                   .processFile(inputFile, labels, outputFile == null ? null : writer);
       writer.flush();
       if (modelFile != null) {
-        Files.writeString(modelFile, ModelFile.formatModel(job, outcomes.getFirst().model()));
+        writeModel(modelFile, ModelFile.formatModel(job, outcomes.getFirst().model()));
       }
     }
     QualityReport report = new QualityReport(labels.joinLabels(), outcomes);
@@ -114,6 +115,15 @@ public final class RunCommand implements Callable<Integer> {
     QualityAdvice.findAdvice(report, outcomes, unusedTextColumns)
         .ifPresent(advice -> errors.println("note: " + advice));
     return 0;
+  }
+
+  private static void writeModel(Path file, String text) throws IOException {
+    if (Files.isRegularFile(file) && !file.toAbsolutePath().startsWith("/dev")) {
+      FileReplacement.replaceText(file, text);
+    } else {
+      // A pipe, or a descriptor such as /dev/stdout, cannot be replaced.
+      Files.writeString(file, text);
+    }
   }
 
   private boolean usesCluster() {

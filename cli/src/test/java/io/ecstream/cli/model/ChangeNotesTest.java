@@ -42,6 +42,16 @@ class ChangeNotesTest {
   }
 
   @Test
+  void refusesARollbackToAFutureTime() throws IOException {
+    JsonNode model = exportModel();
+
+    assertThat(
+            runForFailure("model", "rollback", CLUSTER.getConfigOption(), "--at=2999-01-01T00:00Z"))
+        .contains("in the future");
+    assertThat(exportModel()).isEqualTo(model);
+  }
+
+  @Test
   void namesARemovedWeightAndHowToRestoreIt() throws IOException {
     JsonNode model = exportModel();
 

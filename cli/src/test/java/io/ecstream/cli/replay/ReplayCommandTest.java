@@ -9,10 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplayCommandTest {
   private static final String JOB =
@@ -22,6 +24,9 @@ class ReplayCommandTest {
       optimizer: {learning_rate: 0.25}
       batch: {max_events: 2}
       """;
+  private static final String CATEGORY_JOB =
+      "features: [{name: c, categories: [%s]}]\nloss: squared\noptimizer: {learning_rate: 0.5}";
+  private static final String RESULT_HEADER = ResultFormat.DEFAULT.getHeaderLine();
   private static final String HEADER = "stream,event_id,label,x\n";
 
   // The first micro-batch has the error -2 at x = 2, which gives w = 1 and b = 0.5.
@@ -75,7 +80,14 @@ class ReplayCommandTest {
 
     assertThat(
             CommandResult.runSuccessfully(
-                    "replay", "--job", job, "--input", input, "--results", results)
+                    "replay",
+                    "--job",
+                    job,
+                    "--input",
+                    input,
+                    "--results",
+                    results,
+                    "--results-of-0.2.0")
                 .output())
         .contains("agree");
   }
@@ -100,6 +112,97 @@ class ReplayCommandTest {
 
     assertThat(runReplay(results, "--import=2=" + model).exitCode()).isZero();
     assertThat(runReplay(results).errors()).contains("--import");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 0.25, has no input event", "007, 0.75, served_prediction is 0.75"})
+  void comparesTheIdAndTheServedPredictionExactly(String id, String served, String expectedMessage)
+      throws IOException {
+    String header =
+        "offset,batch,model_version,stream,event_id,label,probability,served_prediction\n";
+    String input =
+        "--input=" + writeFile("a.csv", "event_id,label,x,served_prediction\n007,1,1,0.25\n");
+    String row = header + "0,0,0,default,%s,1,0.0,%s\n";
+
+    assertThat(runJob(JOB, row.formatted(id, served), input).errors()).contains(expectedMessage);
+    assertThat(runJob(JOB, row.formatted("007", "0.25"), input).exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsTheInputOfAnIdThatTwoFilesHave(boolean isListedInOrder) throws IOException {
+    String first = "--input=" + writeFile("a.csv", "event_id,x\n1,1\n2,2\n3,3\n");
+    String second = "--input=" + writeFile("b.csv", "event_id,x\n3,4\n1,5\n");
+    String results =
+        RESULT_HEADER
+            + """
+            0,0,0,default,1,,1.0
+            1,0,0,default,2,,2.0
+            2,1,0,default,3,,3.0
+            3,1,0,default,3,,4.0
+            4,2,0,default,1,,5.0
+            """;
+    String job =
+        "features: [{name: x}]\nloss: squared\ninitial_model: {weights: [1]}\nbatch: {max_events: 2}";
+
+    CommandResult result =
+        isListedInOrder ? runJob(job, results, first, second) : runJob(job, results, second, first);
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+  }
+
+  @Test
+  void followsAProducerThatRestartsUnderALaterJob() throws IOException {
+    Path input = writeFile("a.csv", "event_id,label,c\n1,1,B\n2,1,B\n3,,B\n");
+    String update = "--job-update=0=" + writeFile("second.yaml", CATEGORY_JOB.formatted("A, B"));
+    // Only the second event has the category B. It sets that weight to 0.25 and the intercept to
+    // 0.75.
+    String results =
+        RESULT_HEADER + "0,1,1,default,1,1,0.0\n1,2,2,default,2,1,0.5\n2,3,3,default,3,,1.0\n";
+    String job = CATEGORY_JOB.formatted("A");
+
+    CommandResult result =
+        runJob(job, results, "--input=" + input, update, "--input-epoch=" + input + "=0,1@1");
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+    assertThat(
+            runJob(job, results, "--input=" + input, update, "--input-epoch=" + input + "=0,1@2")
+                .errors())
+        .contains("mismatch at offset 2");
+  }
+
+  @Test
+  void takesTheJobOfAProducerFromBeforeTheModel() throws IOException {
+    Path input = writeFile("a.csv", "event_id,c\n1,B\n");
+    Path model =
+        writeFile(
+            "model.json",
+            """
+            {"version": 1, "next_batch": 1, "features": [{"name": "c=A"}, {"name": "c=B"}],
+             "weights": [1, 2], "intercept": 0,
+             "state": {"next_offset": 0, "job_epoch": 1, "frozen": false,
+                       "optimizer": {"learning_rate": 0.5}, "optimizer_state": []}}
+            """);
+
+    CommandResult result =
+        runJob(
+            CATEGORY_JOB.formatted("A, B"),
+            RESULT_HEADER + "0,1,1,default,1,,0.0\n",
+            "--input=" + input,
+            "--model=" + model,
+            "--input-epoch=" + input + "=0",
+            "--earlier-job=0=" + writeFile("first.yaml", CATEGORY_JOB.formatted("A")));
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+  }
+
+  private CommandResult runJob(String job, String results, String... options) throws IOException {
+    Stream<String> command =
+        Stream.of(
+            "replay",
+            "--job=" + writeFile("job.yaml", job),
+            "--results=" + writeFile("results.csv", results));
+    return CommandResult.runCommand(Stream.concat(command, Stream.of(options)).toArray());
   }
 
   private CommandResult runReplay(String results, String... extraArguments) throws IOException {

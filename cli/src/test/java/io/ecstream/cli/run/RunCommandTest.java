@@ -4,12 +4,16 @@ import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.CommandResult;
+import io.ecstream.cli.Main;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -126,6 +130,53 @@ class RunCommandTest {
     runSuccessfully(arguments.toArray());
     assertThat(Files.readAllLines(results).stream().skip(1).map(line -> line.split(",", -1)[2]))
         .containsExactly("0", "0", "0", "1", "2", "3");
+  }
+
+  @Test
+  void countsADelayInEventsFromEachLabelsOwnEvent() throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("job.yaml"), "features: [{name: x}]\nbatch: {max_events: 4}");
+    Path input = writeInput("label,x\n" + ",1\n".repeat(3) + "1,1\n" + ",1\n".repeat(5));
+    Path results = directory.resolve("results.csv");
+
+    runSuccessfully("run", input, "--job", job, "--label-delay=3", "--output", results);
+
+    assertThat(Files.readAllLines(results).stream().skip(1).map(line -> line.split(",", -1)[2]))
+        .containsExactly("0", "0", "0", "0", "0", "0", "0", "0", "1");
+  }
+
+  @Test
+  void keepsTheEarlierModelIfTheNewOneCannotBeWritten() throws IOException, InterruptedException {
+    String names =
+        IntStream.range(0, 100).mapToObj(index -> "x" + index).collect(Collectors.joining(","));
+    Path input =
+        writeInput("label," + names + "\n0" + ",1".repeat(100) + "\n1" + ",2".repeat(100) + "\n");
+    Path model = Files.writeString(directory.resolve("model.json"), "earlier");
+
+    Process process =
+        new ProcessBuilder(
+                "bash",
+                "-c",
+                "ulimit -f 4 && exec \"$@\"",
+                "bash",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:-UsePerfData",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "run",
+                input.toString(),
+                "--model",
+                model.toString())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(process.getInputStream())
+        .asString(StandardCharsets.UTF_8)
+        .contains("File too large");
+    assertThat(process.waitFor()).isOne();
+    assertThat(model).hasContent("earlier");
   }
 
   @Test

@@ -209,7 +209,9 @@ public final class HistoryRequests {
     String selection =
         request.hasModelVersion()
             ? Long.toUnsignedString(request.getModelVersion())
-            : "from " + Instant.ofEpochMilli(request.getTimeMillis()) + " or before";
+            : "from "
+                + Instant.ofEpochMilli(request.getTimeMillis())
+                + " or before, except the initial version 0";
     return Status.NOT_FOUND.withDescription(
         "the cluster keeps no model version %s; 'ecstream model list' shows the kept versions"
             .formatted(selection));

@@ -9,8 +9,10 @@ import io.ecstream.server.metadata.ModelHistory;
 import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.SavedModel;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -19,7 +21,13 @@ import java.util.stream.Stream;
 
 /** The model versions that a sink can return: the initial one, the saved ones and its own. */
 final class KeptModels {
+  /**
+   * The longest interval between periodic versions, which is the precision of a selection by time.
+   */
+  private static final long MAX_SAVE_INTERVAL_MILLIS = Duration.ofMinutes(10).toMillis();
+
   private final Learner initialLearner;
+  private final long clusterUptimeMillis;
 
   /** Of the entries of one next_batch, that with the highest reason. */
   private final NavigableMap<Long, SavedModel> modelsByBatch = new TreeMap<>();
@@ -27,6 +35,9 @@ final class KeptModels {
   /** {@code latest} is the sink's latest state, and must not precede the cluster's checkpoint. */
   KeptModels(MetadataState state, Checkpoint latest, Learner initialLearner) {
     this.initialLearner = initialLearner;
+    Checkpoint checkpoint = state.getOrder().getCheckpoint();
+    clusterUptimeMillis =
+        checkpoint.getNextBatch() == 0 ? 0 : findUptimeMillis(checkpoint, Long.MAX_VALUE);
     addModel(SavedModel.newBuilder().setReason(Reason.REASON_INITIAL).build());
     state.getModelHistory().listModels().forEach(this::addModel);
     ModelHistory.listUnsavedModels(latest, state.getOrder().getCheckpoint())
@@ -64,7 +75,11 @@ final class KeptModels {
                   .filter(saved -> readVersion(saved) == request.getModelVersion());
           case TIME_MILLIS ->
               newestFirst
-                  .filter(saved -> saved.getState().getTimeMillis() != 0)
+                  .filter(
+                      saved ->
+                          saved.getState().getNextBatch() == 0
+                              ? startsAtInitialVersion()
+                              : saved.getState().getTimeMillis() != 0)
                   .filter(saved -> saved.getState().getTimeMillis() <= request.getTimeMillis());
           case SELECTION_NOT_SET -> newestFirst;
         };
@@ -80,6 +95,21 @@ final class KeptModels {
         .filter(saved -> saved.getState().getTimeMillis() > timeMillis)
         .findFirst()
         .map(this::readVersion);
+  }
+
+  /**
+   * Returns whether version 0, which has no time, directly precedes the other kept versions. Once
+   * the first of those have expired, it would stand for days of training.
+   */
+  private boolean startsAtInitialVersion() {
+    Map.Entry<Long, SavedModel> next = modelsByBatch.higherEntry(0L);
+    return next == null
+        || findUptimeMillis(next.getValue().getState(), clusterUptimeMillis)
+            <= MAX_SAVE_INTERVAL_MILLIS;
+  }
+
+  private static long findUptimeMillis(Checkpoint checkpoint, long defaultMillis) {
+    return checkpoint.hasUptimeMillis() ? checkpoint.getUptimeMillis() : defaultMillis;
   }
 
   private long readVersion(SavedModel saved) {

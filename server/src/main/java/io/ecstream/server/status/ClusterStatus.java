@@ -56,7 +56,7 @@ public record ClusterStatus(
   /**
    * The state after the committed changes.
    *
-   * @param isReplaced the model comes from an import or a rollback
+   * @param isReplaced the model comes from an import, a rollback or a job update
    */
   public record ModelState(
       boolean isFrozen, long jobEpoch, boolean isReplaced, @Nullable ModelChange lastChange) {}

@@ -52,12 +52,12 @@ final class ModelChangeTracker {
     return lastChange;
   }
 
-  /** Returns the entry of the latest import or rollback, or -1. */
+  /** Returns the entry of the latest import, rollback or job update, or -1. */
   long getReplacementBatch() {
     return replacementBatch;
   }
 
-  /** Returns the first offset after the latest import or rollback, or 0. */
+  /** Returns the first offset after the latest import, rollback or job update, or 0. */
   long getModelFirstOffset() {
     return modelFirstOffset;
   }
@@ -67,7 +67,9 @@ final class ModelChangeTracker {
     ChangeKind kind =
         storedKind == ChangeKind.CHANGE_KIND_NONE ? ChangeKind.CHANGE_KIND_IMPORT : storedKind;
     if (batch > replacementBatch
-        && (kind == ChangeKind.CHANGE_KIND_IMPORT || kind == ChangeKind.CHANGE_KIND_ROLLBACK)) {
+        && (kind == ChangeKind.CHANGE_KIND_IMPORT
+            || kind == ChangeKind.CHANGE_KIND_ROLLBACK
+            || kind == ChangeKind.CHANGE_KIND_JOB_UPDATE)) {
       replacementBatch = batch;
       modelFirstOffset = firstOffset;
     }

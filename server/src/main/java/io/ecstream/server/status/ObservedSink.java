@@ -141,7 +141,7 @@ public final class ObservedSink implements Role {
     return nowNanos - sessionStartNanos < Timeouts.LIVENESS_TIMEOUT_NANOS;
   }
 
-  /** The figures of a model end with the import or rollback that replaces it. */
+  /** The figures of a model end with the import, rollback or job update that replaces it. */
   private void followModelChanges(long nowNanos) {
     changes.scanSavedModels(sink.getMetadata().getModelHistory().listModels());
     changes.scanSavedModels(sink.getCheckpoint().getChangeModelsList());

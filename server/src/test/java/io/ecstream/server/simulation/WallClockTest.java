@@ -55,6 +55,14 @@ final class WallClockTest {
     assertThat(exportModel(first.getTimeMillis()).toString()).contains("a sink's clock was wrong");
   }
 
+  @Test
+  void aTimeBeforeTheFirstEventSelectsTheInitialVersion() {
+    run.runForMillis(2 * INTERVAL_MILLIS);
+
+    assertThat(exportModel(listPeriodicVersions().getFirst().getTimeMillis() - 3_600_000))
+        .isEqualTo(0L);
+  }
+
   private Stream<SimulatedNode> streamSinks() {
     return run.cluster.getAllNodes().stream().filter(node -> node.config.role() == NodeRole.SINK);
   }
