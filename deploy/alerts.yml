@@ -1,19 +1,22 @@
 # Prometheus alert rules; see docs/monitoring.md. Scrape each cluster as one job whose name starts
-# with "ecstream".
+# with "ecstream". A source or sink without controllers sees no commits, so it counts as down.
 groups:
   - name: ecstream-availability
     rules:
       - alert: EcstreamSinksDown
         expr: >-
-          (group by (job) (up{job=~"ecstream.*"}) unless on (job) ecstream_sink_results_total)
+          (group by (job) (up{job=~"ecstream.*"}) unless on (job)
+          (ecstream_sink_results_total unless on (job, instance) ecstream_controllers_reachable == 0))
           or on () absent(ecstream_sink_results_total)
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: >-
-            No sink answers, so no results flow. Start a sink.
+            No sink answers and reaches the controllers, so no results flow. Start a sink, or check its network.
       - alert: EcstreamSinkPairDown
-        expr: min by (job) (ecstream_sink_failed_pairs) > 0
+        expr: >-
+          min by (job) (ecstream_sink_failed_pairs
+          unless on (job, instance) ecstream_controllers_reachable == 0) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -21,13 +24,14 @@ groups:
             Both sinks of a pair have failed, so subscribers wait for its results. The dashboard names them; start one.
       - alert: EcstreamSourcesDown
         expr: >-
-          (group by (job) (up{job=~"ecstream.*"}) unless on (job) ecstream_source_committed_events_total)
+          (group by (job) (up{job=~"ecstream.*"}) unless on (job)
+          (ecstream_source_committed_events_total unless on (job, instance) ecstream_controllers_reachable == 0))
           or on () absent(ecstream_source_committed_events_total)
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: >-
-            No source answers, so no events are accepted. Start a source.
+            No source answers and reaches the controllers, so no events are accepted. Start a source, or check its network.
       - alert: EcstreamNoControllerLeader
         expr: >-
           (group by (job) (up{job=~"ecstream.*"}) unless on (job) ecstream_controller_leader == 1)
@@ -38,7 +42,9 @@ groups:
           summary: >-
             No controller leads, so no events are accepted. Start at least two controllers.
       - alert: EcstreamOutputStalled
-        expr: min by (job) (ecstream_sink_pending_age_seconds) > 10
+        expr: >-
+          min by (job) (ecstream_sink_pending_age_seconds
+          unless on (job, instance) ecstream_controllers_reachable == 0) > 10
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -132,14 +138,14 @@ groups:
           summary: >-
             {{ $value }} processors of one group have failed. Start or replace them.
       - alert: EcstreamSingleCopy
-        expr: ecstream_holder_missing_records > 0 or ecstream_source_missing_results > 0
+        expr: max by (job) (ecstream_under_replicated_events) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: >-
-            {{ $labels.instance }} lacks its copy of retained data.
+            Retained events lack a second copy, or a node cannot tell. Start the nodes that are down, and touch no other disk.
       - alert: EcstreamDiskFailing
-        expr: increase(ecstream_storage_failures_total[5m]) > 0
+        expr: increase(ecstream_storage_failures_total[5m]) > 0 or max_over_time(ecstream_storage_full[5m]) > 0
         labels: {severity: critical}
         annotations:
           summary: >-
@@ -154,6 +160,13 @@ groups:
         annotations:
           summary: >-
             The backlog is at {{ $value | humanizePercentage }} of backlog.max_bytes.
+      - alert: EcstreamResultIndexNearLimit
+        expr: max by (job) (ecstream_result_index_usage_ratio) > 0.7
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The unconsumed micro-batches are at {{ $value | humanizePercentage }} of what the smallest heap can index. Consume them, or delete unused subscriptions.
       - alert: EcstreamSubscriptionLagging
         expr: max by (job, subscription) (ecstream_subscription_lag_events) > 1e7
         for: 5m

@@ -74,7 +74,9 @@ class AlertRulesTest {
             "1x70",
             "sink_parity_pieces",
             "1x70"),
-        new Failure("SingleCopy", "holder_missing_records", "1x70"),
+        new Failure("SingleCopy", "under_replicated_events", "1x70"),
+        new Failure("DiskFailing", "storage_full", "1x70"),
+        new Failure("ResultIndexNearLimit", "result_index_usage_ratio", "0.8x70"),
         new Failure("DiskFailing", "storage_failures_total", "0+1x70"),
         new Failure("BacklogNearLimit", "backlog_bytes", "8x70", "backlog_max_bytes", "10x70"),
         new Failure("SubscriptionLagging", "subscription_lag_events", "20000000x70"),
@@ -120,6 +122,24 @@ class AlertRulesTest {
     series.put("ecstream_kafka_lag_records{job='ecstream',instance='b'}", "2000x70");
     series.put("ecstream_kafka_position_records{job='ecstream',instance='b'}", "0+6000x70");
     AlertRules.assertFiring(directory, series, List.of());
+  }
+
+  @Test
+  void theOnlySinkAndSourceCountAsDownWithoutControllers() throws Exception {
+    Map<String, String> series = new HashMap<>(HEALTHY_SERIES);
+    series.put("ecstream_controllers_reachable{job='ecstream'}", "0+0x70");
+    AlertRules.assertFiring(directory, series, List.of("SinksDown", "SourcesDown"));
+  }
+
+  @Test
+  void aSinkWithoutControllersHidesNoAlertOfAnother() throws Exception {
+    Map<String, String> series = new HashMap<>(HEALTHY_SERIES);
+    series.put("ecstream_controllers_reachable{job='ecstream',instance='a'}", "0+0x70");
+    series.put("ecstream_sink_pending_age_seconds{job='ecstream',instance='a'}", "0+0x70");
+    series.put("ecstream_sink_failed_pairs{job='ecstream',instance='a'}", "0+0x70");
+    series.put("ecstream_sink_pending_age_seconds{job='ecstream',instance='b'}", "0+60x70");
+    series.put("ecstream_sink_failed_pairs{job='ecstream',instance='b'}", "1x70");
+    AlertRules.assertFiring(directory, series, List.of("SinkPairDown", "OutputStalled"));
   }
 
   @Test

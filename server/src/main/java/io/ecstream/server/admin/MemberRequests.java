@@ -97,7 +97,9 @@ public final class MemberRequests {
       if (member.getState() == Member.State.STATE_LEAVING) {
         list.putWaitReasons(
             nodeId,
-            MemberDependencies.findDependency(state, nodeId).orElse("its clients are moving"));
+            MemberDependencies.findDependency(state, nodeId)
+                .orElse(
+                    "its clients are moving, or retained results lack two copies on other running nodes"));
       } else if (membership.getReadyIdsList().contains(nodeId)) {
         list.putWaitReasons(nodeId, "the other sink of its pair is not ready");
       } else if (member.getState() == Member.State.STATE_JOINING) {

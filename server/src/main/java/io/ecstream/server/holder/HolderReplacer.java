@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Proposes this node as an additional holder of the retained records that have only one responsive
+ * Proposes this node as an additional holder of the retained records that have only one usable
  * holder. After the commit, {@link PayloadHolder} fetches them like any other missing record. No
  * holder is removed, so a false timeout costs only an extra copy.
  */
@@ -27,6 +27,7 @@ final class HolderReplacer {
   private final ClusterView view;
   private final MetadataReplica replica;
   private final NodeLiveness liveness;
+  private final CopyReports reports;
   private final Interval scanInterval = Interval.ofNanos(HOLDER_SCAN_INTERVAL_NANOS);
 
   /** The end of the order at the previous scan. Later records are normally released uncopied. */
@@ -34,7 +35,13 @@ final class HolderReplacer {
 
   private int pendingCommandCount;
 
-  HolderReplacer(String nodeId, ClusterView view, MetadataReplica replica, NodeLiveness liveness) {
+  HolderReplacer(
+      String nodeId,
+      ClusterView view,
+      MetadataReplica replica,
+      NodeLiveness liveness,
+      CopyReports reports) {
+    this.reports = reports;
     this.nodeId = nodeId;
     this.view = view;
     this.replica = replica;
@@ -65,14 +72,18 @@ final class HolderReplacer {
     if (holderIds.contains(nodeId) || responsiveIds.isEmpty()) {
       return false;
     }
+    // A holder that is not usable is no copy of every record, but can supply those that it has.
+    List<String> usableIds =
+        responsiveIds.stream().filter(id -> reports.isUsableHolder(id, nowNanos)).toList();
+    String remainingId = (usableIds.isEmpty() ? responsiveIds : usableIds).getFirst();
     List<String> eligibleIds =
-        CopyPlacement.listEligibleIds(view.getActiveConfig(holderIds), responsiveIds.getFirst());
-    return eligibleIds.contains(nodeId) && responsiveIds.stream().noneMatch(eligibleIds::contains);
+        CopyPlacement.listEligibleIds(view.getActiveConfig(holderIds), remainingId);
+    return eligibleIds.contains(nodeId) && usableIds.stream().noneMatch(eligibleIds::contains);
   }
 
   private void proposeAddition(List<String> holderIds) {
     LOGGER.info(
-        "A holder in {} has timed out; proposing to copy their payload below micro-batch {}",
+        "A holder in {} has timed out or cannot store its copies; proposing to copy their payload below micro-batch {}",
         holderIds,
         scanEndBatch);
     pendingCommandCount++;

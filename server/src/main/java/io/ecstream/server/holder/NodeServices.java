@@ -1,6 +1,7 @@
 package io.ecstream.server.holder;
 
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.membership.MemberReporter;
 import io.ecstream.server.metadata.MetadataReplica;
@@ -10,6 +11,8 @@ import io.ecstream.server.runtime.NodeRemovedException;
 import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.wire.NodeMessage;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -31,6 +34,8 @@ public final class NodeServices {
   private final HolderReplacer replacer;
   private final ClusterView view;
   private final MemberReporter reporter;
+  private final CopyReports copyReports;
+  private final CopyCounter copyCounter;
 
   public NodeServices(Environment environment, ClusterConfig config, NodeStorage storage) {
     this.environment = environment;
@@ -50,10 +55,28 @@ public final class NodeServices {
             loader);
     liveness = new NodeLiveness(environment.getNetwork());
     view = new ClusterView(environment, config);
-    replacer = new HolderReplacer(environment.getNodeId(), view, replica, liveness);
-    reporter = new MemberReporter(environment, replica, view);
+    copyReports = new CopyReports(environment, replica);
+    copyReports.addContributor(holder::describeCopies);
+    copyCounter = new CopyCounter(environment, replica, view, copyReports);
+    replacer = new HolderReplacer(environment.getNodeId(), view, replica, liveness, copyReports);
+    reporter =
+        new MemberReporter(
+            environment, replica, view, copyCounter::areResultsSafeWithoutLeavingSources);
     view.addListener(this::replaceConfig);
     replaceConfig(config);
+    Gauge.builder(
+            "ecstream.holder.missing.records",
+            () -> Math.max(holder.getMissingCount(), Math.min(1, copyCounter.getEventCount())))
+        .description(
+            "Retained records that this node must copy; at least 1 until the cluster's repair is finished")
+        .register(environment.getMeterRegistry());
+    Gauge.builder("ecstream.controllers.reachable", () -> replica.isConnected() ? 1 : 0)
+        .description("1 while this node follows a controller of a working quorum")
+        .register(environment.getMeterRegistry());
+  }
+
+  public CopyReports getCopyReports() {
+    return copyReports;
   }
 
   public MetadataReplica getReplica() {
@@ -67,6 +90,12 @@ public final class NodeServices {
   /** Returns whether labelled rows wait here for their model. */
   public boolean isUpdateChainBehind() {
     return dispatcher.isUpdateChainBehind(environment.getNanoTime());
+  }
+
+  /** Returns whether this node is connected to enough processors for a dispatch. */
+  public boolean canDispatch() {
+    return loader.hasProcessors(
+        new ProcessorPool.Choice(environment.getNetwork()::isConnected, ""));
   }
 
   public SinkReports getSinkReports() {
@@ -85,6 +114,11 @@ public final class NodeServices {
   /** Takes every message that the role receives, and ignores the kinds that the role handles. */
   public void handleMessage(String senderId, NodeMessage message) {
 
+    if (message.hasCopyReport()) {
+      // Sent unasked, so it does not show that the sender receives this node's messages.
+      copyReports.recordReport(senderId, message.getCopyReport(), environment.getNanoTime());
+      return;
+    }
     liveness.recordMessage(senderId, environment.getNanoTime());
     switch (message.getKindCase()) {
       case COMMIT_ANNOUNCEMENT ->
@@ -124,13 +158,20 @@ public final class NodeServices {
 
     replica.poll(nowNanos);
     holder.poll(nowNanos);
+    if (copyReports.poll(nowNanos)) {
+      copyCounter.updateCount(nowNanos);
+    } else if (!replica.isConnected()) {
+      copyCounter.clearCheckpoints();
+    }
 
     storage.poll();
   }
 
   private void replaceConfig(ClusterConfig config) {
     loader.replaceConfig(config);
-    liveness.replaceNodes(
-        CopyPlacement.listPeers(config, environment.getNodeId()), environment.getNanoTime());
+    List<NodeConfig> peers = CopyPlacement.listPeers(config, environment.getNodeId());
+    liveness.replaceNodes(peers, environment.getNanoTime());
+    copyReports.replacePeers(
+        peers.stream().map(NodeConfig::id).toList(), environment.getNanoTime());
   }
 }

@@ -2,12 +2,14 @@ package io.ecstream.server.holder;
 
 import static io.ecstream.server.runtime.Timeouts.PAYLOAD_RECLAIM_INTERVAL_NANOS;
 
+import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.storage.RecordLog;
+import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.RecordId;
@@ -17,9 +19,10 @@ import io.ecstream.server.wire.StoreRecord;
 import io.ecstream.server.wire.Trainer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,19 +34,26 @@ import org.slf4j.LoggerFactory;
 public final class PayloadHolder {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadHolder.class);
 
+  /** Bounds the heap for the index of the records that a node without controllers accepts. */
+  private static final long MAX_UNORDERED_BYTES = 256 << 20;
+
   private final Environment environment;
   private final MetadataReplica replica;
   private final SinkReports sinkReports;
   private final PayloadStore store;
   private final PayloadRepair repair;
 
-  /** Records here that have no entry in the order, as far as the replica knows. */
-  private final Set<RecordId> unorderedIds;
+  /**
+   * The backlog charge of each record here that has no entry in the order, as far as the replica
+   * knows.
+   */
+  private final Map<RecordId, Long> unorderedCharges = new LinkedHashMap<>();
 
   /** The retained entries below {@code nextBatch}. */
   private final Deque<OrderedBatch> orderedBatches = new ArrayDeque<>();
 
   private final Interval reclaimInterval = Interval.ofNanos(PAYLOAD_RECLAIM_INTERVAL_NANOS);
+  private long unorderedBytes;
   private long nextBatch;
   private long holderAdditionCount;
 
@@ -53,10 +63,10 @@ public final class PayloadHolder {
 
     this.environment = environment;
     this.replica = replica;
-    repair = new PayloadRepair(environment);
+    repair = new PayloadRepair(environment, log);
     store = new PayloadStore(log, environment.getMaxQueueBytes(), this::handleStoreChange);
 
-    unorderedIds = new LinkedHashSet<>(store.getRecordIds());
+    store.getRecoveredSizes().forEach(this::addUnorderedRecord);
   }
 
   /** Stores a record; {@code completion}, which may run at once, learns whether it is synced. */
@@ -64,16 +74,20 @@ public final class PayloadHolder {
     followOrder();
     RecordId id = record.getId();
     RecordReference committed = getOrder().findRetainedRecord(id);
-    if (committed == null) {
-      unorderedIds.add(id);
+    if (committed == null && !unorderedCharges.containsKey(id)) {
+      if (!canStoreUnordered(record.getPayload().size())) {
+        completion.accept(false);
+        return;
+      }
+      addUnorderedRecord(id, record.getPayload().size());
     }
     // Under handoff, the holder of a copy trains on it.
     boolean isDue =
         id.getSourceId().equals(environment.getNodeId())
             || sinkReports.getTrainer() == Trainer.TRAINER_HOLDER;
     store.storeRecord(record, isDue, completion);
-    if (committed != null && store.containsRecord(committed)) {
-      repair.removeRecord(id);
+    if (committed != null) {
+      updateRepair(id);
     }
   }
 
@@ -94,7 +108,8 @@ public final class PayloadHolder {
   }
 
   public void handleFetchRecord(String senderId, RecordId id) {
-    RecordReference reference = getOrder().findRetainedRecord(id);
+    // The replica may not know the commit. The requester verifies the committed checksum.
+    RecordReference reference = store.findReference(id);
     if (reference == null) {
       return;
     }
@@ -110,6 +125,17 @@ public final class PayloadHolder {
                         NodeMessage.newBuilder().setStoreRecord(record.setPayload(payload)))));
   }
 
+  int getMissingCount() {
+    return repair.getMissingCount();
+  }
+
+  void describeCopies(CopyReport.Builder report) {
+    report
+        .setMissingRecordCount(repair.getMissingCount())
+        .setHolderAdditionCount(holderAdditionCount)
+        .setIsRepairBlocked(repair.isBlocked(environment.getNanoTime()));
+  }
+
   PayloadStore getStore() {
     return store;
   }
@@ -122,15 +148,33 @@ public final class PayloadHolder {
     }
 
     if (reclaimInterval.tryRestart(nowNanos)) {
-      for (Iterator<RecordId> iterator = unorderedIds.iterator(); iterator.hasNext(); ) {
-        RecordId id = iterator.next();
+      for (RecordId id : List.copyOf(unorderedCharges.keySet())) {
         if (replica.getState().isRecordObsolete(id)) {
-          iterator.remove();
+          removeUnorderedRecord(id);
           store.removeRecord(id);
         }
       }
     }
     repair.poll(nowNanos);
+    store.poll(nowNanos);
+  }
+
+  /** A replica without controllers releases nothing, so the backlog's bound must be kept here. */
+  private boolean canStoreUnordered(int payloadBytes) {
+    long freeBytes = replica.getMaxBacklogBytes() - replica.getState().getBacklogBytes();
+    return replica.isConnected()
+        || unorderedBytes + BacklogCharge.computeRecordCharge(payloadBytes)
+            <= Math.min(freeBytes, MAX_UNORDERED_BYTES);
+  }
+
+  private void addUnorderedRecord(RecordId id, int payloadBytes) {
+    long chargedBytes = BacklogCharge.computeRecordCharge(payloadBytes);
+    unorderedCharges.put(id, chargedBytes);
+    unorderedBytes += chargedBytes;
+  }
+
+  private void removeUnorderedRecord(RecordId id) {
+    unorderedBytes -= Objects.requireNonNullElse(unorderedCharges.remove(id), 0L);
   }
 
   private void followOrder() {
@@ -148,7 +192,7 @@ public final class PayloadHolder {
       OrderedBatch batch = order.getBatch(nextBatch);
       RecordId id = batch.getRecord().getId();
       if (orderedBatches.isEmpty() || !orderedBatches.getLast().getRecord().getId().equals(id)) {
-        unorderedIds.remove(id);
+        removeUnorderedRecord(id);
         updateRepair(id);
       }
       orderedBatches.addLast(batch);
@@ -163,12 +207,14 @@ public final class PayloadHolder {
 
   private void updateRepair(RecordId id) {
     RecordReference reference = getOrder().findRetainedRecord(id);
-    if (reference != null
-        && reference.getHolderIdsList().contains(environment.getNodeId())
-        && !store.containsRecord(reference)) {
-      repair.addRecord(reference);
-    } else {
+    if (reference == null || !reference.getHolderIdsList().contains(environment.getNodeId())) {
       repair.removeRecord(id);
+    } else if (store.isRecordSynced(reference)) {
+      repair.markSynced(id);
+    } else if (store.containsRecord(reference)) {
+      repair.markSyncing(id);
+    } else {
+      repair.addRecord(reference);
     }
   }
 

@@ -1,19 +1,22 @@
 package io.ecstream.server.holder;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
+import io.ecstream.server.storage.Scrubber;
 import io.ecstream.server.wire.RecordId;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.StoreRecord;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,14 +65,16 @@ final class PayloadStore {
   private final Consumer<RecordId> changeListener;
   private final Map<RecordId, Entry> entries = new LinkedHashMap<>();
   private final PayloadCache cache;
+  private final Scrubber scrubber;
   private long unsyncedBytes;
 
-  /** {@code changeListener} learns when a sync or a read changes {@link #containsRecord}. */
+  /** {@code changeListener} learns when an append completes, or a read changes a record's state. */
   PayloadStore(RecordLog log, long maxQueueBytes, Consumer<RecordId> changeListener) {
     this.log = log;
     this.maxQueueBytes = maxQueueBytes;
     this.changeListener = changeListener;
     cache = new PayloadCache(maxQueueBytes);
+    scrubber = new Scrubber(log, this::startScrubPass);
     for (StoredRecord stored : log.takeRecoveredRecords()) {
       RecordReference key = Protobufs.parseMessage(RecordReference.parser(), stored.getKey());
       Entry entry = new Entry(key.getChecksum());
@@ -84,8 +89,24 @@ final class PayloadStore {
     return id.getSourceId() + "/" + id.getIncarnation() + "/" + id.getIndex();
   }
 
-  Set<RecordId> getRecordIds() {
-    return entries.keySet();
+  /** Returns the payload size of each record. Call before the first append. */
+  Map<RecordId, Integer> getRecoveredSizes() {
+    return Maps.transformValues(
+        entries, entry -> Objects.requireNonNull(entry.stored).getValueBytes());
+  }
+
+  /** Returns the id and checksum of the record that is here under {@code id}, if there is one. */
+  @Nullable RecordReference findReference(RecordId id) {
+    Entry entry = entries.get(id);
+    return entry == null
+        ? null
+        : RecordReference.newBuilder().setId(id).setChecksum(entry.checksum).build();
+  }
+
+  /** Returns whether the record is synced and not known to be unreadable. */
+  boolean isRecordSynced(RecordReference reference) {
+    Entry entry = findEntry(reference.getId(), reference.getChecksum());
+    return entry != null && entry.isSynced();
   }
 
   /** Returns whether the record is being synced, or synced and not known to be unreadable. */
@@ -152,6 +173,30 @@ final class PayloadStore {
       if (entry.stored != null) {
         log.release(entry.stored);
       }
+    }
+  }
+
+  void poll(long nowNanos) {
+    scrubber.poll(nowNanos);
+  }
+
+  private Iterator<Scrubber.Target> startScrubPass() {
+    return List.copyOf(entries.keySet()).stream()
+        .<Scrubber.Target>mapMulti(
+            (id, targets) -> {
+              Entry entry = entries.get(id);
+              if (entry != null && entry.stored != null && !entry.hasFailedRead) {
+                targets.accept(new Scrubber.Target(entry.stored, () -> verifyRecord(id)));
+              }
+            })
+        .iterator();
+  }
+
+  /** Reads the record from the disk, which starts its repair if the read fails. */
+  private void verifyRecord(RecordId id) {
+    Entry entry = entries.get(id);
+    if (entry != null && entry.stored != null) {
+      readPayload(id, entry, entry.stored, false, _ -> {});
     }
   }
 
@@ -225,6 +270,7 @@ final class PayloadStore {
       }
       entry.stored = stored.get();
       entry.hasFailedRead = false;
+      changeListener.accept(id);
     } else {
       if (entry.stored == null) {
         removeRecord(id);

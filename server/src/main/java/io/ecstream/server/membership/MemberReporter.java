@@ -28,13 +28,24 @@ public final class MemberReporter {
   private final Network network;
   private final MetadataReplica replica;
   private final ClusterView view;
+  private final BooleanSupplier areResultsSafe;
   private final Interval reportInterval = Interval.ofNanos(MEMBER_REPORT_INTERVAL_NANOS);
   private long epoch;
   private long epochStartNanos;
   private long unreadyNanos;
   private boolean isReporting;
 
-  public MemberReporter(Environment environment, MetadataReplica replica, ClusterView view) {
+  /**
+   * {@code areResultsSafe} tells whether running nodes other than the leaving sources have two
+   * copies of the results. The log cannot, because it keeps the synced offset of a sink that is
+   * down.
+   */
+  public MemberReporter(
+      Environment environment,
+      MetadataReplica replica,
+      ClusterView view,
+      BooleanSupplier areResultsSafe) {
+    this.areResultsSafe = areResultsSafe;
     nodeId = environment.getNodeId();
     network = environment.getNetwork();
     this.replica = replica;
@@ -74,6 +85,8 @@ public final class MemberReporter {
           .filter(member -> member.getState() == Member.State.STATE_LEAVING)
           .map(Member::getId)
           .filter(id -> MemberDependencies.findDependency(state, id).isEmpty())
+          .filter(
+              id -> state.getSinkPairs().findPairOf(id) != null || areResultsSafe.getAsBoolean())
           .forEach(report::addRemovableIds);
     }
     if (report.getIsReady()

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.runtime.Responder;
 import io.grpc.Status;
+import java.util.BitSet;
 import java.util.List;
 
 /** What a command did. */
@@ -18,8 +19,13 @@ public sealed interface Outcome {
   /** See {@link #APPLIED}. */
   record Applied() implements Outcome {}
 
-  /** The response to each range of a committed record. */
-  record RangeResponses(List<ProduceResponse> responses) implements Outcome {}
+  /**
+   * The response to each range of a committed record.
+   *
+   * @param acceptedIndexes the ranges that this commit ordered. Any other committed one is a repeat
+   */
+  record RangeResponses(List<ProduceResponse> responses, BitSet acceptedIndexes)
+      implements Outcome {}
 
   /** The response to the public request that the command holds. */
   record Answered(Message response) implements Outcome {}

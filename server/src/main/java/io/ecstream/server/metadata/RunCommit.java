@@ -7,6 +7,7 @@ import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.RowRange;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,6 +31,7 @@ final class RunCommit {
   Outcome orderRanges() {
     List<ProduceResponse> responses = new ArrayList<>(command.getRangesCount());
     int rowCount = command.getRangesList().stream().mapToInt(ProducerRange::getEventCount).sum();
+    BitSet acceptedIndexes = new BitSet();
     int firstRow = 0;
     for (ProducerRange range : command.getRangesList()) {
       Optional<ProduceResponse> rejection = state.getProducers().findRejection(range, limits);
@@ -40,11 +42,12 @@ final class RunCommit {
         }
         rejection = findRefusalReason(range).map(text -> ProducerTable.createRefusal(range, text));
       }
+      acceptedIndexes.set(responses.size(), rejection.isEmpty());
       responses.add(rejection.isPresent() ? rejection.get() : acceptRange(range, firstRow));
       firstRow += range.getEventCount();
     }
     appendBatch(rowCount);
-    return new Outcome.RangeResponses(responses);
+    return new Outcome.RangeResponses(responses, acceptedIndexes);
   }
 
   private Optional<String> findRefusalReason(ProducerRange range) {

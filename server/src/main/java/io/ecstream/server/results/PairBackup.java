@@ -2,6 +2,7 @@ package io.ecstream.server.results;
 
 import static io.ecstream.server.runtime.Timeouts.BACKUP_FETCH_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.BACKUP_IDLE_DELAY_NANOS;
+import static io.ecstream.server.runtime.Timeouts.BACKUP_RESCAN_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROGRESS_REPORT_INTERVAL_NANOS;
 
 import io.ecstream.config.ClusterConfig;
@@ -14,6 +15,7 @@ import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.FetchResults;
 import io.ecstream.server.wire.FetchedResults;
 import io.ecstream.server.wire.NodeMessage;
@@ -43,6 +45,8 @@ final class PairBackup {
   private final ResultStore store;
   private final ResultFetchHandler fetchHandler;
   private final BackupPolicy policy;
+  private final FetchTimeout fetchTimeout = new FetchTimeout(BACKUP_FETCH_TIMEOUT_NANOS);
+  private final Interval rescanInterval = Interval.ofNanos(BACKUP_RESCAN_INTERVAL_NANOS);
   private final Interval reportInterval = Interval.ofNanos(PROGRESS_REPORT_INTERVAL_NANOS);
 
   /** The sink whose results are being copied; null while no copy is required. */
@@ -76,12 +80,19 @@ final class PairBackup {
     fetchHandler = new ResultFetchHandler(environment.getNetwork(), replica, store);
     policy =
         new BackupPolicy(
-            environment.getNodeId(), services.getLiveness(), environment.getNanoTime());
+            environment.getNodeId(),
+            services.getLiveness(),
+            services.getCopyReports(),
+            environment.getNanoTime());
   }
 
   /** Returns the offsets from the first gap to the checkpoint, while results are being copied. */
   long getMissingCount() {
     return missingCount;
+  }
+
+  void describeCopies(CopyReport.Builder report, long maxIndexBytes) {
+    store.describeCopies(report, sinkPair, maxIndexBytes);
   }
 
   void handleRequest(String senderId, FetchResults request) {
@@ -130,6 +141,10 @@ final class PairBackup {
     long offset = store.findGap(checkpointOffset);
     if (offset >= endOffset) {
       scanOffset = store.findGap(scanOffset);
+      if (scanOffset >= endOffset && rescanInterval.tryRestart(nowNanos)) {
+        // A copy may have become unreadable, or the sink may have filled a gap that was skipped.
+        scanOffset = store.getCompleteOffset();
+      }
       offset = scanOffset;
     }
     FetchResults.Builder request =
@@ -143,12 +158,15 @@ final class PairBackup {
                 .getNetwork()
                 .send(supplierId, NodeMessage.newBuilder().setFetchResults(request).build());
     requestedOffset = isSent ? offset : NO_REQUEST;
-    nextFetchNanos = nowNanos + (isSent ? BACKUP_FETCH_TIMEOUT_NANOS : BACKUP_IDLE_DELAY_NANOS);
+    nextFetchNanos =
+        nowNanos
+            + (isSent ? fetchTimeout.recordRequest(offset, nowNanos) : BACKUP_IDLE_DELAY_NANOS);
   }
 
   void handleFetchedResults(FetchedResults fetched) {
     long nowNanos = environment.getNanoTime();
     fetched.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
+    fetchTimeout.recordAnswer(fetched, nowNanos);
     if (fetched.getFirstOffset() != requestedOffset) {
       return;
     }

@@ -7,6 +7,7 @@ import io.ecstream.server.metadata.SinkPairTable;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
+import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.SinkPairState;
 import io.micrometer.core.instrument.Gauge;
@@ -37,6 +38,7 @@ public final class ResultBackup {
         .collect(Collectors.groupingBy(record -> ResultKey.parseKey(record.getKey()).sinkPair()))
         .forEach(
             (sinkPair, records) -> backupsByPair.put(sinkPair, createBackup(sinkPair, records)));
+    services.getCopyReports().addContributor(this::describeCopies);
     Gauge.builder("ecstream.source.missing.results", () -> missingCount)
         .description(
             "Offsets from this source's first gap to the checkpoint, while it copies results")
@@ -85,6 +87,13 @@ public final class ResultBackup {
           Objects.requireNonNull(backupsByPair.remove(number)).releaseResults(nowNanos);
         }
       }
+    }
+  }
+
+  /** A source may have to copy the results of every pair. */
+  private void describeCopies(CopyReport.Builder report) {
+    for (PairBackup backup : backupsByPair.values()) {
+      backup.describeCopies(report, environment.getMaxResultIndexBytes() / backupsByPair.size());
     }
   }
 

@@ -10,8 +10,11 @@ import io.ecstream.server.wire.FetchResults;
 import io.ecstream.server.wire.FetchedResults;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.Gauge;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +33,9 @@ final class ResultRepair {
   private final LostResults lostResults;
 
   private final Interval lossRetryInterval = Interval.ofNanos(LOST_RESULT_RETRY_INTERVAL_NANOS);
+  private final Interval capacityInterval = Interval.ofMillis(20);
   private final Interval warningInterval = Interval.ofMillis(30_000);
+  private final Map<String, FetchTimeout> timeoutsByNode = new HashMap<>();
   private List<String> sourceIds;
 
   /** The source that last supplied results; null if the other sink did. */
@@ -41,7 +46,9 @@ final class ResultRepair {
   private long gapStartNanos;
   private long nextFetchNanos;
   private boolean hasFetched;
-  private long missingCount;
+
+  /** Not 0 before the first poll, since the count is unknown. */
+  private long missingCount = 1;
 
   /** Past lost results, where the search for a gap resumes, so that a poll scans few entries. */
   private long scanOffset;
@@ -54,7 +61,8 @@ final class ResultRepair {
 
     this.sourceIds = sourceIds;
     Gauge.builder("ecstream.sink.missing.results", () -> missingCount)
-        .description("Offsets from this sink's first gap to the end of the computed results")
+        .description(
+            "Offsets from this sink's first gap to the end of the results, or its unsynced ones below the checkpoint")
         .register(environment.getMeterRegistry());
   }
 
@@ -64,6 +72,7 @@ final class ResultRepair {
 
   void handleFetchedResults(String senderId, String peerId, FetchedResults fetched, long nowNanos) {
     fetched.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
+    getTimeout(senderId).recordAnswer(fetched, nowNanos);
     if (fetched.getBatchesCount() > 0) {
       hasFetched = true;
       supplierId = senderId.equals(peerId) ? null : senderId;
@@ -81,14 +90,24 @@ final class ResultRepair {
 
   /**
    * Fetches the gaps below {@code computedOffset}, which one of the sinks has reached, in order.
+   *
+   * @param checkpointOffset the offset below which results cannot be recomputed
    */
-  void poll(int sinkPair, String peerId, long computedOffset, long nowNanos) {
-    missingCount = Math.max(0, computedOffset - store.getCompleteOffset());
+  void poll(
+      int sinkPair, String peerId, long computedOffset, long checkpointOffset, long nowNanos) {
+    missingCount =
+        Math.max(
+            0,
+            Math.max(
+                computedOffset - store.getCompleteOffset(),
+                checkpointOffset - store.getSyncedOffset()));
     lostResults.removeClosedGaps();
     if (lossRetryInterval.tryRestart(nowNanos)) {
       lostResults
           .listGapOffsets()
-          .forEach(lostOffset -> fetchFromAllNodes(sinkPair, peerId, lostOffset));
+          .forEach(
+              lostOffset ->
+                  listNodeIds(peerId).forEach(id -> sendRequest(sinkPair, id, lostOffset)));
       scanOffset = 0;
     }
     long offset = lostResults.findFetchableGap(Math.max(scanOffset, store.getCompleteOffset()));
@@ -105,12 +124,14 @@ final class ResultRepair {
       nextFetchNanos = hasFetched ? nowNanos : nowNanos + RESULT_REORDER_TIMEOUT_NANOS;
       hasFetched = false;
     }
-    if (nowNanos - nextFetchNanos >= 0 && store.hasCapacity()) {
+    if (nowNanos - nextFetchNanos >= 0
+        && (store.hasCapacity()
+            || (capacityInterval.tryRestart(nowNanos) && store.hasCapacityBelow(offset)))) {
       nextFetchNanos = nowNanos + RESULT_FETCH_TIMEOUT_NANOS;
       if (isGapRequested) {
-        fetchFromAllNodes(sinkPair, peerId, offset);
+        listNodeIds(peerId).forEach(nodeId -> fetchGap(sinkPair, nodeId, offset, nowNanos));
       } else {
-        fetchGap(sinkPair, Objects.requireNonNullElse(supplierId, peerId), offset);
+        fetchGap(sinkPair, Objects.requireNonNullElse(supplierId, peerId), offset, nowNanos);
       }
       isGapRequested = true;
     }
@@ -122,18 +143,29 @@ final class ResultRepair {
     }
   }
 
-  private void fetchFromAllNodes(int sinkPair, String peerId, long offset) {
-    fetchGap(sinkPair, peerId, offset);
-    sourceIds.forEach(sourceId -> fetchGap(sinkPair, sourceId, offset));
+  private List<String> listNodeIds(String peerId) {
+    return Stream.concat(Stream.of(peerId), sourceIds.stream()).toList();
   }
 
-  private void fetchGap(int sinkPair, String nodeId, long offset) {
+  private FetchTimeout getTimeout(String nodeId) {
+    return timeoutsByNode.computeIfAbsent(
+        nodeId, _ -> new FetchTimeout(RESULT_FETCH_TIMEOUT_NANOS));
+  }
+
+  private void fetchGap(int sinkPair, String nodeId, long offset, long nowNanos) {
+    FetchTimeout timeout = getTimeout(nodeId);
+    if (!timeout.isPending(offset, nowNanos) && sendRequest(sinkPair, nodeId, offset)) {
+      timeout.recordRequest(offset, nowNanos);
+    }
+  }
+
+  private boolean sendRequest(int sinkPair, String nodeId, long offset) {
     FetchResults.Builder request =
         FetchResults.newBuilder()
             .setSinkPair(sinkPair)
             .setFirstOffset(offset)
             .setEndOffset(store.findGapEnd(offset));
-    environment
+    return environment
         .getNetwork()
         .send(nodeId, NodeMessage.newBuilder().setFetchResults(request).build());
   }

@@ -96,7 +96,9 @@ public final class ResultServer {
 
   /** Fetches the missing results below {@code computedOffset}, which either sink has reached. */
   public void repairGaps(int sinkPair, String peerId, long computedOffset, long nowNanos) {
-    repair.poll(sinkPair, peerId, computedOffset, nowNanos);
+    long checkpointOffset = replica.getState().getOrder().getCheckpoint().getNextOffset();
+    repair.poll(
+        sinkPair, peerId, computedOffset, Math.min(computedOffset, checkpointOffset), nowNanos);
   }
 
   /** Returns whether a retained result is missing on every running node. */

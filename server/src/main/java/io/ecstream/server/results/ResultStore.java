@@ -5,8 +5,11 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
+import io.ecstream.server.storage.Scrubber;
+import io.ecstream.server.wire.CopyReport;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +19,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +35,13 @@ public final class ResultStore {
 
   private static final int MAX_READ_BYTES = 1 << 20;
 
+  /** The heap of a tree node, its key, a ResultEntry and a StoredRecord, also during recovery. */
+  private static final int INDEX_BYTES_PER_BATCH = 256;
+
   private final RecordLog log;
   private final ResultWriter writer;
   private final UnreadableResults unreadableResults;
+  private final Scrubber scrubber;
   private final TreeMap<Long, ResultEntry> entries = new TreeMap<>();
 
   private ObjLongConsumer<ResultBatch> resultListener = (_, _) -> {};
@@ -55,6 +63,7 @@ public final class ResultStore {
     this.log = log;
 
     unreadableResults = new UnreadableResults(log, this::tryAddRecord);
+    scrubber = new Scrubber(log, this::startScrubPass);
     writer =
         new ResultWriter(
             log,
@@ -113,10 +122,30 @@ public final class ResultStore {
     return writer.hasCapacity();
   }
 
+  /**
+   * Returns whether results may be added at {@code offset} even without {@link #hasCapacity}. Later
+   * results are released only after those, so they must not occupy all the memory.
+   */
+  boolean hasCapacityBelow(long offset) {
+    return writer.hasCapacityBelow(offset);
+  }
+
   /** Returns the first retained offset that is not here. */
   public long getCompleteOffset() {
     completeOffset = findGap(completeOffset);
     return completeOffset;
+  }
+
+  /**
+   * Adds this store to {@code report}.
+   *
+   * @param maxIndexBytes the heap that this store's index may use
+   */
+  public void describeCopies(CopyReport.Builder report, int sinkPair, long maxIndexBytes) {
+    report
+        .putSyncedOffsets(sinkPair, getSyncedOffset())
+        .setResultBatchCount(Math.max(report.getResultBatchCount(), entries.size()))
+        .setMaxResultBatchCount(maxIndexBytes / INDEX_BYTES_PER_BATCH);
   }
 
   /** Returns the first retained offset that is not synced here. */
@@ -204,6 +233,24 @@ public final class ResultStore {
     }
     unreadableResults.poll(retainedOffset, nowNanos);
     writer.writeDueEntries(nowNanos);
+    scrubber.poll(nowNanos);
+  }
+
+  /** Ends at the current last entry, so that a pass is finite under load. */
+  private Iterator<Scrubber.Target> startScrubPass() {
+    long lastOffset = entries.isEmpty() ? -1 : entries.lastKey();
+    return Stream.iterate(
+            entries.firstEntry(),
+            next -> next != null && next.getKey() <= lastOffset,
+            previous -> entries.higherEntry(previous.getKey()))
+        .map(Map.Entry::getValue)
+        .<Scrubber.Target>mapMulti(
+            (entry, targets) -> {
+              if (entry.stored != null) {
+                targets.accept(new Scrubber.Target(entry.stored, () -> readEntry(entry, _ -> {})));
+              }
+            })
+        .iterator();
   }
 
   /** Returns false if the results of {@code stored} are already here. */

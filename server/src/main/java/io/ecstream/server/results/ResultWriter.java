@@ -40,6 +40,16 @@ final class ResultWriter {
     return unsyncedBytes < maxUnsyncedBytes;
   }
 
+  /** Returns whether the queued results below {@code offset} fill less than half of the memory. */
+  boolean hasCapacityBelow(long offset) {
+    return queue.stream()
+                .filter(entry -> entry.unsynced != null && entry.firstOffset < offset)
+                .mapToLong(entry -> entry.chargedBytes)
+                .sum()
+            + writingBytes
+        < maxUnsyncedBytes / 2;
+  }
+
   void queueEntry(ResultEntry entry, ResultBatch batch, long nowNanos) {
     entry.unsynced = batch;
     entry.queuedNanos = nowNanos;

@@ -16,7 +16,8 @@ import java.util.Queue;
  *       that base latency. To measure it, a window that is full and slow is drained to a quarter.
  *   <li>The window also covers three times a recent stall of scoring. A flood causes no stall, and
  *       a window that filled at each one would keep the cluster from catching up.
- *   <li>While scoring has stopped there is no limit, because the backlog must absorb an outage.
+ *   <li>While scoring has stopped or the order is stale, there is no limit, because the backlog
+ *       must absorb an outage.
  *   <li>The limit falls gradually, so that producers continue meanwhile.
  * </ul>
  */
@@ -79,6 +80,8 @@ final class CreditWindow {
 
   private boolean isSuspended;
   private boolean followsOutage;
+  private boolean isOrderStale;
+  private boolean hasPolled;
 
   CreditWindow(int batchEventLimit, long nowNanos) {
     pollNanos = nowNanos;
@@ -99,6 +102,11 @@ final class CreditWindow {
   /** Returns the offset up to which sources may fill the order. */
   long getCreditEndOffset() {
     return isSuspended ? Long.MAX_VALUE : scoredOffset + (long) limitCount;
+  }
+
+  /** While {@code isStale}, the order may end far beyond the offset that {@link #poll} gets. */
+  void setOrderStale(boolean isStale) {
+    isOrderStale = isStale;
   }
 
   void setPairCount(int count) {
@@ -136,14 +144,20 @@ final class CreditWindow {
     while (!commits.isEmpty() && commits.element().endOffset() <= scoredOffset) {
       recordSample(commits.remove(), nowNanos);
     }
-    isSuspended = nowNanos - progressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
-    followsOutage = isSuspended || (followsOutage && limitCount > computeTargetCount());
+    // Sources may have committed without a limit before the start too.
+    boolean wasSuspended = isSuspended || !hasPolled;
+    hasPolled = true;
+    isSuspended = isOrderStale || nowNanos - progressNanos > SCORING_OUTAGE_TIMEOUT_NANOS;
+    followsOutage =
+        isSuspended || wasSuspended || (followsOutage && limitCount > computeTargetCount());
     double maxCount = (double) unscoredCount + computeWindowCount();
     double decrease =
         (double) scoredCount
             * (followsOutage ? DECREASE_PER_EVENT_AFTER_OUTAGE : DECREASE_PER_EVENT);
     limitCount =
-        isSuspended ? maxCount : Math.clamp(limitCount - decrease, computeTargetCount(), maxCount);
+        isSuspended || wasSuspended
+            ? maxCount
+            : Math.clamp(limitCount - decrease, computeTargetCount(), maxCount);
   }
 
   private void updateRates(long scoredCount, long nowNanos) {

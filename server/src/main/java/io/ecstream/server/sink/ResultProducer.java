@@ -9,6 +9,7 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.results.ResultChecksums;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Environment;
@@ -41,6 +42,7 @@ final class ResultProducer {
   private final OwnPair pair;
   private final PeerMonitor peers;
   private final CreditWindow credit;
+  private final OrderFreshness freshness;
   private final Queue<Long> recentNextBatches =
       new ArrayDeque<>(Collections.nCopies(LAG_REPORT_COUNT, 0L));
   private ClusterConfig config;
@@ -75,6 +77,7 @@ final class ResultProducer {
     periodStartNanos = ownProgressNanos;
     credit = new CreditWindow(config.job().getBatchEventLimit(), ownProgressNanos);
     credit.setSourceCount(config.getNodeIds(NodeRole.SOURCE).size());
+    freshness = new OrderFreshness(services.getReplica());
     pipeline = createPipeline();
   }
 
@@ -125,6 +128,7 @@ final class ResultProducer {
         pipeline.poll(order, store.hasCapacity(), mayRequest, nowNanos);
     finished.ifPresent(shipment -> storeResults(shipment, nowNanos));
     credit.setPairCount(pair.countActivePairs());
+    credit.setOrderStale(freshness.checkStale(nowNanos));
     credit.poll(checkpoint.getNextOffset(), order.getNextOffset(), nowNanos);
     peers.poll(nowNanos);
 
@@ -202,6 +206,12 @@ final class ResultProducer {
   }
 
   private void handleShipment(ResultShipment shipment, long nowNanos) {
+    MetadataReplica replica = services.getReplica();
+    if (!replica.isConnected()
+        && shipment.getCheckpoint().getNextBatch() > replica.getState().getOrder().getNextBatch()) {
+      // A replica without controllers releases nothing, so these results would have no bound.
+      return;
+    }
     if (store.hasCapacity()) {
       shipment.getBatchesList().forEach(batch -> store.addResults(batch, nowNanos));
     }

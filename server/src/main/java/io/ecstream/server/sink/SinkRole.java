@@ -22,6 +22,7 @@ import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -69,6 +70,7 @@ public final class SinkRole implements Role {
     historyRequests = new HistoryRequests(environment, services.getReplica());
     changeRequests = new ChangeRequests(environment, services.getReplica(), historyRequests);
     memberRequests = new MemberRequests(services.getReplica(), services.getView());
+    services.getCopyReports().addContributor(this::describeCopies);
     services.getView().addListener(producer::replaceConfig);
     services.getView().addListener(resultServer::replaceConfig);
   }
@@ -174,6 +176,12 @@ public final class SinkRole implements Role {
   /** Returns whether a retained result is missing on every running node. */
   public boolean hasLostResults() {
     return resultServer.hasConfirmedLoss();
+  }
+
+  private void describeCopies(CopyReport.Builder report) {
+    if (pair.isMember()) {
+      store.describeCopies(report, pair.getNumber(), environment.getMaxResultIndexBytes());
+    }
   }
 
   private boolean canProduceResults() {

@@ -23,13 +23,7 @@ record BacklogLimiter(
       String producerId, long requestBytes, long backlogBytes, long endOffset) {
     long uncommittedBytes = shares.getUncommittedBytes();
     long ownUncommittedBytes = shares.getUncommittedBytes(producerId);
-    long ownBytes =
-        ownUncommittedBytes
-            + (long) (shares.getBacklogFraction(producerId, endOffset) * (double) backlogBytes);
-    // Each other source may have accepted as much from a similar producer.
-    long unseenBytes = (sourceCount - 1) * ownUncommittedBytes;
-    if (exceedsBound(
-        backlogBytes + uncommittedBytes + unseenBytes, requestBytes, ownBytes, maxBacklogBytes)) {
+    if (exceedsBacklog(producerId, requestBytes, backlogBytes, endOffset, maxBacklogBytes)) {
       return Optional.of(
           "the backlog of %d bytes is near backlog.max_bytes (%d); subscribers must consume results first"
               .formatted(backlogBytes, maxBacklogBytes));
@@ -44,6 +38,22 @@ record BacklogLimiter(
           "the source is overloaded: " + uncommittedBytes + " bytes await their commit");
     }
     return Optional.empty();
+  }
+
+  /** Returns whether the request must be refused if the backlog's bound is {@code boundBytes}. */
+  boolean exceedsBacklog(
+      String producerId, long requestBytes, long backlogBytes, long endOffset, long boundBytes) {
+    long ownUncommittedBytes = shares.getUncommittedBytes(producerId);
+    long ownBytes =
+        ownUncommittedBytes
+            + (long) (shares.getBacklogFraction(producerId, endOffset) * (double) backlogBytes);
+    // Each other source may have accepted as much from a similar producer.
+    long unseenBytes = (sourceCount - 1) * ownUncommittedBytes;
+    return exceedsBound(
+        backlogBytes + shares.getUncommittedBytes() + unseenBytes,
+        requestBytes,
+        ownBytes,
+        boundBytes);
   }
 
   private static boolean exceedsBound(

@@ -1,12 +1,13 @@
 package io.ecstream.server.source;
 
-import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.runtime.Interval;
-import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.ProducerRange;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,30 +19,43 @@ final class BacklogShares {
   private static final double MIN_TRACKED_FRACTION = 1e-3;
 
   private static final class Share {
-    double retainedEventCount;
+    double retainedBytes;
     long uncommittedBytes;
   }
 
   private final Map<String, Share> sharesByProducer = new HashMap<>();
   private final Interval decayInterval = Interval.ofMillis(20);
+
+  /** The retained commits that this source has seen: none before its start or within a snapshot. */
+  private double countedBytes;
+
+  private double countedEventCount;
   private long releasedOffset;
   private long uncommittedBytes;
 
   void recordProposal(MetadataState.AppliedProposal proposal) {
     for (int index = 0; index < proposal.outcomes().size(); index++) {
-      if (proposal.outcomes().get(index) instanceof Outcome.RangeResponses(var responses)) {
-        Command command = proposal.commands().get(index);
-        for (int rangeIndex = 0; rangeIndex < responses.size(); rangeIndex++) {
-          if (responses.get(rangeIndex).getStatus() == ProduceResponse.Status.STATUS_COMMITTED) {
-            recordCommit(command.getCommitRecord().getRanges(rangeIndex));
-          }
-        }
+      if (proposal.outcomes().get(index) instanceof Outcome.RangeResponses outcome) {
+        CommitRecord command = proposal.commands().get(index).getCommitRecord();
+        recordRun(
+            outcome.acceptedIndexes().stream().mapToObj(command::getRanges).toList(),
+            command.getMaxBatchEvents());
       }
     }
   }
 
-  void recordCommit(ProducerRange range) {
-    getShare(range.getProducerId()).retainedEventCount += range.getEventCount();
+  /** Charges each range its results, and its events' part of the charge per micro-batch. */
+  void recordRun(List<ProducerRange> ranges, int maxBatchEvents) {
+    int eventCount = ranges.stream().mapToInt(ProducerRange::getEventCount).sum();
+    int batchCount = maxBatchEvents == 0 ? 1 : Math.ceilDiv(eventCount, maxBatchEvents);
+    double bytesPerEvent =
+        (double) (batchCount * BacklogCharge.computeRecordCharge(0)) / eventCount;
+    for (ProducerRange range : ranges) {
+      double chargedBytes = range.getResultBytes() + bytesPerEvent * range.getEventCount();
+      getShare(range.getProducerId()).retainedBytes += chargedBytes;
+      countedBytes += chargedBytes;
+    }
+    countedEventCount += eventCount;
   }
 
   /**
@@ -60,10 +74,12 @@ final class BacklogShares {
     return getShare(producerId).uncommittedBytes;
   }
 
-  /** Returns the producer's fraction of the retained events, which end at {@code endOffset}. */
+  /** Returns the producer's fraction of the backlog, whose events end at {@code endOffset}. */
   double getBacklogFraction(String producerId, long endOffset) {
     double totalCount = (double) Math.max(1, endOffset - releasedOffset);
-    return Math.min(1, getShare(producerId).retainedEventCount / totalCount);
+    return Math.min(1, countedEventCount / totalCount)
+        * getShare(producerId).retainedBytes
+        / Math.max(1, countedBytes);
   }
 
   /** Returns whether the producer has less than half of the mean share. */
@@ -80,13 +96,15 @@ final class BacklogShares {
     double retainedCount = (double) (endOffset - startOffset);
     double retainedFraction = retainedCount / (double) Math.max(1, endOffset - releasedOffset);
     releasedOffset = startOffset;
-    sharesByProducer.values().forEach(share -> share.retainedEventCount *= retainedFraction);
+    countedBytes *= retainedFraction;
+    countedEventCount *= retainedFraction;
+    sharesByProducer.values().forEach(share -> share.retainedBytes *= retainedFraction);
     sharesByProducer
         .values()
         .removeIf(
             share ->
                 share.uncommittedBytes == 0
-                    && share.retainedEventCount <= MIN_TRACKED_FRACTION * retainedCount);
+                    && share.retainedBytes <= MIN_TRACKED_FRACTION * countedBytes);
   }
 
   private Share getShare(String producerId) {

@@ -96,14 +96,20 @@ final class PendingRecord {
     syncedNodes.add(node);
   }
 
-  /** Passes the record to its completion, with its two holders or with none. */
-  void finishRecord() {
+  /**
+   * Passes the record to its completion, with its two holders or with none. The first holder
+   * dispatches the run, so this source is the second unless {@code canDispatch}.
+   */
+  void finishRecord(boolean canDispatch) {
     listAwaitedNodes().forEach(this::stopAwaiting);
     completion.accept(
         RecordReference.newBuilder()
             .setId(record.getId())
             .setChecksum(record.getChecksum())
             .setPayloadBytes(record.getPayload().size())
-            .addAllHolderIds(holderIds));
+            .addAllHolderIds(
+                canDispatch || holderIds.indexOf(record.getId().getSourceId()) != 0
+                    ? holderIds
+                    : holderIds.reversed()));
   }
 }

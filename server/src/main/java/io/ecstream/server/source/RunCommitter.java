@@ -12,6 +12,7 @@ import io.ecstream.server.runtime.StageTimers.Stage;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.CommitRecord;
 import io.ecstream.server.wire.RecordReference;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -77,7 +78,7 @@ final class RunCommitter {
                       ProducerTable.createRefusal(
                           request.getRange(), "two nodes could not sync the events"))
               .toList();
-      completion.accept(new RunOutcome(new Outcome.RangeResponses(refusals), false));
+      completion.accept(new RunOutcome(new Outcome.RangeResponses(refusals, new BitSet()), false));
       return;
     }
     requests.forEach(request -> command.addRanges(request.getRange()));

@@ -47,6 +47,7 @@ public final class SourceRole implements Role {
   private final RecordReplicator replicator;
   private final ResultBackup resultBackup;
   private final HeartbeatSender heartbeats;
+  private final ResultIndexLimit indexLimit;
   private BacklogLimiter limiter;
   private SourceListener listener = new SourceListener() {};
 
@@ -60,6 +61,7 @@ public final class SourceRole implements Role {
     int sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
     limiter =
         new BacklogLimiter(shares, maxBacklogBytes, environment.getMaxQueueBytes(), sourceCount);
+    indexLimit = new ResultIndexLimit(services.getCopyReports(), environment.getMeterRegistry());
     replicator = new RecordReplicator(environment, config, services);
     resultBackup = new ResultBackup(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());
@@ -167,6 +169,7 @@ public final class SourceRole implements Role {
         Math.min(retainedOffset, order.getCheckpoint().getNextOffset()),
         order.getNextOffset(),
         nowNanos);
+    indexLimit.poll(nowNanos);
     replicator.poll(nowNanos);
     runs.takeRuns(order.getNextOffset(), services.isUpdateChainBehind(), nowNanos)
         .forEach(this::startRun);
@@ -222,11 +225,16 @@ public final class SourceRole implements Role {
     if (!payloadLog.isWritable()) {
       return Optional.of("the disk of " + environment.getNodeId() + " is full or failing");
     }
-    return limiter.findRefusalReason(
-        producerId,
-        chargedBytes,
-        replica.getState().getBacklogBytes(),
-        replica.getState().getOrder().getNextOffset());
+    long backlogBytes = replica.getState().getBacklogBytes();
+    long endOffset = replica.getState().getOrder().getNextOffset();
+    long boundBytes = indexLimit.computeMaxBacklogBytes(backlogBytes);
+    if (boundBytes < maxBacklogBytes
+        && limiter.exceedsBacklog(producerId, chargedBytes, backlogBytes, endOffset, boundBytes)) {
+      return Optional.of(
+          "the backlog is near the %d micro-batches that the smallest heap of a source or sink can index; subscribers must consume results first"
+              .formatted(indexLimit.getMaxBatchCount()));
+    }
+    return limiter.findRefusalReason(producerId, chargedBytes, backlogBytes, endOffset);
   }
 
   private void replaceConfig(ClusterConfig config) {
@@ -268,22 +276,22 @@ public final class SourceRole implements Role {
         });
   }
 
-  /** Returns the number of committed events. */
+  /** Returns the number of events that this run has ordered. */
   private int answerRequests(List<PendingRequest> requests, Outcome outcome) {
     int committedCount = 0;
     for (int index = 0; index < requests.size(); index++) {
       PendingRequest request = requests.get(index);
       runs.finishRequest(request);
       releaseRequest(request);
-      if (!(outcome instanceof Outcome.RangeResponses(var responses))) {
+      if (!(outcome instanceof Outcome.RangeResponses(var responses, var acceptedIndexes))) {
         request.call().failCall(((Outcome.Failed) outcome).status());
         continue;
       }
       ProduceResponse response = responses.get(index);
-      if (response.getStatus() == ProduceResponse.Status.STATUS_COMMITTED) {
+      if (acceptedIndexes.get(index)) {
         committedCount += request.getRange().getEventCount();
         listener.handleAcknowledgement(request.getRange(), request.arrivalNanos());
-      } else {
+      } else if (response.getStatus() != ProduceResponse.Status.STATUS_COMMITTED) {
         listener.handleRefusal(request.getRange().getEventCount(), response.getMessage());
       }
       request.call().answerRequest(response);

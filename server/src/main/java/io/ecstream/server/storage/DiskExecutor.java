@@ -44,6 +44,11 @@ public final class DiskExecutor {
     environment.runBlocking(() -> runOperation(operation), completion);
   }
 
+  /** Counts damage that was found without {@link #submit}. */
+  void countFailure() {
+    failureCounter.increment();
+  }
+
   private <T> Optional<T> runOperation(Operation<T> operation) {
     try {
       return Optional.of(operation.run(disk));

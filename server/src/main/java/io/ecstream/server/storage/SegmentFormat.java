@@ -141,9 +141,14 @@ final class SegmentFormat {
     return frames;
   }
 
+  /** Returns whether a record of {@code generation}, intact or not, starts at {@code position}. */
+  static boolean hasMarker(ByteString content, int position, long generation) {
+    return position + RECORD_KEY_OFFSET <= content.size()
+        && viewBytes(content).getLong(position) == generation;
+  }
+
   /** Returns the generations of the intact headers, which differ only after a torn write. */
-  private static List<Long> decodeGenerations(String fileName, ByteString content)
-      throws IOException {
+  static List<Long> decodeGenerations(String fileName, ByteString content) throws IOException {
     List<Long> generations = new ArrayList<>();
     int headerEnd = Math.min(content.size(), FIRST_RECORD_POSITION);
     for (int start = 0; start + HEADER_SPACING_BYTES <= headerEnd; start += HEADER_SPACING_BYTES) {

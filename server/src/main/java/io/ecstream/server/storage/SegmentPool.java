@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.storage.Segment.State;
 import io.ecstream.server.storage.SegmentFormat.Frame;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,6 +50,10 @@ final class SegmentPool {
     this.executor = executor;
     this.layout = layout;
     nextMaintenanceNanos = environment.getNanoTime();
+    Gauge.builder("ecstream.storage.full", () -> hasDiskSpace ? 0 : 1)
+        .description("1 while the disk has no space for another file of this log")
+        .tag("log", layout.name())
+        .register(environment.getMeterRegistry());
   }
 
   /** Adopts the existing files, and returns their intact records after syncing them. Blocks. */
@@ -71,6 +76,10 @@ final class SegmentPool {
       // The unreadable blocks may hold a record's last copy, which a later start may be able to
       // read.
       segment.referenceCount = content.hasUnreadableBlocks() ? 1 : 0;
+      if (content.isDamaged()) {
+        segment.hasFailedRead = true;
+        executor.countFailure();
+      }
       for (Frame frame : content.frames()) {
         records.add(new SegmentRecord(segment, frame));
         segment.referenceCount++;

@@ -6,6 +6,7 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.metadata.MemberDependencies;
 import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.wire.NodeMessage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,25 @@ final class ResizeScenarioTest {
     assertRemovalWaits(List.of("source-0"), "second copy of results");
     run.cluster.getAllNodes().forEach(SimulatedNode::start);
     run.waitUntil("the end of the removal", administrator::isFinished);
+    verifyResults();
+  }
+
+  @Test
+  void keepsASourceThatHasCopiedTheResultsOfADestroyedSink() {
+    run.subscriber.setReading(false);
+    run.runForMillis(500);
+    run.finishInput();
+    run.runForMillis(2000);
+    run.destroyNode(run.cluster.getNode("sink-1"));
+    run.runForMillis(3000);
+    run.cluster.network.limitBandwidth(NodeMessage.KindCase.FETCHED_RESULTS, 3000);
+
+    administrator.removeNodes(List.of("source-0"));
+    run.waitUntil("the end of the removal", administrator::isFinished);
+
+    run.destroyNode(run.cluster.getNode("sink-0"));
+    run.cluster.network.limitBandwidth(NodeMessage.KindCase.FETCHED_RESULTS, 1 << 30);
+    run.cluster.getNodes(NodeRole.SINK).forEach(SimulatedNode::start);
     verifyResults();
   }
 

@@ -47,7 +47,7 @@ public final class SimulatedNetwork {
   private final List<BiPredicate<String, String>> partitions = new ArrayList<>();
 
   /** Whether a partition resets connections, or drops packets silently. */
-  private final boolean closesBlockedConnections;
+  private boolean closesBlockedConnections;
 
   private final Map<NodeMessage.KindCase, Long> bytesPerSecondByKind = new HashMap<>();
 
@@ -106,6 +106,11 @@ public final class SimulatedNetwork {
             && (!closesBlockedConnections || isReachable(senderId, receiverId));
       }
     };
+  }
+
+  /** Makes a partition close its connections, as the transport's heartbeat timeout does. */
+  void closeBlockedConnections() {
+    closesBlockedConnections = true;
   }
 
   void attachNode(String nodeId, BiConsumer<String, NodeMessage> receiver) {

@@ -2,6 +2,7 @@ package io.ecstream.server.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.wire.ProducerRange;
 import java.util.List;
 import java.util.Optional;
@@ -70,7 +71,7 @@ class BacklogLimiterTest {
                         .setEventCount(500)
                         .build())
             .toList();
-    ranges.forEach(shares::recordCommit);
+    shares.recordRun(ranges, 500);
     endOffset = 25_000;
 
     for (ProducerRange range : ranges) {
@@ -82,10 +83,32 @@ class BacklogLimiterTest {
     assertThat(findRefusalReason("quiet", 10_000)).isEmpty();
   }
 
+  @Test
+  void chargesAFloodOfOneEventRequestsForItsMicroBatches() {
+    shares.recordRun(List.of(createRange("quiet", 5000)), 5000);
+    endOffset = 5000;
+    long backlogBytes = BacklogCharge.computeRecordCharge(5000);
+    while (limiter.findRefusalReason("flood", 4097, backlogBytes, endOffset).isEmpty()) {
+      shares.recordRun(List.of(createRange("flood", 1)), 5000);
+      endOffset++;
+      backlogBytes += BacklogCharge.computeRecordCharge(1);
+    }
+
+    assertThat(backlogBytes).isLessThanOrEqualTo(750_000);
+    assertThat(limiter.findRefusalReason("quiet", 100_000, backlogBytes, endOffset)).isEmpty();
+  }
+
+  private static ProducerRange createRange(String producerId, int eventCount) {
+    return ProducerRange.newBuilder()
+        .setProducerId(producerId)
+        .setEventCount(eventCount)
+        .setResultBytes(eventCount)
+        .build();
+  }
+
   private void fillBacklog(String producerId) {
     while (findRefusalReason(producerId, 50_000).isEmpty()) {
-      shares.recordCommit(
-          ProducerRange.newBuilder().setProducerId(producerId).setEventCount(50_000).build());
+      shares.recordRun(List.of(createRange(producerId, 50_000)), 50_000);
       endOffset += 50_000;
     }
   }

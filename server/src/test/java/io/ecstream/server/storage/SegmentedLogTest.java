@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SegmentedLogTest {
   private static final long DISK_BYTES = 16 << 20;
@@ -105,6 +108,55 @@ final class SegmentedLogTest {
             records.stream()
                 .mapToInt(record -> headerAndValueBytes + record.getKey().size())
                 .sum());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 13, 500})
+  void countsADamagedRecordThatAStartFinds(int byteIndex) throws IOException {
+    harness.append("first", createValue(1, 1000));
+    harness.append("second", createValue(2, 1000));
+    assertThat(countFailures(new StorageHarness(disk.copySyncedContent(), 2))).isZero();
+    disk.flipBit(FIRST_FILE, Byte.SIZE * (Disk.BLOCK_BYTES + byteIndex));
+
+    StorageHarness restarted = new StorageHarness(disk, 2);
+
+    assertThat(restarted.takeRecoveredKeys()).containsExactly("second");
+    assertThat(countFailures(restarted)).isEqualTo(1);
+  }
+
+  @Test
+  void findsButDoesNotCountADamagedLastWrite() throws IOException {
+    harness.append("first", createValue(1, 1000));
+    harness.append("second", createValue(2, 1000));
+    disk.flipBit(FIRST_FILE, Byte.SIZE * (2 * Disk.BLOCK_BYTES + 500));
+    ByteString content = disk.read(FIRST_FILE, 0, 3 * Disk.BLOCK_BYTES);
+    List<SegmentFormat.Frame> frames = SegmentFormat.scanSegment(FIRST_FILE, content);
+
+    assertThat(SegmentDamage.findDamage(content, frames, frames.getFirst().generation()))
+        .contains(new SegmentDamage(2 * Disk.BLOCK_BYTES, /* wasSynced= */ false));
+    assertThat(countFailures(new StorageHarness(disk, 2))).isZero();
+  }
+
+  @Test
+  void recoversTheRecordsOfASegmentWhoseHeadersAreBothDamaged() throws IOException {
+    harness.append("key", createValue(1, 1000));
+    disk.flipBit(FIRST_FILE, 0);
+    disk.flipBit(FIRST_FILE, Byte.SIZE * Disk.BLOCK_BYTES / 2);
+    assertThat(new StorageHarness(disk, 2).takeRecoveredKeys()).containsExactly("key");
+  }
+
+  @Test
+  void exportsWhetherTheDiskIsFull() {
+    Gauge gauge =
+        harness
+            .process
+            .getMeterRegistry()
+            .get("ecstream.storage.full")
+            .tag("log", "payload")
+            .gauge();
+    assertThat(gauge.value()).isZero();
+    fillLog(harness.log);
+    assertThat(gauge.value()).isEqualTo(1);
   }
 
   @Test
@@ -240,6 +292,14 @@ final class SegmentedLogTest {
     assertThatThrownBy(() -> new StorageHarness(disk, 2))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining(FIRST_FILE + " has segment format version 2");
+  }
+
+  private static double countFailures(StorageHarness started) {
+    return started
+        .process
+        .getMeterRegistry()
+        .counter("ecstream.storage.failures", "log", "payload")
+        .count();
   }
 
   private List<StoredRecord> fillLog(RecordLog log) {

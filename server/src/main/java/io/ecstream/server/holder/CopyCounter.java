@@ -1,0 +1,159 @@
+package io.ecstream.server.holder;
+
+import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
+
+import com.google.common.collect.Maps;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.protocol.v1.Member;
+import io.ecstream.server.membership.ClusterView;
+import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.SinkPairTable;
+import io.ecstream.server.runtime.Environment;
+import io.ecstream.server.wire.CopyReport;
+import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.SinkPairState;
+import io.micrometer.core.instrument.Gauge;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Counts the cluster's retained events that lack two synced copies on running nodes: of the payload
+ * from the checkpoint on, and of the result below it. A copy counts only if its node reports it, so
+ * the count is an upper bound.
+ */
+final class CopyCounter {
+  /** Results are compared with the checkpoint of this many updates ago, which the reports cover. */
+  private static final int CHECKPOINT_LAG_UPDATES = 4;
+
+  private final Environment environment;
+  private final MetadataReplica replica;
+  private final ClusterView view;
+  private final CopyReports reports;
+  private final Queue<Long> checkpointOffsets = new ArrayDeque<>();
+  private volatile long eventCount = 1;
+  private volatile long updateNanos;
+
+  CopyCounter(
+      Environment environment, MetadataReplica replica, ClusterView view, CopyReports reports) {
+    this.environment = environment;
+    this.replica = replica;
+    this.view = view;
+    this.reports = reports;
+    Gauge.builder("ecstream.under.replicated.events", this::getEventCount)
+        .description(
+            "Retained events of the cluster that lack two synced copies; at least 1 while unknown")
+        .register(environment.getMeterRegistry());
+  }
+
+  /** Returns at least 1 unless the count is recent. Thread-safe. */
+  long getEventCount() {
+    boolean isRecent = environment.getNanoTime() - updateNanos < LIVENESS_TIMEOUT_NANOS;
+    return isRecent ? eventCount : Math.max(1, eventCount);
+  }
+
+  /**
+   * Call in each poll without controllers, after which the earlier checkpoints may be far behind.
+   */
+  void clearCheckpoints() {
+    checkpointOffsets.clear();
+  }
+
+  /** Call only while the replica is connected. */
+  void updateCount(long nowNanos) {
+    MetadataState state = replica.getState();
+    checkpointOffsets.add(state.getOrder().getCheckpoint().getNextOffset());
+    if (checkpointOffsets.size() > CHECKPOINT_LAG_UPDATES + 1) {
+      checkpointOffsets.remove();
+    }
+    Map<String, CopyReport> current = reports.findCurrentReports(nowNanos);
+    eventCount = countResultEvents(current) + countPayloadEvents(state.getOrder(), current);
+    updateNanos = nowNanos;
+  }
+
+  boolean areResultsSafeWithoutLeavingSources() {
+    MetadataState state = replica.getState();
+    Map<String, CopyReport> remaining =
+        Maps.filterKeys(
+            reports.findCurrentReports(environment.getNanoTime()),
+            id ->
+                state.getSinkPairs().findPairOf(id) != null
+                    || !state.getMembers().hasState(id, Member.State.STATE_LEAVING));
+    return !checkpointOffsets.isEmpty() && countResultEvents(remaining) == 0;
+  }
+
+  private long countResultEvents(Map<String, CopyReport> current) {
+    MetadataState state = replica.getState();
+    long count = 0;
+    for (SinkPairState pair : state.getSinkPairs().listPairs()) {
+      if (pair.hasFirstOffset()) {
+        long startOffset =
+            Math.max(pair.getFirstOffset(), state.getSubscriptions().getRetainedOffset());
+        long endOffset = SinkPairTable.limitOffset(pair, checkpointOffsets.element());
+        count = Math.max(count, endOffset - Math.max(startOffset, findSafeOffset(pair, current)));
+      }
+    }
+    return count;
+  }
+
+  /** Returns the offset below which two nodes have synced the retained results of {@code pair}. */
+  private long findSafeOffset(SinkPairState pair, Map<String, CopyReport> current) {
+    Map<String, Long> offsetsByNode =
+        Maps.transformValues(
+            current, report -> report.getSyncedOffsetsOrDefault(pair.getNumber(), 0));
+    List<String> nodeIds = new ArrayList<>();
+    for (Map.Entry<String, Long> node :
+        offsetsByNode.entrySet().stream()
+            .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+            .toList()) {
+      nodeIds.add(node.getKey());
+      if (nodeIds.containsAll(pair.getSinkIdsList()) || containsPartners(nodeIds)) {
+        return node.getValue();
+      }
+    }
+    return 0;
+  }
+
+  private long countPayloadEvents(BatchOrder order, Map<String, CopyReport> current) {
+    Set<String> completeIds =
+        Set.copyOf(
+            Maps.filterValues(
+                    current,
+                    report ->
+                        report.getMissingRecordCount() == 0
+                            && report.getHolderAdditionCount() >= order.getHolderAdditionCount())
+                .keySet());
+    if (completeIds.size()
+        > CopyPlacement.listPeers(view.getConfig(), environment.getNodeId()).size()) {
+      return 0;
+    }
+    Map<List<String>, Boolean> safetyByHolders = new HashMap<>();
+    long count = 0;
+    for (long batch = order.getCheckpoint().getNextBatch(); batch < order.getNextBatch(); batch++) {
+      OrderedBatch entry = order.getBatch(batch);
+      boolean isSafe =
+          safetyByHolders.computeIfAbsent(
+              entry.getRecord().getHolderIdsList(),
+              ids -> containsPartners(ids.stream().filter(completeIds::contains).toList()));
+      count += isSafe ? 0 : entry.getEventCount();
+    }
+    return count;
+  }
+
+  /** Returns whether two of {@code nodeIds} may hold the two copies; see {@link CopyPlacement}. */
+  private boolean containsPartners(List<String> nodeIds) {
+    if (nodeIds.size() < 2) {
+      return false;
+    }
+    ClusterConfig config = view.getConfig();
+    return nodeIds.stream().map(id -> config.getNode(id).getHost()).distinct().count() > 1
+        || CopyPlacement.listEligibleIds(view.getActiveConfig(nodeIds), nodeIds.getFirst())
+            .contains(nodeIds.getLast());
+  }
+}

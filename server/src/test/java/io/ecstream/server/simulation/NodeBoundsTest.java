@@ -1,0 +1,238 @@
+package io.ecstream.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.config.SettingsFormat;
+import io.ecstream.server.source.SourceListener;
+import io.ecstream.server.source.SourceRole;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.ProducerRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What a node accepts fits its disk and its heap, and an outage of the sinks blocks no producer.
+ */
+final class NodeBoundsTest {
+  private static final long MAX_BACKLOG_BYTES = 1 << 20;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source-1", "sink-1"})
+  void aNodeWithoutControllersStoresNoMoreThanTheBacklogBound(String nodeId) {
+    SimulatedCluster cluster = startCluster(MAX_BACKLOG_BYTES, 1);
+    SimulatedNode node = cluster.getNode(nodeId);
+    long startOffset = getEndOffset(cluster);
+    var _ = isolateFromControllers(cluster, nodeId);
+
+    cluster.scheduler.runFor(Duration.ofSeconds(25));
+
+    assertThat(getEndOffset(cluster) - startOffset).isGreaterThan(1000);
+    assertThat(node.getDisk().getUsedBytes()).isLessThan(2 * MAX_BACKLOG_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source-0", "sink-1"})
+  void refusesEventsBeforeTheSmallestHeapCannotIndexTheirResults(String nodeId) {
+    ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
+    int capacityCount = 400;
+    run.cluster
+        .getNode(nodeId)
+        .findInstance()
+        .orElseThrow()
+        .process()
+        .setMaxResultIndexBytes(capacityCount * 256L);
+    long startBatch = run.getOrder().getNextBatch();
+    run.subscriber.setReading(false);
+
+    run.runForMillis(15_000);
+
+    assertThat(run.getOrder().getNextBatch() - startBatch).isBetween(100L, (long) capacityCount);
+    run.subscriber.setReading(true);
+    run.finishInput();
+    run.consumeAllResults();
+  }
+
+  @Test
+  void acknowledgesWhileTheOnlySinkHasNoControllers() {
+    SimulatedCluster cluster = startCluster(1 << 30, 4);
+    cluster.getNode("sink-0").crash();
+    var _ = isolateFromControllers(cluster, "sink-1");
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertCommitsContinue(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pause", "restart", "partition"})
+  void acknowledgesWhileTheBacklogOfASinkOutageDrains(String fault) {
+    ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
+    SimulatedCluster cluster = run.cluster;
+    run.finishInput();
+    run.runForMillis(1000);
+    cluster.getNode("sink-0").crash();
+    SimulatedNode sink = cluster.getNode("sink-1");
+    SimulatedProcess process = sink.findInstance().orElseThrow().process();
+    Runnable repair =
+        switch (fault) {
+          case "pause" -> {
+            process.setPaused(true);
+            yield () -> process.setPaused(false);
+          }
+          case "restart" -> {
+            sink.crash();
+            yield sink::start;
+          }
+          default -> isolateFromControllers(cluster, "sink-1");
+        };
+    startProducers(cluster, 2);
+    run.runForMillis(6000);
+    var _ =
+        new GrayFaults(cluster)
+            .limitLink(
+                (senderId, receiverId) ->
+                    senderId.startsWith("processor") && receiverId.startsWith("sink"),
+                60_000);
+
+    repair.run();
+
+    assertCommitsContinue(cluster);
+  }
+
+  @Test
+  void aSinkWithAFullDiskServesTheResultsBeforeThoseInItsMemory() {
+    SimulatedCluster cluster = createCluster(1 << 30, /* maxQueueBytes= */ 512 << 10);
+    SimulatedNode sink = cluster.getNode("sink-0");
+    sink.getDisk().setForeignBytes(SimulatedNode.DISK_BYTES - (64 << 10));
+    List<ModelProducer> producers = startProducers(cluster, 1);
+    ModelSubscriber subscriber = new ModelSubscriber(cluster, "default", () -> {});
+    cluster.getAllNodes().forEach(SimulatedNode::start);
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    subscriber.setReading(false);
+    cluster.scheduler.runFor(Duration.ofSeconds(8));
+    // A restart without the other nodes' results leaves a gap, and new results fill the memory.
+    sink.restart();
+    sink.setMessageFilter(
+        message -> message.hasFetchedResults() ? NodeMessage.getDefaultInstance() : message);
+    cluster.scheduler.runFor(Duration.ofSeconds(6));
+    producers.forEach(ModelProducer::stopGenerating);
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    sink.setMessageFilter(message -> message);
+
+    cluster.getNode("sink-1").crash();
+    subscriber.setReading(true);
+    cluster.scheduler.runFor(Duration.ofSeconds(15));
+
+    assertThat(subscriber.getDurableOffset()).isEqualTo(getEndOffset(cluster));
+  }
+
+  @Test
+  void sourcesCountTheEventsOfARepeatedRequestOnce() {
+    ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
+    run.finishInput();
+    long startOffset = getEndOffset(run.cluster);
+    long[] eventCount = {0};
+    SourceListener listener =
+        new SourceListener() {
+          @Override
+          public void handleAcknowledgement(ProducerRange range, long admissionNanos) {
+            eventCount[0] += range.getEventCount();
+          }
+        };
+    for (SimulatedNode source : run.cluster.getNodes(NodeRole.SOURCE)) {
+      ((SourceRole) source.findInstance().orElseThrow().role()).setListener(listener);
+    }
+    List<ModelProducer> producers = startProducers(run.cluster, 2);
+    run.runForMillis(500);
+
+    // Producers repeat their unanswered requests at the other source.
+    Runnable heal =
+        run.cluster.network.addPartition(
+            (senderId, receiverId) ->
+                senderId.startsWith("source") && receiverId.startsWith("controller"));
+    run.runForMillis(1000);
+    heal.run();
+    producers.forEach(ModelProducer::stopGenerating);
+    run.runForMillis(3000);
+
+    assertThat(eventCount[0]).isEqualTo(getEndOffset(run.cluster) - startOffset);
+  }
+
+  @Test
+  void aSourceWithoutProcessorsLeavesItsRunsToTheOtherHolder() {
+    SimulatedCluster cluster = startCluster(1 << 30, 8);
+    cluster.network.closeBlockedConnections();
+    var _ =
+        cluster.network.addPartition(
+            (senderId, receiverId) ->
+                (senderId.equals("source-0") && receiverId.startsWith("processor"))
+                    || (receiverId.equals("source-0") && senderId.startsWith("processor")));
+    cluster.scheduler.runFor(Duration.ofSeconds(12));
+    double hedgedCount = CongestionTest.countBatches(cluster, "hedged");
+
+    assertCommitsContinue(cluster);
+
+    assertThat(CongestionTest.countBatches(cluster, "hedged")).isEqualTo(hedgedCount);
+  }
+
+  private static void assertCommitsContinue(SimulatedCluster cluster) {
+    for (int step = 0; step < 10; step++) {
+      long startOffset = getEndOffset(cluster);
+      cluster.scheduler.runFor(Duration.ofMillis(300));
+      assertThat(getEndOffset(cluster))
+          .as("end offset in step %d", step)
+          .isGreaterThan(startOffset);
+    }
+  }
+
+  private static long getEndOffset(SimulatedCluster cluster) {
+    return cluster.history.getExpectedResults().getEndOffset();
+  }
+
+  private static Runnable isolateFromControllers(SimulatedCluster cluster, String nodeId) {
+    return cluster.network.addPartition(
+        (senderId, receiverId) ->
+            (senderId.equals(nodeId) && receiverId.startsWith("controller"))
+                || (receiverId.equals(nodeId) && senderId.startsWith("controller")));
+  }
+
+  private static SimulatedCluster createCluster(long maxBacklogBytes, long maxQueueBytes) {
+    ClusterConfig base = CongestionTest.createScenario().config();
+    ClusterConfig config =
+        new ClusterConfig(
+            base.clusterId(),
+            base.job(),
+            base.dataPieceCount(),
+            base.parityPieceCount(),
+            base.subscriptions(),
+            SettingsFormat.applyAssignments(
+                base.settings(), List.of("backlog.max_bytes=" + maxBacklogBytes)),
+            null,
+            base.nodes());
+    return new SimulatedCluster(
+        new SplittableRandom(1), new Scenario(Scenario.Kind.CHAOS, config, maxQueueBytes));
+  }
+
+  private static SimulatedCluster startCluster(long maxBacklogBytes, int producerCount) {
+    SimulatedCluster cluster = createCluster(maxBacklogBytes, Scenario.UNREACHED_QUEUE_BYTES);
+    startProducers(cluster, producerCount);
+    var _ = new ModelSubscriber(cluster, "default", () -> {});
+    cluster.getAllNodes().forEach(SimulatedNode::start);
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    return cluster;
+  }
+
+  private static List<ModelProducer> startProducers(SimulatedCluster cluster, int count) {
+    EventGenerator generator = new EventGenerator(new SplittableRandom(1), cluster.config.job());
+    return IntStream.range(0, count)
+        .mapToObj(
+            index -> new ModelProducer(cluster, "load-" + index, generator, _ -> {}, 20_000_000))
+        .toList();
+  }
+}
