@@ -92,10 +92,10 @@ final class CopyCounter {
     MetadataState state = replica.getState();
     long count = 0;
     for (SinkPairState pair : state.getSinkPairs().listPairs()) {
-      if (pair.hasFirstOffset()) {
-        long startOffset =
-            Math.max(pair.getFirstOffset(), state.getSubscriptions().getRetainedOffset());
-        long endOffset = SinkPairTable.limitOffset(pair, checkpointOffsets.element());
+      long startOffset =
+          Math.max(pair.getFirstOffset(), state.getSubscriptions().getRetainedOffset());
+      long endOffset = SinkPairTable.limitOffset(pair, checkpointOffsets.element());
+      if (pair.hasFirstOffset() && startOffset < endOffset) {
         count = Math.max(count, endOffset - Math.max(startOffset, findSafeOffset(pair, current)));
       }
     }

@@ -22,6 +22,9 @@ public final class CopyReports {
       Comparator.comparingLong(CopyReport::getIncarnation)
           .thenComparingLong(CopyReport::getSequence);
 
+  /** After this many reports, those of the peers show whether they have lost the processors too. */
+  private static final int MIN_UNDISPATCHABLE_COUNT = 3;
+
   private record Entry(CopyReport report, long arrivalNanos) {}
 
   private final Environment environment;
@@ -32,6 +35,9 @@ public final class CopyReports {
   private final List<Consumer<CopyReport.Builder>> contributors = new ArrayList<>();
   private List<String> peerIds = List.of();
   private long sequence;
+
+  /** The consecutive reports of this node without {@code can_dispatch}. */
+  private int undispatchableCount;
 
   CopyReports(Environment environment, MetadataReplica replica) {
     this.environment = environment;
@@ -82,6 +88,14 @@ public final class CopyReports {
     return usableNanos != null && nowNanos - usableNanos < LIVENESS_TIMEOUT_NANOS;
   }
 
+  /** Returns whether {@code peerId} reaches enough processors, and this node does not. */
+  public boolean isBetterDispatcher(String peerId) {
+    Entry entry = entriesByNode.get(peerId);
+    return undispatchableCount >= MIN_UNDISPATCHABLE_COUNT
+        && entry != null
+        && entry.report().getCanDispatch();
+  }
+
   void replacePeers(List<String> newPeerIds, long nowNanos) {
     peerIds = newPeerIds;
     entriesByNode
@@ -116,6 +130,7 @@ public final class CopyReports {
     CopyReport.Builder report =
         CopyReport.newBuilder().setIncarnation(replica.getIncarnation()).setSequence(++sequence);
     contributors.forEach(contributor -> contributor.accept(report));
+    undispatchableCount = report.getCanDispatch() ? 0 : undispatchableCount + 1;
     NodeMessage message = NodeMessage.newBuilder().setCopyReport(report).build();
     entriesByNode.put(environment.getNodeId(), new Entry(message.getCopyReport(), nowNanos));
     peerIds.forEach(peerId -> environment.getNetwork().send(peerId, message));

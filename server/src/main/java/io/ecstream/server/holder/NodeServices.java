@@ -57,6 +57,9 @@ public final class NodeServices {
     view = new ClusterView(environment, config);
     copyReports = new CopyReports(environment, replica);
     copyReports.addContributor(holder::describeCopies);
+    ProcessorPool.Choice connected =
+        new ProcessorPool.Choice(environment.getNetwork()::isConnected, "");
+    copyReports.addContributor(report -> report.setCanDispatch(loader.hasProcessors(connected)));
     copyCounter = new CopyCounter(environment, replica, view, copyReports);
     replacer = new HolderReplacer(environment.getNodeId(), view, replica, liveness, copyReports);
     reporter =
@@ -90,12 +93,6 @@ public final class NodeServices {
   /** Returns whether labelled rows wait here for their model. */
   public boolean isUpdateChainBehind() {
     return dispatcher.isUpdateChainBehind(environment.getNanoTime());
-  }
-
-  /** Returns whether this node is connected to enough processors for a dispatch. */
-  public boolean canDispatch() {
-    return loader.hasProcessors(
-        new ProcessorPool.Choice(environment.getNetwork()::isConnected, ""));
   }
 
   public SinkReports getSinkReports() {

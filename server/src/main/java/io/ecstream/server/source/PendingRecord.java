@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The copies of a record that is not finished. Nodes are indexes of {@link CopyCandidates}. */
@@ -98,18 +99,19 @@ final class PendingRecord {
 
   /**
    * Passes the record to its completion, with its two holders or with none. The first holder
-   * dispatches the run, so this source is the second unless {@code canDispatch}.
+   * dispatches the run, so the second takes its position if it passes {@code isBetterDispatcher}.
    */
-  void finishRecord(boolean canDispatch) {
+  void finishRecord(Predicate<String> isBetterDispatcher) {
+    boolean isReversed =
+        hasHolders()
+            && holderIds.getFirst().equals(record.getId().getSourceId())
+            && isBetterDispatcher.test(holderIds.getLast());
     listAwaitedNodes().forEach(this::stopAwaiting);
     completion.accept(
         RecordReference.newBuilder()
             .setId(record.getId())
             .setChecksum(record.getChecksum())
             .setPayloadBytes(record.getPayload().size())
-            .addAllHolderIds(
-                canDispatch || holderIds.indexOf(record.getId().getSourceId()) != 0
-                    ? holderIds
-                    : holderIds.reversed()));
+            .addAllHolderIds(isReversed ? holderIds.reversed() : holderIds));
   }
 }

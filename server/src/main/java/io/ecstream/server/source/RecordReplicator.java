@@ -162,7 +162,7 @@ final class RecordReplicator {
     } else if (getWaitNanos(pending, nowNanos) < REPLICATION_TIMEOUT_NANOS) {
       return false;
     }
-    pending.finishRecord(services.canDispatch());
+    pending.finishRecord(services.getCopyReports()::isBetterDispatcher);
     return true;
   }
 
