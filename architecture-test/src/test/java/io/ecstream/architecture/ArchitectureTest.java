@@ -43,7 +43,7 @@ class ArchitectureTest {
           Map.entry("kafka", List.of("packing", "core", "protocol", "config", "client")),
           Map.entry("config", List.of("core", "protocol", "files")),
           Map.entry("server", List.of("packing", "core", "protocol", "files", "config")),
-          Map.entry("launcher", List.of("core", "protocol", "client", "config", "server")),
+          Map.entry("launcher", List.of("core", "protocol", "files", "client", "config", "server")),
           Map.entry("verify", List.of("core", "protocol")),
           Map.entry(
               "bench",

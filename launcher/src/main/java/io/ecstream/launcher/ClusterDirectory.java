@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * tls/           certificates and keys
  * data/ID/       the data directory of each node
  * logs/ID.log    standard output and error of each node
- * run/           pid files and the lock file
+ * run/           pid files, lock files and the request of an incomplete resize
  * </pre>
  */
 public record ClusterDirectory(Path path) {

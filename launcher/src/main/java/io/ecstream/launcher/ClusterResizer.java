@@ -33,9 +33,11 @@ public final class ClusterResizer {
   private static final String PID_SUFFIX = ".pid";
 
   private final ClusterDirectory directory;
+  private final PendingResize pending;
 
   public ClusterResizer(Path path) {
     directory = new ClusterDirectory(path);
+    pending = new PendingResize(directory);
   }
 
   /**
@@ -55,26 +57,46 @@ public final class ClusterResizer {
         getCount(config, request, NodeRole.SOURCE), getCount(config, request, NodeRole.SINK));
 
     try (var _ = ExclusiveFileLock.acquire(directory.getRunDirectory().resolve("resize.lock"))) {
-      LocalCluster cluster = openCluster();
-      boolean isRunning =
-          cluster.getStatus().stream()
-              .anyMatch(
-                  status ->
-                      status.state() != NodeState.STOPPED && status.state() != NodeState.REMOVED);
-      if (!isRunning) {
-        requireSameMembers(cluster.getConfig(), request);
-      } else if (!isOnlyForProcessors(request)) {
-        new MemberResizer(directory, cluster.getConfig(), request, progress).resizeMembers();
-      }
-      if (processorCount != null) {
-        writeConfig(openCluster().getConfig(), processorCount);
-        cluster = openCluster();
-        if (cluster.getStatus().stream().anyMatch(status -> status.pid() != null)) {
-          cluster.startNodes(cluster.getConfig().getNodeIds(NodeRole.PROCESSOR));
-        }
-      }
-      stopRemovedNodes(openCluster().getConfig());
+      applyRequest(
+          request.hasOptions() ? request : pending.findRequest().orElse(request), progress);
     }
+  }
+
+  private void applyRequest(ResizeRequest request, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = openCluster();
+    List<NodeStatus> statuses = cluster.getStatus();
+    boolean isRunning =
+        statuses.stream()
+            .anyMatch(
+                status ->
+                    status.state() != NodeState.STOPPED && status.state() != NodeState.REMOVED);
+    MemberResizer memberResizer = null;
+    if (!isRunning) {
+      requireSameMembers(cluster.getConfig(), request);
+    } else if (!isOnlyForProcessors(request)) {
+      memberResizer = new MemberResizer(directory, cluster.getConfig(), request, progress);
+    }
+    if (pending
+        .findRequest()
+        .filter(earlier -> earlier.hasOptions() && !earlier.equals(request))
+        .isPresent()) {
+      progress.accept("note: this request replaces the remaining steps of an interrupted one");
+    }
+    pending.saveRequest(request);
+    if (memberResizer != null) {
+      memberResizer.resizeMembers(statuses);
+    }
+    Integer processorCount = request.nodeCounts().get(NodeRole.PROCESSOR);
+    if (processorCount != null) {
+      writeConfig(openCluster().getConfig(), processorCount);
+      cluster = openCluster();
+      if (cluster.getStatus().stream().anyMatch(status -> status.pid() != null)) {
+        cluster.startNodes(cluster.getConfig().getNodeIds(NodeRole.PROCESSOR));
+      }
+    }
+    stopRemovedNodes(openCluster().getConfig());
+    pending.deleteRequest();
   }
 
   private LocalCluster openCluster() {

@@ -1,5 +1,7 @@
 package io.ecstream.launcher;
 
+import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.process.ExclusiveFileLock;
 import java.io.IOException;
@@ -17,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Places every node on free loopback ports that stay free while the node is down.
@@ -100,6 +104,7 @@ final class LoopbackPlacement implements NodePlacement, AutoCloseable {
   private List<Integer> listBlocksByClaimTime() throws IOException {
     Map<Integer, Long> claimTimesMs = new HashMap<>();
     List<Integer> blocks = listBlocks(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst());
+    blocks.removeAll(listOwnBlocks());
     for (int firstPort : blocks) {
       Path claim = getClaim(firstPort);
       if (Files.exists(claim)) {
@@ -109,6 +114,17 @@ final class LoopbackPlacement implements NodePlacement, AutoCloseable {
     }
     blocks.sort(Comparator.comparingLong(block -> claimTimesMs.getOrDefault(block, 0L)));
     return blocks;
+  }
+
+  /** The claims on these may have ended with a reboot, or with a rename of the directory. */
+  private Set<Integer> listOwnBlocks() {
+    if (!Files.exists(configFile)) {
+      return Set.of();
+    }
+    return ClusterConfigFile.read(configFile).nodes().stream()
+        .flatMap(node -> node.getAddresses().stream())
+        .map(address -> HostPort.parse(address).port() / BLOCK_PORT_COUNT * BLOCK_PORT_COUNT)
+        .collect(Collectors.toSet());
   }
 
   /** Claims the next candidate block, unless a process listens on one of its ports. */

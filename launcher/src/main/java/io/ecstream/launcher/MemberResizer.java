@@ -24,8 +24,9 @@ import java.util.function.Predicate;
 
 /**
  * Changes the sources and sinks of a running cluster: it adds first, and removes once the added
- * nodes are active. The file lists a node from before it joins until after it is removed, so that
- * it can be restarted at any time.
+ * nodes are active. Only a sink pair that is down leaves first, since no node can join beside it.
+ * The file lists a node from before it joins until after it is removed, so that it can be restarted
+ * at any time.
  */
 final class MemberResizer {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -74,15 +75,41 @@ final class MemberResizer {
     }
   }
 
-  void resizeMembers() throws IOException, InterruptedException {
+  void resizeMembers(List<NodeStatus> statuses) throws IOException, InterruptedException {
     if (plan.countAddedNodes(NodeRole.SOURCE) + plan.countAddedNodes(NodeRole.SINK) > 0) {
       writeAddedNodes();
     }
     try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {
+      withdrawFailedPairs(admin, statuses);
       addMembers(admin);
       if (!plan.getRemovedIds().isEmpty()) {
         removeMembers(admin);
       }
+    }
+  }
+
+  private void withdrawFailedPairs(AdminClient admin, List<NodeStatus> statuses)
+      throws InterruptedException {
+    List<String> failedIds =
+        statuses.stream()
+            .filter(status -> status.state() != NodeState.RUNNING)
+            .map(status -> status.node().id())
+            .filter(plan.getRemovedIds()::contains)
+            .toList();
+    List<String> withdrawnIds =
+        config.getSinkPairs().stream()
+            .map(pair -> pair.stream().map(NodeConfig::id).toList())
+            .filter(failedIds::containsAll)
+            .flatMap(List::stream)
+            .toList();
+    List<String> activeSinkIds =
+        listIds(
+            admin.listMembers(),
+            member ->
+                member.getRole() == Member.Role.ROLE_SINK
+                    && member.getState() == Member.State.STATE_ACTIVE);
+    if (!withdrawnIds.isEmpty() && !withdrawnIds.containsAll(activeSinkIds)) {
+      admin.changeMembers(ChangeMembersRequest.newBuilder().addAllRemovedIds(withdrawnIds).build());
     }
   }
 

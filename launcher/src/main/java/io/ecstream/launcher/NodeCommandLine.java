@@ -9,6 +9,8 @@ import java.util.List;
 
 /** Builds the command that runs a node. */
 public final class NodeCommandLine {
+  public static final int REMOVED_EXIT_CODE = NodeMain.REMOVED_EXIT_CODE;
+
   private NodeCommandLine() {}
 
   public static List<String> create(Path configFile, ClusterConfig config, String nodeId) {

@@ -20,4 +20,8 @@ public record ResizeRequest(
   List<String> getHosts(NodeRole role) {
     return roleHosts.getOrDefault(role, List.of());
   }
+
+  boolean hasOptions() {
+    return !nodeCounts.isEmpty() || !removedIds.isEmpty();
+  }
 }

@@ -2,15 +2,18 @@ package io.ecstream.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.launcher.process.DetachedProcess;
+import io.ecstream.launcher.process.Signal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AfterEach;
@@ -67,6 +70,22 @@ class LocalClusterTest {
                       throw new CancellationException(line);
                     }))
         .hasMessage("waiting for processor-0 (paused)");
+  }
+
+  @Test
+  void aProcessorExitsWhenItsClusterDirectoryIsReplaced(@TempDir Path otherPath)
+      throws IOException, InterruptedException {
+    cluster.startStoppedNodes(_ -> {});
+    DetachedProcess process =
+        DetachedProcess.find(new ClusterDirectory(path).getPidFile(NODE_ID)).orElseThrow();
+    try {
+      Files.move(path, otherPath.resolve("moved"));
+      Files.createDirectory(path);
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> !process.isAlive());
+    } finally {
+      process.sendSignal(Signal.KILL);
+    }
   }
 
   private DetachedProcess startSleepingProcess(String seconds) throws IOException {

@@ -1,6 +1,8 @@
 package io.ecstream.cli.cluster;
 
 import io.ecstream.cli.ConfigOption;
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ConfigException;
 import io.ecstream.launcher.NodeCommandLine;
 import io.ecstream.launcher.process.SystemCalls;
 import java.io.IOException;
@@ -33,8 +35,15 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<String> command =
-        NodeCommandLine.create(configOption.getFile(), configOption.readConfig(), nodeId);
+    ClusterConfig config = configOption.readConfig();
+    try {
+      config.getNode(nodeId);
+    } catch (ConfigException e) {
+      // 'cluster resize' deletes a removed node from the file.
+      spec.commandLine().getErr().println("ecstream: " + e.getMessage());
+      return NodeCommandLine.REMOVED_EXIT_CODE;
+    }
+    List<String> command = NodeCommandLine.create(configOption.getFile(), config, nodeId);
     if (printsCommand) {
       command.forEach(spec.commandLine().getOut()::println);
     } else {

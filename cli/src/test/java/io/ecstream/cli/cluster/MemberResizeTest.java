@@ -7,12 +7,14 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.ecstream.bench.measure.MetricsSnapshot;
+import io.ecstream.cli.CommandResult;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.CertificateGenerator;
@@ -92,6 +94,29 @@ class MemberResizeTest {
     assertThat(openCluster().getConfig().getNodeIds(NodeRole.SINK))
         .containsExactly("sink-2", "sink-3");
     assertThat(readStatus("state").values()).containsOnly("running");
+  }
+
+  @Test
+  void completesTheInterruptedReplacementOfAPairThatIsDown() throws Exception {
+    Files.writeString(directory.resolve("job.yaml"), "features: [{name: x}]");
+    getRunner()
+        .runSuccessfully(
+            "cluster start cluster --job job.yaml --processors 1 --code 1+0 --sinks 4");
+    openCluster().killNodes(List.of("sink-2", "sink-3"));
+
+    interruptCommand(
+        "cluster resize cluster --remove source-0,sink-2,sink-3 --sources 2 --sinks 4",
+        "Adding source-2");
+    getRunner().runSuccessfully("cluster resize cluster");
+
+    assertThat(Members.listMembers(openCluster().getConfig()))
+        .extracting(Member::getId)
+        .containsExactly("source-1", "source-2", "sink-0", "sink-1", "sink-4", "sink-5");
+    assertThat(
+            CommandResult.runCommand(
+                    "node", "--config", openCluster().getConfigFile(), "--id=source-0")
+                .exitCode())
+        .isEqualTo(3);
   }
 
   private void assertInvalidChangesAreRefused(AdminClient admin) throws Exception {

@@ -64,7 +64,7 @@ public final class NodeServices {
     replacer = new HolderReplacer(environment.getNodeId(), view, replica, liveness, copyReports);
     reporter =
         new MemberReporter(
-            environment, replica, view, copyCounter::areResultsSafeWithoutLeavingSources);
+            environment, replica, view, liveness, copyCounter::areResultsSafeWithoutLeavingSources);
     view.addListener(this::replaceConfig);
     replaceConfig(config);
     Gauge.builder(

@@ -14,6 +14,7 @@ import io.ecstream.server.metadata.SinkPairTable;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.Network;
+import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.MemberReport;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class MemberReporter {
   private final Network network;
   private final MetadataReplica replica;
   private final ClusterView view;
+  private final NodeLiveness liveness;
   private final BooleanSupplier areResultsSafe;
   private final Interval reportInterval = Interval.ofNanos(MEMBER_REPORT_INTERVAL_NANOS);
   private long epoch;
@@ -44,7 +46,9 @@ public final class MemberReporter {
       Environment environment,
       MetadataReplica replica,
       ClusterView view,
+      NodeLiveness liveness,
       BooleanSupplier areResultsSafe) {
+    this.liveness = liveness;
     this.areResultsSafe = areResultsSafe;
     nodeId = environment.getNodeId();
     network = environment.getNetwork();
@@ -67,7 +71,7 @@ public final class MemberReporter {
     if (!replica.isConnected()
         || !members.hasState(nodeId, Member.State.STATE_JOINING)
         || !canWork.getAsBoolean()
-        || !isConnectedToEveryStage(state)) {
+        || !isConnectedToEveryStage(state, nowNanos)) {
       unreadyNanos = nowNanos;
     }
     if (isReporting || !replica.isConnected()) {
@@ -97,17 +101,25 @@ public final class MemberReporter {
     }
   }
 
-  /** Does not wait for nodes whose failure the cluster tolerates. */
-  private boolean isConnectedToEveryStage(MetadataState state) {
+  /**
+   * Does not wait for nodes whose failure the cluster tolerates. A source needs no other source, so
+   * it can replace those that are all down.
+   */
+  private boolean isConnectedToEveryStage(MetadataState state, long nowNanos) {
     ClusterConfig config = view.getActiveConfig(List.of());
-    return countConnected(config.getNodeIds(NodeRole.PROCESSOR)) >= config.dataPieceCount()
-        && countConnected(config.getNodeIds(NodeRole.SOURCE)) > 0
+    return config.getNodeIds(NodeRole.PROCESSOR).stream().filter(network::isConnected).count()
+            >= config.dataPieceCount()
+        && (view.getConfig().getNode(nodeId).role() == NodeRole.SOURCE
+            || reachesAnyMember(config.getNodeIds(NodeRole.SOURCE), nowNanos))
         && state.getSinkPairs().listPairs().stream()
             .filter(SinkPairTable::isActive)
-            .allMatch(pair -> countConnected(pair.getSinkIdsList()) > 0);
+            .allMatch(pair -> reachesAnyMember(pair.getSinkIdsList(), nowNanos));
   }
 
-  private long countConnected(List<String> nodeIds) {
-    return nodeIds.stream().filter(network::isConnected).count();
+  /**
+   * A member sends on the connections that it dials, so those that this node dials prove nothing.
+   */
+  private boolean reachesAnyMember(List<String> memberIds, long nowNanos) {
+    return memberIds.stream().anyMatch(id -> liveness.isReachableBothWays(id, nowNanos));
   }
 }

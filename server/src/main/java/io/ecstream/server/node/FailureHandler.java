@@ -9,9 +9,6 @@ import java.io.UncheckedIOException;
 final class FailureHandler implements Thread.UncaughtExceptionHandler {
   private static final int EXIT_CODE = 1;
 
-  /** deploy/ecstream@.service does not restart a node after it. */
-  private static final int REMOVED_EXIT_CODE = 3;
-
   @Override
   public void uncaughtException(Thread thread, Throwable failure) {
     try {
@@ -25,7 +22,7 @@ final class FailureHandler implements Thread.UncaughtExceptionHandler {
       }
     } finally {
       Runtime.getRuntime()
-          .halt(failure instanceof NodeRemovedException ? REMOVED_EXIT_CODE : EXIT_CODE);
+          .halt(failure instanceof NodeRemovedException ? NodeMain.REMOVED_EXIT_CODE : EXIT_CODE);
     }
   }
 }

@@ -49,7 +49,7 @@ final class NodeAssembly {
     switch (process.getNode().role()) {
       case CONTROLLER -> assembly.startController();
       case SOURCE -> assembly.startSource(configFile);
-      case PROCESSOR -> assembly.startProcessor();
+      case PROCESSOR -> assembly.startProcessor(configFile);
       case SINK -> assembly.startSink(configFile);
     }
   }
@@ -72,7 +72,8 @@ final class NodeAssembly {
     process.watchProcessors(configFile, source.getView());
   }
 
-  private void startProcessor() {
+  private void startProcessor(Path configFile) {
+    ClusterDirectoryWatcher.startIfLaunched(configFile);
     preparation.join();
     ProcessorWarmUp.warmUpMessagePath(config, process.getExecutors());
     process.startRole(new ProcessorRole(environment));

@@ -19,6 +19,9 @@ public final class NodeMain {
   /** Starts the line on standard error that reports why a node has stopped. */
   public static final String FATAL_ERROR_PREFIX = "ecstream: ";
 
+  /** deploy/ecstream@.service does not restart a node after it. */
+  public static final int REMOVED_EXIT_CODE = 3;
+
   // Created before any other thread logs, which SLF4J would report as a warning.
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
   private static final int USAGE_EXIT_CODE = 2;

@@ -46,7 +46,7 @@ final class ProcessorListWatcher {
    * Returns the file's processors, if they have changed. An invalid file is logged once and
    * ignored.
    */
-  private Optional<List<NodeConfig>> findChange() {
+  Optional<List<NodeConfig>> findChange() {
     try {
       return hasContentChanged() ? reloadProcessors() : Optional.empty();
     } catch (IOException | RuntimeException e) {
@@ -76,8 +76,8 @@ final class ProcessorListWatcher {
               .formatted(fileConfig.clusterId(), config.clusterId()));
     }
     List<NodeConfig> processors = fileConfig.getNodes(NodeRole.PROCESSOR);
-    ClusterConfig mergedConfig = config.withProcessors(processors);
-    ClusterConfigValidator.validate(mergedConfig);
+    // With this node's code, but the file's members: a processor may reuse a removed one's address.
+    ClusterConfigValidator.validate(config.withNodes(fileConfig.nodes()));
     if (!selectFixedParts(config).equals(selectFixedParts(fileConfig))) {
       LOGGER.warn(
           "{} has changes other than processors, sources and sinks; they need a restart",
@@ -87,7 +87,7 @@ final class ProcessorListWatcher {
       return Optional.empty();
     }
     LOGGER.info("Reloaded {}: {} processors", configFile, processors.size());
-    config = mergedConfig;
+    config = config.withProcessors(processors);
     return Optional.of(processors);
   }
 

@@ -27,6 +27,7 @@ public final class NodeLiveness {
 
   private static final class Peer {
     long lastMessageNanos;
+    boolean hasSentMessage;
   }
 
   private final Network network;
@@ -54,6 +55,7 @@ public final class NodeLiveness {
     Peer peer = peers.get(senderId);
     if (peer != null) {
       peer.lastMessageNanos = nowNanos;
+      peer.hasSentMessage = true;
     }
   }
 
@@ -87,6 +89,12 @@ public final class NodeLiveness {
    */
   public boolean hasTimedOut(String nodeId, long nowNanos) {
     return isInactive(nodeId, LIVENESS_TIMEOUT_NANOS, nowNanos);
+  }
+
+  /** Like {@link State#UP}, but a node that was just added must have sent a message. */
+  public boolean isReachableBothWays(String nodeId, long nowNanos) {
+    Peer peer = peers.get(nodeId);
+    return peer != null && peer.hasSentMessage && getState(nodeId, nowNanos) == State.UP;
   }
 
   private boolean isInactive(String nodeId, long durationNanos, long nowNanos) {

@@ -1,0 +1,32 @@
+package io.ecstream.launcher;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.ecstream.files.FileReplacement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * The request of a resize that has begun and is not complete. Neither the file nor the log shows
+ * the steps that it has not reached, such as the removal that follows an addition.
+ */
+record PendingResize(ClusterDirectory directory) {
+  Optional<ResizeRequest> findRequest() throws IOException {
+    return Files.exists(getFile())
+        ? Optional.of(new ObjectMapper().readValue(getFile().toFile(), ResizeRequest.class))
+        : Optional.empty();
+  }
+
+  void saveRequest(ResizeRequest request) throws IOException {
+    FileReplacement.replaceText(getFile(), new ObjectMapper().writeValueAsString(request));
+  }
+
+  void deleteRequest() throws IOException {
+    Files.deleteIfExists(getFile());
+  }
+
+  private Path getFile() {
+    return directory.getRunDirectory().resolve("resize.json");
+  }
+}
