@@ -6,7 +6,6 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.metadata.MemberDependencies;
 import io.ecstream.server.metadata.MetadataState;
-import io.ecstream.server.wire.NodeMessage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -76,13 +75,19 @@ final class ResizeScenarioTest {
     run.runForMillis(2000);
     run.destroyNode(run.cluster.getNode("sink-1"));
     run.runForMillis(3000);
-    run.cluster.network.limitBandwidth(NodeMessage.KindCase.FETCHED_RESULTS, 3000);
+    List<SimulatedNode> otherSources =
+        List.of(run.cluster.getNode("source-1"), run.cluster.getNode("source-2"));
+    otherSources.forEach(run::destroyNode);
 
     administrator.removeNodes(List.of("source-0"));
+    run.runForMillis(3000);
+
+    assertThat(run.cluster.getNode("source-0").isRemoved()).isFalse();
+    otherSources.forEach(SimulatedNode::start);
     run.waitUntil("the end of the removal", administrator::isFinished);
 
     run.destroyNode(run.cluster.getNode("sink-0"));
-    run.cluster.network.limitBandwidth(NodeMessage.KindCase.FETCHED_RESULTS, 1 << 30);
+
     run.cluster.getNodes(NodeRole.SINK).forEach(SimulatedNode::start);
     verifyResults();
   }
