@@ -15,3 +15,6 @@ time, so only a third copy of everything would cover that, which P1 does not pro
 A simulation once lost results that a subscriber had read but not committed, after both sinks' disks were destroyed. That is the same
 double failure. The cluster releases data only by committed positions, so such results keep two copies of their payload or of
 themselves, and the gauge counts them like unread ones.
+
+The checkpoint still counts the last synced offset of a sink that is down. Results that it had synced just before its failure can so
+lose their payload later, and have one running copy until a source has fetched them. The gauge shows that within a second.

@@ -2,12 +2,9 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.config.SettingsFormat;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -106,7 +103,11 @@ final class FloodTest {
     long maxResultNanos;
 
     FloodedCluster(long seed, long maxBacklogBytes) {
-      cluster = new SimulatedCluster(new SplittableRandom(seed), createScenario(maxBacklogBytes));
+      cluster =
+          new SimulatedCluster(
+              new SplittableRandom(seed),
+              CongestionTest.createScenario()
+                  .withLimits(maxBacklogBytes, Scenario.UNREACHED_QUEUE_BYTES));
       EventGenerator generator = new EventGenerator(new SplittableRandom(1), cluster.config.job());
       quietProducer = new ModelProducer(cluster, "quiet", generator, this, 100_000_000);
       subscriber = new ModelSubscriber(cluster, "default", this::recordOutput);
@@ -152,23 +153,6 @@ final class FloodTest {
         maxResultNanos =
             Math.max(maxResultNanos, cluster.scheduler.getNowNanos() - oldest.sentNanos());
       }
-    }
-
-    private static Scenario createScenario(long maxBacklogBytes) {
-      ClusterConfig base = CongestionTest.createScenario().config();
-      return new Scenario(
-          Scenario.Kind.CHAOS,
-          new ClusterConfig(
-              base.clusterId(),
-              base.job(),
-              base.dataPieceCount(),
-              base.parityPieceCount(),
-              base.subscriptions(),
-              SettingsFormat.applyAssignments(
-                  base.settings(), List.of("backlog.max_bytes=" + maxBacklogBytes)),
-              null,
-              base.nodes()),
-          Scenario.UNREACHED_QUEUE_BYTES);
     }
   }
 }

@@ -2,9 +2,7 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.config.SettingsFormat;
 import io.ecstream.server.source.SourceListener;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.server.wire.NodeMessage;
@@ -203,20 +201,9 @@ final class NodeBoundsTest {
   }
 
   private static SimulatedCluster createCluster(long maxBacklogBytes, long maxQueueBytes) {
-    ClusterConfig base = CongestionTest.createScenario().config();
-    ClusterConfig config =
-        new ClusterConfig(
-            base.clusterId(),
-            base.job(),
-            base.dataPieceCount(),
-            base.parityPieceCount(),
-            base.subscriptions(),
-            SettingsFormat.applyAssignments(
-                base.settings(), List.of("backlog.max_bytes=" + maxBacklogBytes)),
-            null,
-            base.nodes());
     return new SimulatedCluster(
-        new SplittableRandom(1), new Scenario(Scenario.Kind.CHAOS, config, maxQueueBytes));
+        new SplittableRandom(1),
+        CongestionTest.createScenario().withLimits(maxBacklogBytes, maxQueueBytes));
   }
 
   private static SimulatedCluster startCluster(long maxBacklogBytes, int producerCount) {

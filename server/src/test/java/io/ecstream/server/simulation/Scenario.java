@@ -5,6 +5,7 @@ import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.Settings;
+import io.ecstream.config.SettingsFormat;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
@@ -164,5 +165,21 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
     Integer group = role == NodeRole.PROCESSOR ? Integer.valueOf(index / groupSize) : null;
     String apiAddress = Members.isMemberRole(role) ? id + ":2" : null;
     return new NodeConfig(id, role, id + ":1", apiAddress, null, Path.of(id), group);
+  }
+
+  Scenario withLimits(long maxBacklogBytes, long newMaxQueueBytes) {
+    return new Scenario(
+        kind,
+        new ClusterConfig(
+            config.clusterId(),
+            config.job(),
+            config.dataPieceCount(),
+            config.parityPieceCount(),
+            config.subscriptions(),
+            SettingsFormat.applyAssignments(
+                config.settings(), List.of("backlog.max_bytes=" + maxBacklogBytes)),
+            null,
+            config.nodes()),
+        newMaxQueueBytes);
   }
 }
