@@ -3,7 +3,6 @@ package io.ecstream.kafka;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
-import io.ecstream.protocol.v1.Subscription;
 import java.time.Duration;
 import java.util.List;
 
@@ -55,7 +54,7 @@ final class ExportRun implements AutoCloseable {
     String name = check.subscription().getName();
     try (Subscriber subscriber =
         Subscriber.open(services.cluster(), name, position.getLowestNextOffset(share))) {
-      copyResults(subscriber, position, compactionCheck);
+      copyResults(subscriber, position, check.owner(), compactionCheck);
     }
   }
 
@@ -65,16 +64,13 @@ final class ExportRun implements AutoCloseable {
   }
 
   private ExportPosition acquireShards() throws InterruptedException {
-    return new WriterFencing(services.admin(), services.positionTopic(), services.positionReader())
-        .acquireShards(writer, this::raiseWriterLimit);
+    return new WriterFencing(services).acquireShards(writer, this::raiseWriterLimit);
   }
 
   private int raiseWriterLimit(int writerCount) throws InterruptedException {
     try (ExportRun soleRun = new ExportRun(services, Assignment.ALL)) {
       ExportPosition position = soleRun.acquireShards();
-      if (position.isEmpty()) {
-        PositionCheck.create(services, position).checkPosition(soleRun.writer);
-      }
+      PositionCheck.create(services, position).checkPosition(soleRun.writer);
       int writerLimit = Math.max(writerCount, position.getWriterLimit());
       soleRun.writer.writePositions(position.copyRecords(Assignment.ALL, writerLimit));
       return writerLimit;
@@ -83,33 +79,39 @@ final class ExportRun implements AutoCloseable {
 
   private void reconcileTopic(PositionCheck check) throws InterruptedException {
     check.reportGap(listener);
-    Subscription subscription = check.subscription();
-    long endOffset = Math.min(options.endOffset(), check.resultCount());
     new Reconciler(
             services.cluster(),
-            subscription.getName(),
+            check.owner(),
             options.topic(),
             check.getCommittedOffset(),
-            endOffset)
+            check.resultCount())
         .reconcileTopic(services.kafka(), services.admin(), writer, listener);
   }
 
   // A lost commit of the subscription only delays the release of results until the next one.
   @SuppressWarnings("FutureReturnValueIgnored")
   private void copyResults(
-      Subscriber subscriber, ExportPosition position, CompactionCheck compactionCheck)
+      Subscriber subscriber,
+      ExportPosition position,
+      PositionOwner owner,
+      CompactionCheck compactionCheck)
       throws InterruptedException {
-    ShardSelection selection = new ShardSelection(position, share);
+    ShardSelection selection = new ShardSelection(position, share, owner);
     ResultRecords records =
         new ResultRecords(
             subscriber,
             options.topic(),
+            owner.clusterId(),
             options.endOffset(),
             selection::includesResult,
             _ -> false);
     long nextOffset = subscriber.getNextOffset();
     long committedOffset = -1;
     while (true) {
+      // A commit defers an interrupt, and a poll with a backlog does not block.
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
       long lowestOffset = Math.min(nextOffset, readLowestOffset(position));
       if (records.isExhausted() && lowestOffset >= Math.min(nextOffset, options.endOffset())) {
         subscriber.commit(Math.max(lowestOffset, committedOffset));

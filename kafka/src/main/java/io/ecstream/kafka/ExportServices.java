@@ -4,7 +4,11 @@ import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import org.apache.kafka.clients.admin.Admin;
 
-/** What the successive {@link ExportRun}s of a process share. */
+/**
+ * What the successive {@link ExportRun}s of a process share.
+ *
+ * @param hasEarlierHeartbeat the export's group had a heartbeat before this process started
+ */
 record ExportServices(
     KafkaClients kafka,
     Admin admin,
@@ -12,4 +16,5 @@ record ExportServices(
     AdminClient client,
     SubscriptionSelector selector,
     PositionTopic positionTopic,
-    PositionReader positionReader) {}
+    PositionReader positionReader,
+    boolean hasEarlierHeartbeat) {}

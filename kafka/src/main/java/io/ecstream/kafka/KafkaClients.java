@@ -84,6 +84,12 @@ public final class KafkaClients {
     return createConsumer(copyProperties(), new ByteArrayDeserializer());
   }
 
+  /** Like {@link #createConsumer()}, but it also reads open and aborted transactions. */
+  Consumer<byte[], byte[]> createUncommittedConsumer() {
+    return createConsumer(
+        copyProperties(), new ByteArrayDeserializer(), IsolationLevel.READ_UNCOMMITTED);
+  }
+
   /** Like {@link #createConsumer()}, but a value is a view of the fetched bytes, not a copy. */
   Consumer<byte[], ByteBuffer> createImportConsumer() {
     Map<String, Object> settings = copyProperties();
@@ -100,6 +106,11 @@ public final class KafkaClients {
 
   private static <V> Consumer<byte[], V> createConsumer(
       Map<String, Object> settings, Deserializer<V> valueDeserializer) {
+    return createConsumer(settings, valueDeserializer, IsolationLevel.READ_COMMITTED);
+  }
+
+  private static <V> Consumer<byte[], V> createConsumer(
+      Map<String, Object> settings, Deserializer<V> valueDeserializer, IsolationLevel isolation) {
     settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
     settings.putIfAbsent(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, FETCH_BYTES);
     settings.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, FETCH_BYTES);
@@ -107,7 +118,7 @@ public final class KafkaClients {
     settings.remove(ConsumerConfig.GROUP_ID_CONFIG);
     settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
     settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-    settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
     settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
     return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), valueDeserializer);
   }

@@ -7,6 +7,7 @@ import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.OffsetReleasedException;
+import io.ecstream.client.ProducerInspector;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.sharing.Assignment;
 import io.ecstream.kafka.sharing.GroupId;
@@ -16,6 +17,7 @@ import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.Subscription;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -30,48 +32,60 @@ import org.apache.kafka.common.KafkaException;
 public final class KafkaExporter implements AutoCloseable {
   private static final Duration PREPARATION_POLL_TIMEOUT = Duration.ofMillis(100);
 
+  private final KafkaClients kafka;
   private final ClientConfig cluster;
   private final ExportOptions options;
   private final SubscriptionSelector selector;
   private final ConnectorListener listener;
   private final Admin admin;
   private final AdminClient client;
-  private final ExportServices services;
 
-  /** {@code adminConfig} is called only if the export must create its subscription. */
+  /**
+   * {@code cluster} must have a cluster id. {@code adminConfig} is called only if the export must
+   * create its subscription.
+   */
   public KafkaExporter(
       KafkaClients kafka,
       ClientConfig cluster,
       Supplier<ClientConfig> adminConfig,
       ExportOptions options,
       ConnectorListener listener) {
+    this.kafka = kafka;
     this.cluster = cluster;
     this.options = options;
-    this.selector = new SubscriptionSelector(options, adminConfig, listener);
-    PositionTopic positionTopic = new PositionTopic(options.topic(), selector.getPositionName());
+    this.selector =
+        new SubscriptionSelector(
+            options, Objects.requireNonNull(cluster.clusterId()), adminConfig, listener);
     this.listener = listener;
     this.admin = kafka.createFencingAdmin();
     this.client = new AdminClient(cluster);
-    PositionReader positionReader = new PositionReader(kafka, admin, positionTopic);
-    this.services =
-        new ExportServices(kafka, admin, cluster, client, selector, positionTopic, positionReader);
   }
 
   /** Returns once the results below the end offset are in Kafka. */
   public void exportResults() throws InterruptedException {
-    prepareFirstRun();
-    if (options.reconciles()) {
-      try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
-        run.exportResults();
-      }
-      return;
-    }
-    String name = "kafka-export-" + options.topic();
+    KafkaClients.describeTopic(admin, options.topic());
+    new CompactionCheck(admin, options.topic()).checkTopic();
+    selector.getDefaultPositionTopic().prepareTopic(admin, listener);
+    PositionTopic positionTopic =
+        selector.selectPositionTopic(kafka, admin, client.listSubscriptions());
     long token =
         Hashing.farmHashFingerprint64()
-            .hashString(options.topic() + ":" + selector.getPositionName(), UTF_8)
+            .hashString(options.topic() + ":" + positionTopic.getName(), UTF_8)
             .asLong();
-    new ShardScheduler(new Shards(), listener).runShards(cluster, new GroupId(name, token));
+    GroupId group = new GroupId("kafka-export-" + options.topic(), token);
+    try (PositionReader reader = new PositionReader(kafka, admin, positionTopic)) {
+      ExportServices services =
+          new ExportServices(
+              kafka, admin, cluster, client, selector, positionTopic, reader, hasHeartbeat(group));
+      prepareFirstRun(services);
+      if (options.reconciles()) {
+        try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
+          run.exportResults();
+        }
+      } else {
+        new ShardScheduler(new Shards(services), listener).runShards(cluster, group);
+      }
+    }
   }
 
   /** Returns the progress of all processes of the export. Thread-safe. */
@@ -86,16 +100,19 @@ public final class KafkaExporter implements AutoCloseable {
   @Override
   public void close() {
     try (client) {
-      services.positionReader().close();
       admin.close(Duration.ZERO);
     }
   }
 
+  private boolean hasHeartbeat(GroupId group) throws InterruptedException {
+    try (ProducerInspector inspector = new ProducerInspector(cluster)) {
+      return !inspector.fetchState(group.getMemberProducerId(0)).cursor().isEmpty();
+    }
+  }
+
   /** Loads a run's classes before the other processes stop writing this one's shards. */
-  private void prepareFirstRun() throws InterruptedException {
+  private void prepareFirstRun(ExportServices services) throws InterruptedException {
     try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
-      new CompactionCheck(admin, options.topic()).checkTopic();
-      services.positionTopic().prepareTopic(admin, listener);
       services.positionReader().readStablePosition();
       run.loadMetadata();
     }
@@ -103,7 +120,12 @@ public final class KafkaExporter implements AutoCloseable {
     if (subscription.isPresent()) {
       try (Subscriber subscriber = Subscriber.open(cluster, subscription.get().getName())) {
         new ResultRecords(
-                subscriber, options.topic(), Long.MAX_VALUE, ResultRecords.Filter.ALL, _ -> false)
+                subscriber,
+                options.topic(),
+                selector.clusterId(),
+                Long.MAX_VALUE,
+                ResultRecords.Filter.ALL,
+                _ -> false)
             .pollRecords(PREPARATION_POLL_TIMEOUT);
       } catch (ClientException _) {
         // Another process has released the results, or the run reports the problem.
@@ -115,7 +137,12 @@ public final class KafkaExporter implements AutoCloseable {
     /** An interrupted run can still use the {@link PositionReader} when the next one starts. */
     private final Lock runLock = new ReentrantLock();
 
+    private final ExportServices services;
     private volatile boolean isComplete;
+
+    Shards(ExportServices services) {
+      this.services = services;
+    }
 
     @Override
     public int getShardCount() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Compares an export's position in Kafka with its subscription, so that the export neither skips
  * nor repeats a result.
  *
+ * @param owner the owner of the position that the export writes
  * @param resultCount the cluster's next offset, fetched after the position was read
  */
 record PositionCheck(
@@ -24,6 +25,7 @@ record PositionCheck(
     String topic,
     ExportPosition position,
     Subscription subscription,
+    PositionOwner owner,
     long resultCount) {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final String RESTORE_REMEDY =
@@ -34,16 +36,41 @@ record PositionCheck(
       throws InterruptedException {
     SubscriptionSelector selector = services.selector();
     String name =
-        selector.selectSubscription(services.client().listSubscriptions(), !position.isEmpty());
+        selector.selectSubscription(
+            services.client().listSubscriptions(), position, services.hasEarlierHeartbeat());
     ListSubscriptionsResponse listing = services.client().listSubscriptions();
     Subscription subscription = findSubscription(listing, name);
+    if (subscription.getIsExpired()) {
+      throw new IllegalArgumentException(
+          "subscription '%s' has expired at offset %d, because it exceeded its --max-lag; to continue without the released results, delete it, create it again, and run the export once with --reconcile"
+              .formatted(name, subscription.getPosition()));
+    }
     selector.checkFilter(subscription);
+    selector.checkOwners(name, position);
     return new PositionCheck(
         services.cluster(),
         selector.options().topic(),
         position,
         subscription,
+        new PositionOwner(
+            selector.clusterId(),
+            name,
+            computeUnmarkedEndOffset(selector, position, listing.getNextOffset())),
         listing.getNextOffset());
+  }
+
+  private static long computeUnmarkedEndOffset(
+      SubscriptionSelector selector, ExportPosition position, long resultCount) {
+    boolean reconciles = selector.options().reconciles();
+    // A cluster without events is new, unless it wrote the position and was restored since.
+    if (reconciles
+        && resultCount == 0
+        && position.listOwners().stream()
+            .noneMatch(owner -> owner.clusterId().equals(selector.clusterId()))) {
+      return 0;
+    }
+    // A position that needs a reconciliation does not bound the offsets in the topic.
+    return position.computeUnmarkedEndOffset(selector.clusterId(), reconciles ? Long.MAX_VALUE : 0);
   }
 
   /** Returns the subscription's position without the offsets that were skipped for a filter. */
@@ -51,12 +78,15 @@ record PositionCheck(
     return subscription.getPosition() - subscription.getSkippedCount();
   }
 
-  /** Throws unless {@code writer} can continue. Sets an empty position to the subscription's. */
+  /**
+   * Throws unless {@code writer} can continue. Sets an empty position to the subscription's, and
+   * stores the owner of any other.
+   */
   void checkPosition(TransactionWriter writer) throws InterruptedException {
     if (position.isEmpty()) {
       checkFirstStart();
       byte[] lastResult = ResultJson.encodeOffset(getCommittedOffset() - 1);
-      position.applyRecord(new PositionRecord(ExportPosition.ALL_SHARDS, 1, lastResult));
+      position.applyRecord(new PositionRecord(ExportPosition.ALL_SHARDS, 1, lastResult, owner));
       return;
     }
     // The result that is furthest ahead shows a restore, whichever writer has its shard.
@@ -77,15 +107,18 @@ record PositionCheck(
     }
     if (problem != null) {
       // This throws instead if a later run has fenced this one and advanced the subscription.
-      writer.writePositions(position.copyRecords(writer.getShare(), position.getWriterLimit()));
+      writer.checkFencing();
       throw new IllegalArgumentException(
           "topic '%s' has the results of subscription '%s' through offset %d, but %s"
               .formatted(topic, subscription.getName(), lastOffset, problem));
     }
+    if (position.assignOwner(owner, writer.getShare())) {
+      writer.writePositions(position.copyRecords(writer.getShare(), position.getWriterLimit()));
+    }
   }
 
   void reportGap(ConnectorListener listener) {
-    if (position.isEmpty()) {
+    if (position.isEmpty() || position.findOtherClusterId(owner.clusterId()).isPresent()) {
       return;
     }
     long nextOffset = position.getLowestNextOffset(Assignment.ALL);

@@ -3,6 +3,9 @@ package io.ecstream.kafka;
 import io.ecstream.kafka.format.ResultJson;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -10,6 +13,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Reads an export's position from its {@link PositionTopic}, for one run at a time. */
 final class PositionReader implements AutoCloseable {
@@ -31,9 +35,34 @@ final class PositionReader implements AutoCloseable {
 
   /** Reads up to the first open transaction, so the position can be outdated or lack shards. */
   ExportPosition readStablePosition() {
-    long firstOffset = fetchFirstOffset();
-    consumer.seekToEnd(List.of(partition));
-    return scanBackwards(firstOffset, consumer.position(partition));
+    return readPosition(fetchFirstOffset(), fetchStableOffset());
+  }
+
+  /**
+   * Returns the candidate with the last record, before any open transaction, that passes {@code
+   * filter}. All {@code candidates} are names in this reader's topic.
+   */
+  Optional<PositionTopic> findLastWritten(
+      List<PositionTopic> candidates, BiPredicate<PositionTopic, PositionRecord> filter) {
+    AtomicReference<@Nullable PositionTopic> found = new AtomicReference<>();
+    scanBackwards(
+        fetchFirstOffset(),
+        fetchStableOffset(),
+        (rangeStart, rangeEnd) -> {
+          scanRecords(
+              rangeStart,
+              rangeEnd,
+              record -> {
+                for (PositionTopic candidate : candidates) {
+                  candidate
+                      .decodeRecord(record)
+                      .filter(decoded -> filter.test(candidate, decoded))
+                      .ifPresent(_ -> found.set(candidate));
+                }
+              });
+          return found.get() != null;
+        });
+    return Optional.ofNullable(found.get());
   }
 
   /** Waits for the open transactions. A shard's position is final once its writers are fenced. */
@@ -43,7 +72,7 @@ final class PositionReader implements AutoCloseable {
         KafkaClients.fetchOffsets(
                 admin, partition.topic(), 1, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)
             .getFirst();
-    ExportPosition position = scanBackwards(firstOffset, endOffset);
+    ExportPosition position = readPosition(firstOffset, endOffset);
     // Compaction never advances the first offset.
     if (!position.hasEveryShard() && firstOffset > 0) {
       throw new KafkaException(
@@ -70,35 +99,62 @@ final class PositionReader implements AutoCloseable {
     return consumer.position(partition);
   }
 
-  /** Kafka does not compact the active segment, of up to 1 GiB, so the scan starts at the end. */
-  private ExportPosition scanBackwards(long firstOffset, long endOffset) {
+  private long fetchStableOffset() {
+    consumer.seekToEnd(List.of(partition));
+    return consumer.position(partition);
+  }
+
+  private ExportPosition readPosition(long firstOffset, long endOffset) {
     ExportPosition position = new ExportPosition();
-    long offsetCount = FIRST_SCAN_OFFSET_COUNT;
-    while (endOffset > firstOffset && !position.hasEveryShard()) {
-      long startOffset = Math.max(firstOffset, endOffset - offsetCount);
-      position.addEarlierRecords(scanRecords(startOffset, endOffset));
-      endOffset = startOffset;
-      offsetCount *= 10;
-    }
+    scanBackwards(
+        firstOffset,
+        endOffset,
+        (rangeStart, rangeEnd) -> {
+          ExportPosition earlier = new ExportPosition();
+          scanRecords(rangeStart, rangeEnd, record -> applyRecord(record, earlier));
+          position.addEarlierRecords(earlier);
+          return position.hasEveryShard();
+        });
     return position;
   }
 
-  private ExportPosition scanRecords(long startOffset, long endOffset) {
-    ExportPosition position = new ExportPosition();
+  /**
+   * Kafka does not compact the active segment, of up to 1 GiB, so a scan starts at the end. {@code
+   * scanRange} gets the start and the end of each range, and returns whether the scan is complete.
+   */
+  private static void scanBackwards(
+      long firstOffset, long endOffset, BiPredicate<Long, Long> scanRange) {
+    for (long offsetCount = FIRST_SCAN_OFFSET_COUNT; endOffset > firstOffset; offsetCount *= 10) {
+      long startOffset = Math.max(firstOffset, endOffset - offsetCount);
+      if (scanRange.test(startOffset, endOffset)) {
+        return;
+      }
+      endOffset = startOffset;
+    }
+  }
+
+  private void scanRecords(
+      long startOffset,
+      long endOffset,
+      java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
     consumer.seek(partition, startOffset);
     while (consumer.position(partition) < endOffset) {
-      KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)
-          .forEach(record -> applyRecord(record, position));
+      KafkaClients.pollOrFail(consumer, POLL_TIMEOUT).forEach(action);
     }
-    return position;
   }
 
   private void applyRecord(ConsumerRecord<byte[], byte[]> record, ExportPosition position) {
     var decoded = topic.decodeRecord(record);
     if (decoded.isPresent()) {
       position.applyRecord(decoded.get());
-    } else if (ResultJson.isResult(record.value())) {
+      return;
+    }
+    if (ResultJson.isResult(record.value())) {
       position.applyOtherResult(record.value());
+    }
+    PositionOwner owner = PositionOwner.decodeHeaders(record.headers());
+    if (owner != null) {
+      position.applyOtherOwner(owner);
     }
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import io.ecstream.kafka.format.ResultJson;
 import java.util.Arrays;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record of the {@link PositionTopic}: the shards in {@code shardMask} have written their results
@@ -21,20 +22,23 @@ import java.util.Optional;
  * </pre>
  *
  * @param writerLimit see {@link WriterFencing}
+ * @param owner null if an earlier release wrote the record
  */
 @SuppressWarnings("ArrayRecordComponent")
-record PositionRecord(int shardMask, int writerLimit, byte[] lastResult) {
+record PositionRecord(
+    int shardMask, int writerLimit, byte[] lastResult, @Nullable PositionOwner owner) {
   /** Follows the name as a key while there are several writers. Earlier releases fail on it. */
   static final String SHARED_VALUE = "{\"shared\":true}";
 
   private static final byte FORMAT = 1;
 
   /** Returns empty for a record of another name, and for {@link #SHARED_VALUE}. */
-  static Optional<PositionRecord> decodeRecord(byte[] name, byte[] key, byte[] value) {
+  static Optional<PositionRecord> decodeRecord(
+      byte[] name, byte[] key, byte[] value, @Nullable PositionOwner owner) {
     if (Arrays.equals(key, name)) {
       return Arrays.equals(value, SHARED_VALUE.getBytes(UTF_8))
           ? Optional.empty()
-          : Optional.of(new PositionRecord(ExportPosition.ALL_SHARDS, 1, value));
+          : Optional.of(new PositionRecord(ExportPosition.ALL_SHARDS, 1, value, owner));
     }
     int length = name.length;
     if (key.length < length + 2
@@ -48,13 +52,17 @@ record PositionRecord(int shardMask, int writerLimit, byte[] lastResult) {
               .formatted(Byte.toUnsignedInt(key[length + 1])));
     }
     return Optional.of(
-        new PositionRecord(Byte.toUnsignedInt(key[length + 3]), key[length + 2], value));
+        new PositionRecord(Byte.toUnsignedInt(key[length + 3]), key[length + 2], value, owner));
   }
 
   byte[] encodeKey(byte[] name) {
     return writerLimit == 1
         ? name
         : Bytes.concat(name, new byte[] {0, FORMAT, (byte) writerLimit, (byte) shardMask});
+  }
+
+  PositionRecord withOwner(PositionOwner newOwner) {
+    return new PositionRecord(shardMask, writerLimit, lastResult, newOwner);
   }
 
   long getNextOffset() {

@@ -6,6 +6,7 @@ import io.ecstream.kafka.sharing.Assignment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -73,6 +74,10 @@ final class PositionTopic {
     return new NewTopic(partition.topic(), 1, (short) replicaCount).configs(settings);
   }
 
+  String getName() {
+    return name;
+  }
+
   TopicPartition getPartition() {
     return partition;
   }
@@ -85,7 +90,10 @@ final class PositionTopic {
   }
 
   ProducerRecord<byte[], byte[]> encodeRecord(PositionRecord record) {
-    return createRecord(record.encodeKey(nameBytes), record.lastResult());
+    ProducerRecord<byte[], byte[]> encoded =
+        createRecord(record.encodeKey(nameBytes), record.lastResult());
+    Objects.requireNonNull(record.owner()).encodeHeaders().forEach(encoded.headers()::add);
+    return encoded;
   }
 
   /** Returns the record that replaces a sole writer's position, which is about to be outdated. */
@@ -97,7 +105,8 @@ final class PositionTopic {
   Optional<PositionRecord> decodeRecord(ConsumerRecord<byte[], byte[]> record) {
     return record.key() == null || record.value() == null
         ? Optional.empty()
-        : PositionRecord.decodeRecord(nameBytes, record.key(), record.value());
+        : PositionRecord.decodeRecord(
+            nameBytes, record.key(), record.value(), PositionOwner.decodeHeaders(record.headers()));
   }
 
   private ProducerRecord<byte[], byte[]> createRecord(byte[] key, byte[] value) {

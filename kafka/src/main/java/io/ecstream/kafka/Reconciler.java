@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -23,7 +24,8 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Writes those results from {@code firstOffset} up to {@code endOffset} whose events have none in
  * the topic. After a restore, the cluster scores the lost events again at other offsets, so results
- * are compared by stream, id and label, with their multiplicity.
+ * are compared by stream, id and label, with their multiplicity. The results of other clusters do
+ * not count, since their offsets are unrelated.
  *
  * <p>The position in Kafka changes last. An interrupted run therefore finds its own records when it
  * is repeated, and the ordinary export refuses to start until a run is complete.
@@ -32,7 +34,7 @@ final class Reconciler {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
   private final ClientConfig cluster;
-  private final String subscription;
+  private final PositionOwner owner;
   private final String topic;
   private final long firstOffset;
   private final long endOffset;
@@ -46,9 +48,9 @@ final class Reconciler {
   private long skippedCount;
 
   Reconciler(
-      ClientConfig cluster, String subscription, String topic, long firstOffset, long endOffset) {
+      ClientConfig cluster, PositionOwner owner, String topic, long firstOffset, long endOffset) {
     this.cluster = cluster;
-    this.subscription = subscription;
+    this.owner = owner;
     this.topic = topic;
     this.firstOffset = firstOffset;
     this.endOffset = endOffset;
@@ -60,16 +62,15 @@ final class Reconciler {
     byte[] lastResult = hashClusterResults();
     // A cluster without events is new, so none of the topic's results are its own.
     long topicCount = endOffset == 0 ? 0 : countExportedResults(kafka, admin);
-    try (Subscriber subscriber = Subscriber.open(cluster, subscription, firstOffset)) {
-      ResultRecords records =
-          new ResultRecords(
-              subscriber, topic, endOffset, ResultRecords.Filter.ALL, this::skipIfExported);
+    try (Subscriber subscriber = Subscriber.open(cluster, owner.subscription(), firstOffset)) {
+      ResultRecords records = createRecords(subscriber, this::skipIfExported);
       while (!records.isExhausted()) {
         if (records.pollRecords(POLL_TIMEOUT)) {
           listener.onCommit(writer.writeTransaction(records, _ -> List.of()).recordCount());
         }
       }
-      writer.writePositions(List.of(new PositionRecord(ExportPosition.ALL_SHARDS, 1, lastResult)));
+      writer.writePositions(
+          List.of(new PositionRecord(ExportPosition.ALL_SHARDS, 1, lastResult, owner)));
       subscriber.commit(ResultJson.decodeOffset(lastResult) + 1);
     }
     listener.onSkip(
@@ -81,17 +82,21 @@ final class Reconciler {
               "topic '%s' has %,d results of events that subscription '%s' lacks; if those events are sent again, each gets a second result",
               topic,
               topicCount - skippedCount,
-              subscription));
+              owner.subscription()));
     }
+  }
+
+  private ResultRecords createRecords(Subscriber subscriber, Predicate<byte[]> isSkipped) {
+    return new ResultRecords(
+        subscriber, topic, owner.clusterId(), endOffset, ResultRecords.Filter.ALL, isSkipped);
   }
 
   /** Returns the last result, as the value of a position. */
   private byte[] hashClusterResults() throws InterruptedException {
     byte[] lastResult = ResultJson.encodeOffset(firstOffset - 1);
     ImmutableLongArray.Builder hashes = ImmutableLongArray.builder();
-    try (Subscriber subscriber = Subscriber.open(cluster, subscription, firstOffset)) {
-      ResultRecords records =
-          new ResultRecords(subscriber, topic, endOffset, ResultRecords.Filter.ALL, _ -> false);
+    try (Subscriber subscriber = Subscriber.open(cluster, owner.subscription(), firstOffset)) {
+      ResultRecords records = createRecords(subscriber, _ -> false);
       while (!records.isExhausted()) {
         if (records.pollRecords(POLL_TIMEOUT)) {
           lastResult = records.takeRecord().value();
@@ -105,7 +110,7 @@ final class Reconciler {
     return lastResult;
   }
 
-  /** Reads the whole topic, and returns how many of its results are at or after firstOffset. */
+  /** Reads the whole topic, and returns how many results pass {@link #isComparable}. */
   private long countExportedResults(KafkaClients kafka, Admin admin) throws InterruptedException {
     int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
     var ends =
@@ -121,8 +126,7 @@ final class Reconciler {
       while (!unreachedEnds.isEmpty()) {
         for (ConsumerRecord<byte[], byte[]> record :
             KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
-          if (ResultJson.isResult(record.value())
-              && ResultJson.decodeOffset(record.value()) >= firstOffset) {
+          if (isComparable(record)) {
             resultCount++;
             int index = Arrays.binarySearch(eventHashes, hashEvent(record.value()));
             if (index >= 0) {
@@ -134,6 +138,15 @@ final class Reconciler {
       }
     }
     return resultCount;
+  }
+
+  /** Returns whether {@code record} is a result of this cluster, at or after firstOffset. */
+  private boolean isComparable(ConsumerRecord<byte[], byte[]> record) {
+    if (!ResultJson.isResult(record.value())) {
+      return false;
+    }
+    long offset = ResultJson.decodeOffset(record.value());
+    return offset >= firstOffset && owner.isOwnResult(record.headers(), offset);
   }
 
   private boolean skipIfExported(byte[] result) {

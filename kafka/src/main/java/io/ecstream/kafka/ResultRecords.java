@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
 
 /**
  * A subscriber's results up to {@code endOffset}, as records. Other threads encode them ahead of
@@ -34,6 +35,7 @@ final class ResultRecords {
 
   private final Subscriber subscriber;
   private final String topic;
+  private final List<Header> headers;
   private final Filter filter;
   private final long endOffset;
   private final Predicate<byte[]> isSkipped;
@@ -46,11 +48,13 @@ final class ResultRecords {
   ResultRecords(
       Subscriber subscriber,
       String topic,
+      String clusterId,
       long endOffset,
       Filter filter,
       Predicate<byte[]> isSkipped) {
     this.subscriber = subscriber;
     this.topic = topic;
+    this.headers = List.of(PositionOwner.createHeader(PositionOwner.CLUSTER_HEADER, clusterId));
     this.filter = filter;
     this.endOffset = endOffset;
     this.isSkipped = isSkipped;
@@ -105,7 +109,8 @@ final class ResultRecords {
       Result result = batch.getResult(row);
       byte[] key = result.stream().getBytes(UTF_8);
       if (filter.includesResult(key, result.offset())) {
-        encoded.add(new ProducerRecord<>(topic, key, ResultJson.encodeResult(result)));
+        encoded.add(
+            new ProducerRecord<>(topic, null, key, ResultJson.encodeResult(result), headers));
       } else if (row == endRow - 1) {
         encoded.add(new ProducerRecord<>(topic, ResultJson.encodeResult(result)));
       }

@@ -9,13 +9,15 @@ final class ShardSelection {
   private final long[] firstOffsets = new long[ExportPosition.SHARD_COUNT];
   private final long highestFirstOffset;
   private final int writerLimit;
+  private final PositionOwner owner;
 
-  ShardSelection(ExportPosition position, Assignment share) {
+  ShardSelection(ExportPosition position, Assignment share, PositionOwner owner) {
     Arrays.setAll(
         firstOffsets,
         shard -> share.includesShard(shard) ? position.getNextOffset(shard) : Long.MAX_VALUE);
     this.highestFirstOffset = Arrays.stream(firstOffsets).max().orElseThrow();
     this.writerLimit = position.getWriterLimit();
+    this.owner = owner;
   }
 
   boolean includesResult(byte[] key, long offset) {
@@ -33,6 +35,6 @@ final class ShardSelection {
       shardMask |= firstOffsets[shard] <= nextOffset ? 1 << shard : 0;
     }
     return new PositionRecord(
-        shardMask, shardMask == ExportPosition.ALL_SHARDS ? 1 : writerLimit, lastResult);
+        shardMask, shardMask == ExportPosition.ALL_SHARDS ? 1 : writerLimit, lastResult, owner);
   }
 }

@@ -1,6 +1,7 @@
 package io.ecstream.kafka;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.ecstream.kafka.sharing.Assignment;
 import java.time.Duration;
 import java.util.List;
@@ -8,6 +9,8 @@ import java.util.function.Function;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.ProducerFencedException;
@@ -84,7 +87,7 @@ final class TransactionWriter implements AutoCloseable {
         segment = writeSegment(records);
       }
       sendPositions(createPositions.apply(segment.lastResult()));
-      producer.commitTransaction();
+      commitUninterruptibly();
       earliestFlushNanos = System.nanoTime() + MIN_FLUSH_DELAY.toNanos();
       limit.recordSegment(segment.byteCount(), System.nanoTime() - segment.startNanos());
       return new Transaction(recordCount + segment.recordCount(), segment.lastResult());
@@ -114,6 +117,41 @@ final class TransactionWriter implements AutoCloseable {
     }
     sendPositions(records);
     producer.commitTransaction();
+  }
+
+  /** Throws if a later writer has fenced this one. It changes nothing that is committed. */
+  void checkFencing() throws InterruptedException {
+    writeMarker(positionTopic.getPartition(), false);
+  }
+
+  /**
+   * Makes the coordinator write a commit or abort marker of this transactional id to {@code
+   * partition}. A transaction covers only the partitions that it writes, so it has a tombstone.
+   */
+  void writeMarker(TopicPartition partition, boolean isCommit) throws InterruptedException {
+    producer.beginTransaction();
+    KafkaClients.awaitResult(
+        producer.send(
+            new ProducerRecord<>(partition.topic(), partition.partition(), new byte[0], null)));
+    if (isCommit) {
+      commitUninterruptibly();
+    } else {
+      producer.abortTransaction();
+    }
+  }
+
+  /** The producer completes an interrupted commit, so the caller must still learn its outcome. */
+  private void commitUninterruptibly() {
+    try {
+      producer.commitTransaction();
+    } catch (InterruptException _) {
+      Thread.interrupted();
+      try {
+        producer.commitTransaction();
+      } finally {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   private void sendPositions(List<PositionRecord> records) {
@@ -150,6 +188,8 @@ final class TransactionWriter implements AutoCloseable {
   @Override
   public void close() {
     sender.close();
-    producer.close(CLOSE_TIMEOUT);
+    // A rebalance interrupts this thread. The producer would then log an error, and skip the abort.
+    Uninterruptibles.joinUninterruptibly(
+        Thread.ofPlatform().name("kafka-close").start(() -> producer.close(CLOSE_TIMEOUT)));
   }
 }

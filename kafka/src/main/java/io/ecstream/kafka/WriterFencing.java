@@ -4,7 +4,6 @@ import io.ecstream.kafka.sharing.Assignment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.clients.admin.Admin;
 
 /**
  * Gives each shard of an export at most one writer that can commit.
@@ -17,7 +16,7 @@ import org.apache.kafka.clients.admin.Admin;
  * fenced. Only a sole writer changes it. With a limit of 1, the export thus uses the one id and the
  * one key of release 0.2.0.
  */
-record WriterFencing(Admin admin, PositionTopic positionTopic, PositionReader reader) {
+record WriterFencing(ExportServices services) {
   private static final Duration LIMIT_POLL_INTERVAL = Duration.ofMillis(10);
 
   interface LimitUpdate {
@@ -25,10 +24,14 @@ record WriterFencing(Admin admin, PositionTopic positionTopic, PositionReader re
     int raiseLimit(int writerCount) throws InterruptedException;
   }
 
-  /** Returns the position, which is final for the shards of {@code writer}. */
+  /**
+   * Returns the position, which is final for the shards of {@code writer}. No fenced writer has an
+   * open transaction then.
+   */
   ExportPosition acquireShards(TransactionWriter writer, LimitUpdate limitUpdate)
       throws InterruptedException {
     Assignment share = writer.getShare();
+    PositionReader reader = services.positionReader();
     writer.fenceEarlierWriters();
     while (true) {
       // A dead writer's open transaction would block readFinalPosition until it is fenced.
@@ -40,23 +43,32 @@ record WriterFencing(Admin admin, PositionTopic positionTopic, PositionReader re
         }
         writerLimit = limitUpdate.raiseLimit(share.memberCount());
       }
-      fenceOtherWriters(share.memberCount(), writerLimit);
+      TransactionRepair repair =
+          new TransactionRepair(
+              services, writer, fenceOtherWriters(share.memberCount(), writerLimit));
+      repair.repairPositionTopic();
       ExportPosition position = reader.readFinalPosition();
       if (position.getWriterLimit() == writerLimit) {
+        repair.repairResultTopic();
         return position;
       }
     }
   }
 
-  private void fenceOtherWriters(int ownWriterCount, int writerLimit) throws InterruptedException {
-    List<String> transactionalIds = new ArrayList<>();
+  /** Returns the shares of the fenced writers. */
+  private List<Assignment> fenceOtherWriters(int ownWriterCount, int writerLimit)
+      throws InterruptedException {
+    List<Assignment> shares = new ArrayList<>();
     for (int writerCount = 1; writerCount <= writerLimit; writerCount++) {
       for (int rank = 0; rank < writerCount && writerCount != ownWriterCount; rank++) {
-        transactionalIds.add(positionTopic.getTransactionalId(new Assignment(rank, writerCount)));
+        shares.add(new Assignment(rank, writerCount));
       }
     }
-    if (!transactionalIds.isEmpty()) {
-      KafkaClients.awaitResult(admin.fenceProducers(transactionalIds).all());
+    if (!shares.isEmpty()) {
+      List<String> transactionalIds =
+          shares.stream().map(services.positionTopic()::getTransactionalId).toList();
+      KafkaClients.awaitResult(services.admin().fenceProducers(transactionalIds).all());
     }
+    return shares;
   }
 }

@@ -64,6 +64,11 @@ final class ExportCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--count must not be negative, found " + endOffset);
     }
+    if (reconciles && spec.commandLine().getParseResult().hasMatchedOption("--count")) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--reconcile compares all unconsumed results, and cannot be combined with --count");
+    }
     ClusterConfig config = configOption.readConfig();
     PrintWriter errors = spec.commandLine().getErr();
     PrometheusMeterRegistry registry =

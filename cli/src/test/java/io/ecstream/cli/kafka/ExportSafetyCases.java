@@ -1,5 +1,6 @@
 package io.ecstream.cli.kafka;
 
+import static io.ecstream.cli.CommandResult.runCommand;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,7 +16,6 @@ import io.ecstream.kafka.format.ResultJson;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +118,40 @@ abstract class ExportSafetyCases extends KafkaFixture {
   }
 
   @Test
+  void refusesToReconcileOnlySomeResults() throws Exception {
+    produceEvents(3, ByteString.EMPTY);
+
+    assertThat(
+            runCommand(listExportArguments("--reconcile", "--count=" + (firstOffset + 1))).errors())
+        .contains("cannot be combined with --count");
+    assertThat(cluster.getPosition(outputTopic)).isEqualTo(firstOffset);
+  }
+
+  @Test
+  void failsIfItsSubscriptionHasExpired() throws Exception {
+    String config = cluster.getConfigOption();
+    runSuccessfully("subscription", "delete", config, outputTopic);
+    runSuccessfully("subscription", "create", config, "--at-end", "--max-lag=10", outputTopic);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              produceEvents(100, ByteString.EMPTY);
+              return runSuccessfully("subscription", "list", config).output().contains("expired");
+            });
+    Path log = directory.resolve("expired.log");
+
+    try (var exporter = JavaProcess.startCommand(log, listExportArguments())) {
+      await().atMost(TIMEOUT).until(() -> !exporter.process().isAlive());
+      assertThat(exporter.process().exitValue()).isEqualTo(1);
+    } finally {
+      runSuccessfully("subscription", "delete", config, outputTopic);
+    }
+
+    assertThat(log).content().contains("has expired", "--reconcile").doesNotContain("fenced");
+  }
+
+  @Test
   void writesNoResultAgainFromANewSubscription() throws Exception {
     String subscription = outputTopic + "-new";
     runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", subscription);
@@ -131,33 +165,10 @@ abstract class ExportSafetyCases extends KafkaFixture {
             "--count=" + (firstOffset + 3));
 
     assertThat(runForFailure(arguments)).contains("another subscription", "--reconcile");
-    runSuccessfully(Stream.concat(Stream.of(arguments), Stream.of("--reconcile")).toArray());
+    runSuccessfully(
+        listArguments("export", outputTopic, "--subscription=" + subscription, "--reconcile"));
     runSuccessfully(arguments);
 
     assertThat(readEventIds()).containsExactly(0L, 1L, 2L);
-  }
-
-  /** Returns the standard error. */
-  private String exportWithoutSubscription() throws Exception {
-    return runSuccessfully(listArguments("export", outputTopic, "--count=" + cluster.countEvents()))
-        .errors();
-  }
-
-  private static void consumeResults(String subscription) throws Exception {
-    runSuccessfully(
-        "consume",
-        cluster.getConfigOption(),
-        "--subscription",
-        subscription,
-        "--count",
-        cluster.countEvents());
-  }
-
-  /** Returns the ids of the exported results of this test's events. */
-  private List<Long> readEventIds() throws Exception {
-    return listEventIds(
-        readValues(listPartitions(outputTopic)).stream()
-            .filter(result -> result.get("offset").asLong() >= firstOffset)
-            .toList());
   }
 }

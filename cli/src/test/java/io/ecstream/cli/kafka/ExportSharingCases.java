@@ -13,14 +13,10 @@ import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
 import io.ecstream.client.Result;
-import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.format.ResultJson;
-import io.ecstream.launcher.ClientConfigs;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -29,7 +25,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
@@ -42,17 +37,7 @@ abstract class ExportSharingCases extends KafkaFixture {
   @Test
   void writesEachResultOnceWhileExportsJoinPauseAndDie() throws Exception {
     AtomicBoolean isLoadStopped = new AtomicBoolean();
-    FutureTask<Long> load =
-        new FutureTask<>(
-            () -> {
-              try (Producer client = cluster.openProducer(inputTopic)) {
-                while (!isLoadStopped.get()) {
-                  sendEvents(client, 30);
-                }
-              }
-              return eventCount;
-            });
-    Thread.ofPlatform().start(load);
+    FutureTask<Long> load = startLoad(isLoadStopped);
     try (var first = MonitoredProcess.startCommand(listExportArguments())) {
       waitForCommit(first, "8");
       try (var second = MonitoredProcess.startCommand(listExportArguments());
@@ -81,6 +66,40 @@ abstract class ExportSharingCases extends KafkaFixture {
   }
 
   @Test
+  void countsEachResultAndLogsNoInterruptWhileExportsJoin() throws Exception {
+    AtomicBoolean isLoadStopped = new AtomicBoolean();
+    FutureTask<Long> load = startLoad(isLoadStopped);
+    List<MonitoredProcess> exports = new ArrayList<>();
+    try {
+      for (int index = 0; index < 4; index++) {
+        exports.add(MonitoredProcess.startCommand(listExportArguments()));
+        exports.getLast().waitForMetric("records_total", "[1-9][0-9]*");
+      }
+      isLoadStopped.set(true);
+      long sentCount = load.get();
+      waitForCommit(exports.getFirst(), "2");
+
+      assertEachResultOnce(readValues(listPartitions(outputTopic)));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                double recordCount = 0;
+                for (MonitoredProcess export : exports) {
+                  recordCount += export.fetchMetric("records_total");
+                }
+                assertThat(recordCount).isEqualTo((double) sentCount);
+              });
+      for (MonitoredProcess export : exports) {
+        assertThat(export.logFile()).content().doesNotContain("InterruptedException");
+      }
+    } finally {
+      isLoadStopped.set(true);
+      exports.forEach(MonitoredProcess::close);
+    }
+  }
+
+  @Test
   void commitsTheSubscriptionOnlyAsFarAsTheSlowestWriter() throws Exception {
     try (var first = MonitoredProcess.startCommand(listExportArguments());
         var second = MonitoredProcess.startCommand(listExportArguments())) {
@@ -101,7 +120,7 @@ abstract class ExportSharingCases extends KafkaFixture {
   void fencesAnEarlierReleaseAndHidesItsOutdatedPosition() throws Exception {
     runSuccessfully(listExportArguments("--count=0")); // Creates the position topic.
     sendEvents(100);
-    List<Result> results = readResults();
+    List<Result> results = readResults(eventCount);
     try (var earlier = createWriter("")) {
       earlier.beginTransaction();
       writeResults(earlier, results.subList(0, 30), "", 0xff);
@@ -128,7 +147,7 @@ abstract class ExportSharingCases extends KafkaFixture {
   void continuesEachShardAtItsOwnPosition() throws Exception {
     runSuccessfully(listExportArguments("--count=0"));
     sendEvents(300);
-    List<Result> results = readResults();
+    List<Result> results = readResults(eventCount);
     try (var even = createWriter("/0-of-2");
         var odd = createWriter("/1-of-2")) {
       commitResults(even, results.subList(0, 50), 0x55);
@@ -148,7 +167,7 @@ abstract class ExportSharingCases extends KafkaFixture {
   void reconcilesShardsOfWhichOneIsAheadOfARestoredCluster() throws Exception {
     runSuccessfully(listExportArguments("--count=0"));
     sendEvents(300);
-    List<Result> results = readResults();
+    List<Result> results = readResults(eventCount);
     List<Result> lostResults = new ArrayList<>(results.subList(0, 200));
     Result last = results.get(199);
     lostResults.set(
@@ -164,6 +183,21 @@ abstract class ExportSharingCases extends KafkaFixture {
     sendEvents(10);
 
     assertEachResultOnce(exportRemainingResults());
+  }
+
+  private FutureTask<Long> startLoad(AtomicBoolean isLoadStopped) {
+    FutureTask<Long> load =
+        new FutureTask<>(
+            () -> {
+              try (Producer client = cluster.openProducer(inputTopic)) {
+                while (!isLoadStopped.get()) {
+                  sendEvents(client, 30);
+                }
+              }
+              return eventCount;
+            });
+    Thread.ofPlatform().start(load);
+    return load;
   }
 
   /** Waits until {@code export} has that many shards, and all current results are committed. */
@@ -186,17 +220,6 @@ abstract class ExportSharingCases extends KafkaFixture {
       events.addEvent(Event.createUnlabelled("s" + eventCount % STREAM_COUNT, eventCount, 0, 0));
     }
     client.send(events.takeColumns()).get();
-  }
-
-  private List<Result> readResults() throws InterruptedException {
-    List<Result> results = new ArrayList<>();
-    try (Subscriber subscriber =
-        Subscriber.open(ClientConfigs.create(cluster.getCluster().getConfig()), outputTopic)) {
-      while (results.size() < eventCount) {
-        subscriber.poll(Duration.ofSeconds(1)).forEach(batch -> batch.forEach(results::add));
-      }
-    }
-    return results;
   }
 
   private void assertEachResultOnce(List<JsonNode> results) {
@@ -225,14 +248,8 @@ abstract class ExportSharingCases extends KafkaFixture {
   }
 
   private KafkaProducer<byte[], byte[]> createWriter(String idSuffix) {
-    String id = "ecstream-export:" + outputTopic + ":" + outputTopic + idSuffix;
-    var writer =
-        new KafkaProducer<>(
-            Map.of("bootstrap.servers", broker.address(), "transactional.id", id),
-            new ByteArraySerializer(),
-            new ByteArraySerializer());
-    writer.initTransactions();
-    return writer;
+    return createInitializedProducer(
+        "ecstream-export:" + outputTopic + ":" + outputTopic + idSuffix);
   }
 
   /** Returns the end of a position's key for a limit of two writers, as docs/formats.md has it. */

@@ -8,22 +8,54 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A single-node Kafka cluster in its own process, on free loopback ports. */
-record KafkaBroker(JavaProcess process, String address, Path directory) implements AutoCloseable {
+/** A Kafka broker in its own process, on free loopback ports. */
+record KafkaBroker(JavaProcess process, String address, String controllerAddress, Path directory)
+    implements AutoCloseable {
   private static final String PROPERTIES_FILE = "server.properties";
   private static final String LOG_FILE = "broker.log";
 
-  /** Returns before the broker listens; Kafka's clients retry until it does. */
+  /**
+   * Starts a single-node cluster. Returns before the broker listens; Kafka's clients retry until it
+   * does.
+   */
   static KafkaBroker start(Path directory) throws IOException, InterruptedException {
     String address = LoopbackPorts.allocateAddress();
     String controllerAddress = LoopbackPorts.allocateAddress();
+    return startNode(
+        directory,
+        address,
+        controllerAddress,
+        """
+        node.id=1
+        process.roles=broker,controller
+        listeners=PLAINTEXT://%s,CONTROLLER://%s
+        """
+            .formatted(address, controllerAddress));
+  }
+
+  /** Starts a further broker of this cluster, with the id 2. */
+  KafkaBroker startSecondBroker(Path secondDirectory) throws IOException, InterruptedException {
+    String secondAddress = LoopbackPorts.allocateAddress();
+    return startNode(
+        secondDirectory,
+        secondAddress,
+        controllerAddress,
+        """
+        node.id=2
+        process.roles=broker
+        listeners=PLAINTEXT://%s
+        """
+            .formatted(secondAddress));
+  }
+
+  private static KafkaBroker startNode(
+      Path directory, String address, String controllerAddress, String nodeProperties)
+      throws IOException, InterruptedException {
     Path properties =
         Files.writeString(
             directory.resolve(PROPERTIES_FILE),
             """
-            node.id=1
-            process.roles=broker,controller
-            listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s
+            %1$s
             controller.listener.names=CONTROLLER
             controller.quorum.voters=1@%2$s
             log.dirs=%3$s
@@ -39,14 +71,14 @@ record KafkaBroker(JavaProcess process, String address, Path directory) implemen
             transaction.state.log.replication.factor=1
             transaction.state.log.min.isr=1
             """
-                .formatted(address, controllerAddress, directory.resolve("data")));
+                .formatted(nodeProperties, controllerAddress, directory.resolve("data")));
     Path log = directory.resolve(LOG_FILE);
     try (JavaProcess format =
         JavaProcess.startMainClass(
             log, "kafka.tools.StorageTool", "format", "-t", "test", "-c", properties)) {
       assertThat(format.process().waitFor()).as(Files.readString(log)).isZero();
     }
-    return startProcess(address, directory);
+    return startProcess(address, controllerAddress, directory);
   }
 
   /** Stops the broker cleanly, so that a restart need not wait for its session to expire. */
@@ -57,7 +89,7 @@ record KafkaBroker(JavaProcess process, String address, Path directory) implemen
 
   /** Starts a broker with the same data and address, after {@link #shutDown}. */
   KafkaBroker restart() throws IOException {
-    return startProcess(address, directory);
+    return startProcess(address, controllerAddress, directory);
   }
 
   @Override
@@ -65,10 +97,11 @@ record KafkaBroker(JavaProcess process, String address, Path directory) implemen
     process.close();
   }
 
-  private static KafkaBroker startProcess(String address, Path directory) throws IOException {
+  private static KafkaBroker startProcess(String address, String controllerAddress, Path directory)
+      throws IOException {
     JavaProcess process =
         JavaProcess.startMainClass(
             directory.resolve(LOG_FILE), "kafka.Kafka", directory.resolve(PROPERTIES_FILE));
-    return new KafkaBroker(process, address, directory);
+    return new KafkaBroker(process, address, controllerAddress, directory);
   }
 }

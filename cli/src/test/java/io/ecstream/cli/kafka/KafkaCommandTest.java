@@ -52,6 +52,12 @@ class KafkaCommandTest {
   class ExportSharing extends ExportSharingCases {}
 
   @Nested
+  class ExportOwner extends ExportOwnerCases {}
+
+  @Nested
+  class LostMarker extends LostMarkerCases {}
+
+  @Nested
   class Join extends JoinCases {}
 
   @Nested

@@ -1,6 +1,7 @@
 package io.ecstream.cli.kafka;
 
 import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,7 +13,11 @@ import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
+import io.ecstream.client.Result;
+import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.format.ResultJson;
+import io.ecstream.launcher.ClientConfigs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -34,6 +40,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,8 +79,12 @@ abstract class KafkaFixture {
 
   @BeforeEach
   void createTopics(TestInfo test) throws Exception {
-    inputTopic = test.getTestMethod().orElseThrow().getName() + "-events";
-    outputTopic = test.getTestMethod().orElseThrow().getName() + "-results";
+    // The display name of a parameterized test starts with its index in brackets.
+    String name =
+        test.getTestMethod().orElseThrow().getName()
+            + test.getDisplayName().replaceFirst("(?s)^(?:\\[(\\d+)])?.*", "$1");
+    inputTopic = name + "-events";
+    outputTopic = name + "-results";
     createTopic(inputTopic);
     createTopic(outputTopic);
     runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", outputTopic);
@@ -90,6 +101,16 @@ abstract class KafkaFixture {
             Map.of("bootstrap.servers", broker.address(), "transactional.id", inputTopic));
     transactional.initTransactions();
     return transactional;
+  }
+
+  static KafkaProducer<byte[], byte[]> createInitializedProducer(String transactionalId) {
+    var writer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", broker.address(), "transactional.id", transactionalId),
+            new ByteArraySerializer(),
+            new ByteArraySerializer());
+    writer.initTransactions();
+    return writer;
   }
 
   static void createTopic(String name) throws Exception {
@@ -159,6 +180,31 @@ abstract class KafkaFixture {
     }
   }
 
+  /** Writes {@code result} and the position {@code positionName}, both without headers. */
+  void sendResultOfEarlierRelease(String positionName, Result result) throws Exception {
+    String positionTopic = outputTopic + ".position";
+    if (!admin.listTopics().names().get().contains(positionTopic)) {
+      NewTopic definition =
+          new NewTopic(positionTopic, 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
+      admin.createTopics(List.of(definition)).all().get();
+    }
+    String value = new String(ResultJson.encodeResult(result), UTF_8);
+    producer.send(new ProducerRecord<>(outputTopic, result.stream(), value)).get();
+    producer.send(new ProducerRecord<>(positionTopic, positionName, value)).get();
+  }
+
+  /** Returns the next {@code resultCount} results of this test's subscription. */
+  List<Result> readResults(long resultCount) throws InterruptedException {
+    List<Result> results = new ArrayList<>();
+    try (Subscriber subscriber =
+        Subscriber.open(ClientConfigs.create(cluster.getCluster().getConfig()), outputTopic)) {
+      while (results.size() < resultCount) {
+        subscriber.poll(Duration.ofSeconds(1)).forEach(batch -> batch.forEach(results::add));
+      }
+    }
+    return results;
+  }
+
   /**
    * Waits for the acknowledgement. Of two concurrent requests, a broker that starts to serve the
    * partition can refuse the first and accept the second.
@@ -222,8 +268,36 @@ abstract class KafkaFixture {
     return readValues(listPartitions(outputTopic));
   }
 
+  /** Returns the standard error. */
+  String exportWithoutSubscription() throws Exception {
+    return runSuccessfully(listArguments("export", outputTopic, "--count=" + cluster.countEvents()))
+        .errors();
+  }
+
+  static void consumeResults(String subscription) throws Exception {
+    runSuccessfully(
+        "consume",
+        cluster.getConfigOption(),
+        "--subscription",
+        subscription,
+        "--count",
+        cluster.countEvents());
+  }
+
+  /** Returns the ids of the exported results of this test's events. */
+  List<Long> readEventIds() throws Exception {
+    return listEventIds(
+        readValues(listPartitions(outputTopic)).stream()
+            .filter(result -> result.get("offset").asLong() >= firstOffset)
+            .toList());
+  }
+
   static List<JsonNode> readValues(List<TopicPartition> partitions) throws IOException {
-    List<String> values = readRecords(partitions).stream().map(ConsumerRecord::value).toList();
+    List<String> values =
+        readRecords(partitions).stream()
+            .map(ConsumerRecord::value)
+            .filter(Objects::nonNull)
+            .toList();
     return new ObjectMapper()
         .readerFor(JsonNode.class)
         .<JsonNode>readValues(String.join("\n", values))

@@ -35,6 +35,18 @@ record MonitoredProcess(JavaProcess process, String address, Path logFile)
         HttpResponse.BodyHandlers.ofString());
   }
 
+  /** {@code name} has no prefix. */
+  double fetchMetric(String name) throws IOException, InterruptedException {
+    String line =
+        fetchPath("/metrics")
+            .body()
+            .lines()
+            .filter(candidate -> candidate.startsWith("ecstream_kafka_" + name + "{"))
+            .findAny()
+            .orElseThrow();
+    return Double.parseDouble(line.substring(line.lastIndexOf(' ')));
+  }
+
   /** {@code name} has no prefix, and {@code valuePattern} is a regular expression. */
   void waitForMetric(String name, String valuePattern) {
     await()

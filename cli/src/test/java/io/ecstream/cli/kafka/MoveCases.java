@@ -1,18 +1,25 @@
 package io.ecstream.cli.kafka;
 
+import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
+import io.ecstream.client.Event;
+import io.ecstream.client.Producer;
+import io.ecstream.client.Result;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps of docs/kafka.md that move the Kafka path to a new cluster. */
 abstract class MoveCases extends KafkaFixture {
@@ -61,6 +68,51 @@ abstract class MoveCases extends KafkaFixture {
         .isEqualTo(LongStream.range(0, load.getRecordCount()).boxed().toList());
     assertThat((long) results.size())
         .isEqualTo(cluster.countEvents() - firstOffset + newCluster.countEvents());
+  }
+
+  /** {@code hasHeaders} is false for an old cluster whose export was of an earlier release. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reconcilesOnlyAgainstTheResultsOfItsOwnCluster(boolean hasHeaders) throws Exception {
+    if (hasHeaders) {
+      produceEvents(3, ByteString.EMPTY);
+      exportRemainingResults();
+    } else {
+      for (long id = 0; id < 3; id++) {
+        sendResultOfEarlierRelease(
+            outputTopic, new Result(id, 0, 0, "stream-0", id, Double.NaN, 0.5));
+      }
+    }
+    String config = newCluster.getConfigOption();
+    runSuccessfully("subscription", "create", config, "moved");
+    runSuccessfully("subscription", "create", config, "second");
+    Object[] arguments =
+        listNewArguments("export", outputTopic, SUBSCRIPTION_OPTION, "--reconcile");
+    runSuccessfully(arguments);
+    try (Producer client = newCluster.openProducer("scans")) {
+      for (long id = 0; id < 2; id++) {
+        client.send(Event.createUnlabelled("stream-0", id, 0, 0)).get();
+      }
+      runSuccessfully(arguments);
+      client.send(Event.createUnlabelled("stream-0", 2, 0, 0)).get();
+    }
+
+    runSuccessfully(
+        listNewArguments("export", outputTopic, "--subscription=second", "--reconcile"));
+
+    assertThat(listEventIds(readValues(listPartitions(outputTopic))))
+        .containsExactly(0L, 1L, 2L, 0L, 1L, 2L);
+  }
+
+  @Test
+  void refusesThePositionOfAnotherCluster() throws Exception {
+    produceEvents(1, ByteString.EMPTY);
+    exportWithoutSubscription();
+
+    assertThat(runForFailure(listNewArguments("export", outputTopic, "--count=0")))
+        .contains("belongs to cluster", "--reconcile");
+    runSuccessfully(listNewArguments("export", outputTopic, "--reconcile"));
+    assertThat(newCluster.getPosition("export:" + outputTopic)).isZero();
   }
 
   private Object[] listNewArguments(String command, String topic, String... options) {

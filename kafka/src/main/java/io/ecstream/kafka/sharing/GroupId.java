@@ -14,7 +14,7 @@ public record GroupId(String name, long token) {
     return createProducerId("shard", shard);
   }
 
-  String getMemberProducerId(int slotIndex) {
+  public String getMemberProducerId(int slotIndex) {
     return createProducerId("member", slotIndex);
   }
 

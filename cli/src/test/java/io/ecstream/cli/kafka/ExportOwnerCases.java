@@ -1,0 +1,102 @@
+package io.ecstream.cli.kafka;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ObjectArrays;
+import com.google.protobuf.ByteString;
+import io.ecstream.client.Result;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which subscription an export reads, and which position it continues. */
+abstract class ExportOwnerCases extends KafkaFixture {
+  @Test
+  void leavesTheDefaultSubscriptionAloneAfterItsOwnWasDeleted() throws Exception {
+    consumeResults("default");
+    produceEvents(2, ByteString.EMPTY);
+    exportWithoutSubscription();
+    runSuccessfully("subscription", "delete", cluster.getConfigOption(), getOwnName());
+    produceEvents(1, ByteString.EMPTY);
+
+    assertThat(runForFailure(listCountingArguments()))
+        .contains("belongs to subscription '" + getOwnName() + "', which does not exist");
+    assertThat(runForFailure(listCountingArguments("--subscription=default")))
+        .contains("belongs to subscription '" + getOwnName() + "'", "--reconcile");
+    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
+
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), getOwnName());
+    exportWithoutSubscription();
+    assertThat(readEventIds()).containsExactly(0L, 1L, 0L);
+  }
+
+  @Test
+  void continuesAPositionOfRelease030OnTheDefaultSubscription() throws Exception {
+    consumeResults("default");
+    produceEvents(2, ByteString.EMPTY);
+    sendResultOfEarlierRelease("default", readResults(1).getFirst());
+
+    // The first run stores the owner although it has no result to write.
+    runSuccessfully(listArguments("export", outputTopic, "--count=" + (firstOffset + 1)));
+
+    assertThat(exportWithoutSubscription()).contains("continues to read subscription 'default'");
+    assertThat(readEventIds()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void refusesAPositionWithoutAnOwnerThatALaterReleaseMayHaveWritten() throws Exception {
+    consumeResults("default");
+    exportWithoutSubscription(); // Writes a heartbeat.
+    produceEvents(2, ByteString.EMPTY);
+    sendResultOfEarlierRelease("default", readResults(1).getFirst());
+    runSuccessfully("subscription", "delete", cluster.getConfigOption(), getOwnName());
+
+    assertThat(runForFailure(listCountingArguments())).contains("does not name its subscription");
+    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
+
+    runSuccessfully(listCountingArguments("--subscription=default"));
+    assertThat(readEventIds()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void sharesItsShardsWithAnExportThatNamesTheSameSubscription() throws Exception {
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", getOwnName());
+    try (var first = MonitoredProcess.startCommand(listArguments("export", outputTopic));
+        var second =
+            MonitoredProcess.startCommand(
+                listArguments("export", outputTopic, "--subscription=" + getOwnName()))) {
+      first.waitForMetric("shards", "4");
+      second.waitForMetric("shards", "4");
+      produceEvents(2, ByteString.EMPTY);
+      await().atMost(TIMEOUT).until(() -> cluster.getPosition(getOwnName()) == firstOffset + 2);
+    }
+
+    assertThat(readEventIds()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void continuesAPositionThatHasTheNameOfItsOwnSubscription() throws Exception {
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", getOwnName());
+    produceEvents(3, ByteString.EMPTY);
+    List<Result> results = readResults(2);
+    sendResultOfEarlierRelease("default", results.get(0));
+    sendResultOfEarlierRelease(getOwnName(), results.get(1));
+
+    runSuccessfully(listCountingArguments("--subscription=" + getOwnName()));
+    produceEvents(1, ByteString.EMPTY);
+    exportWithoutSubscription();
+
+    assertThat(readEventIds()).containsExactly(0L, 1L, 2L, 0L);
+  }
+
+  private String getOwnName() {
+    return "export:" + outputTopic;
+  }
+
+  private Object[] listCountingArguments(String... options) throws InterruptedException {
+    return listArguments(
+        "export", outputTopic, ObjectArrays.concat(options, "--count=" + cluster.countEvents()));
+  }
+}

@@ -1,0 +1,160 @@
+package io.ecstream.cli.kafka;
+
+import static io.ecstream.cli.CommandResult.runForFailure;
+import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
+import io.ecstream.client.Result;
+import io.ecstream.kafka.format.ResultJson;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Transactions that end while a partition has no leader, so that Kafka omits their marker. */
+@SuppressWarnings("NullAway.Init") // startSecondBroker sets the fields.
+abstract class LostMarkerCases extends KafkaFixture {
+  private static final List<Long> EVENT_IDS = List.of(0L, 1L, 2L, 3L);
+
+  private KafkaBroker secondBroker;
+  private List<Result> results;
+
+  @BeforeEach
+  void startSecondBroker(@TempDir Path secondDirectory) throws Exception {
+    createTransactionalProducer().close(); // Creates the transaction log on the first broker.
+    secondBroker = broker.startSecondBroker(secondDirectory);
+    waitForBrokerCount(2);
+    produceEvents(EVENT_IDS.size(), ByteString.EMPTY);
+    results = readResults(EVENT_IDS.size());
+  }
+
+  @AfterEach
+  void stopSecondBroker() throws Exception {
+    secondBroker.shutDown();
+    admin.unregisterBroker(2).all().get();
+    waitForBrokerCount(1);
+  }
+
+  @Test
+  void endsEachHangingTransactionWithItsOwnOutcome() throws Exception {
+    List<String> topics = new ArrayList<>();
+    List<Runnable> endings = new ArrayList<>();
+    int shard = Utils.toPositive(Utils.murmur2(results.getFirst().stream().getBytes(UTF_8))) % 8;
+    try (Closer closer = Closer.create()) {
+      for (String idSuffix : List.of("", "/" + shard % 2 + "-of-2")) {
+        for (boolean isCommitted : List.of(false, true)) {
+          String topic = outputTopic + topics.size();
+          topics.add(topic);
+          var writer = closer.register(beginTransaction(topic, idSuffix, 1));
+          endings.add(isCommitted ? writer::commitTransaction : writer::abortTransaction);
+        }
+      }
+      runWithoutSecondBroker(endings);
+    }
+
+    for (String topic : topics) {
+      assertThat(runSuccessfully(listTopicArguments(topic, getCountOption())).errors())
+          .contains("Kafka lost the marker");
+      assertThat(readIds(topic)).as(topic).isEqualTo(EVENT_IDS);
+    }
+  }
+
+  @Test
+  void needsAReconciliationIfThePositionHangsToo() throws Exception {
+    String topic = outputTopic + "0";
+    try (var writer = beginTransaction(topic, "", 2)) {
+      runWithoutSecondBroker(List.of(writer::abortTransaction));
+    }
+
+    assertThat(runForFailure(listTopicArguments(topic, getCountOption())))
+        .contains("its outcome is unknown", "--reconcile");
+    runSuccessfully(listTopicArguments(topic, "--reconcile"));
+    runSuccessfully(listTopicArguments(topic, getCountOption()));
+
+    assertThat(readIds(topic)).isEqualTo(EVENT_IDS);
+  }
+
+  /** Creates {@code topic} on the second broker. Commits one result, and writes two more. */
+  private KafkaProducer<byte[], byte[]> beginTransaction(
+      String topic, String idSuffix, int positionBrokerId) throws Exception {
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), topic);
+    runSuccessfully(
+        "consume", cluster.getConfigOption(), "--subscription", topic, "--count", firstOffset);
+    NewTopic positionTopic =
+        new NewTopic(topic + ".position", Map.of(0, List.of(positionBrokerId)))
+            .configs(Map.of("cleanup.policy", "compact"));
+    admin
+        .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(2))), positionTopic))
+        .all()
+        .get();
+    var writer = createInitializedProducer("ecstream-export:" + topic + ":" + topic + idSuffix);
+    // The position covers all shards, and has a writer limit of 2.
+    byte[] positionKey = (topic + "\0\1\2\u00ff").getBytes(ISO_8859_1);
+    for (List<Result> part : List.of(results.subList(0, 1), results.subList(1, 3))) {
+      writer.beginTransaction();
+      for (Result result : part) {
+        byte[] key = result.stream().getBytes(UTF_8);
+        writer.send(new ProducerRecord<>(topic, key, ResultJson.encodeResult(result))).get();
+      }
+      byte[] position = ResultJson.encodeResult(part.getLast());
+      writer.send(new ProducerRecord<>(positionTopic.name(), positionKey, position)).get();
+      if (part.size() == 1) {
+        writer.commitTransaction();
+      }
+    }
+    return writer;
+  }
+
+  private void runWithoutSecondBroker(List<Runnable> actions) throws Exception {
+    secondBroker.shutDown();
+    waitForBrokerCount(1);
+    actions.forEach(Runnable::run);
+    var preparedStates = List.of(TransactionState.PREPARE_ABORT, TransactionState.PREPARE_COMMIT);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                admin
+                    .listTransactions(new ListTransactionsOptions().filterStates(preparedStates))
+                    .all()
+                    .get()
+                    .isEmpty());
+    secondBroker = secondBroker.restart();
+    waitForBrokerCount(2);
+  }
+
+  private static void waitForBrokerCount(int brokerCount) {
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> admin.describeCluster().nodes().get().size() == brokerCount);
+  }
+
+  private String getCountOption() {
+    return "--count=" + (firstOffset + EVENT_IDS.size());
+  }
+
+  private static Object[] listTopicArguments(String topic, String option) {
+    return listArguments("export", topic, "--subscription=" + topic, option);
+  }
+
+  private static List<Long> readIds(String topic) throws IOException {
+    return listEventIds(readValues(List.of(new TopicPartition(topic, 0))));
+  }
+}
