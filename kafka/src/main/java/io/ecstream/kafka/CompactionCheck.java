@@ -22,7 +22,7 @@ final class CompactionCheck {
     checkPolicy(KafkaClients.fetchCleanupPolicy(admin, topic));
   }
 
-  /** Never waits. It ignores a failed request, because the next transaction reports an outage. */
+  /** Never waits. It ignores a failed request, because the connection probe reports an outage. */
   void checkTopicPeriodically() {
     if (policyRequest == null) {
       if (System.nanoTime() - requestNanos > TopicInspector.REFRESH_INTERVAL.toNanos()) {

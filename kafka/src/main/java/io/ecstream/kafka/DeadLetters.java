@@ -2,6 +2,7 @@ package io.ecstream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ public final class DeadLetters implements AutoCloseable {
   /** An invalid record, with the bytes of its value. {@code problem} names it and its fault. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Letter(ConsumerRecord<byte[], ?> record, byte[] value, String problem) {}
+
+  private static final int MAX_REFERENCE_ERROR_LENGTH = 1000;
 
   private record Destination(Producer<byte[], byte[]> producer, String topic) {}
 
@@ -57,6 +61,14 @@ public final class DeadLetters implements AutoCloseable {
     if (destination == null) {
       return;
     }
+    for (int index = 0; index < letters.size(); ) {
+      index += writeFirstLetters(destination, letters.subList(index, letters.size()));
+    }
+  }
+
+  /** Returns how many of {@code letters} it has written, which is at least one. */
+  private static int writeFirstLetters(Destination destination, List<Letter> letters)
+      throws InterruptedException {
     List<Future<RecordMetadata>> outcomes = new ArrayList<>();
     for (Letter letter : letters) {
       outcomes.add(destination.producer.send(createRecord(destination.topic, letter)));
@@ -67,7 +79,12 @@ public final class DeadLetters implements AutoCloseable {
     }
     for (int index = 0; index < outcomes.size(); index++) {
       try {
-        KafkaClients.awaitResult(outcomes.get(index));
+        try {
+          KafkaClients.awaitResult(outcomes.get(index));
+        } catch (RecordTooLargeException _) {
+          KafkaClients.awaitResult(
+              destination.producer.send(createReference(destination.topic, letters.get(index))));
+        }
       } catch (KafkaException e) {
         throw new KafkaException(
             "cannot write to --dead-letter-topic '%s' (%s) the invalid record at %s"
@@ -75,6 +92,7 @@ public final class DeadLetters implements AutoCloseable {
             e);
       }
     }
+    return outcomes.size();
   }
 
   @Override
@@ -88,11 +106,29 @@ public final class DeadLetters implements AutoCloseable {
     ConsumerRecord<byte[], ?> source = letter.record;
     ProducerRecord<byte[], byte[]> copy = new ProducerRecord<>(topic, source.key(), letter.value);
     source.headers().forEach(copy.headers()::add);
-    copy.headers()
+    addOrigin(copy, source, letter.problem);
+    return copy;
+  }
+
+  /** Returns a record that only locates the invalid one, which exceeds the limit of the topic. */
+  private static ProducerRecord<byte[], byte[]> createReference(String topic, Letter letter) {
+    ProducerRecord<byte[], byte[]> reference =
+        new ProducerRecord<>(topic, new byte[0], new byte[0]);
+    reference.headers().add("ecstream.omitted", "true".getBytes(UTF_8));
+    addOrigin(
+        reference,
+        letter.record,
+        Ascii.truncate(letter.problem, MAX_REFERENCE_ERROR_LENGTH, "..."));
+    return reference;
+  }
+
+  private static void addOrigin(
+      ProducerRecord<byte[], byte[]> letter, ConsumerRecord<byte[], ?> source, String problem) {
+    letter
+        .headers()
         .add("ecstream.topic", source.topic().getBytes(UTF_8))
         .add("ecstream.partition", Integer.toString(source.partition()).getBytes(UTF_8))
         .add("ecstream.offset", Long.toString(source.offset()).getBytes(UTF_8))
-        .add("ecstream.error", letter.problem.getBytes(UTF_8));
-    return copy;
+        .add("ecstream.error", problem.getBytes(UTF_8));
   }
 }

@@ -78,7 +78,7 @@ public final class ImportCursors implements AutoCloseable {
   }
 
   /** Returns the stored origin. The first call stores one, and fences an earlier release. */
-  ImportOrigin prepareOrigin(StartPosition start, ConnectorListener listener)
+  ImportOrigin prepareOrigin(KafkaClients kafka, StartPosition start, ConnectorListener listener)
       throws InterruptedException {
     while (true) {
       Optional<ImportOrigin> stored = findOrigin(inspector.fetchState(producerId));
@@ -90,7 +90,7 @@ public final class ImportCursors implements AutoCloseable {
         CommittedState state =
             new CommittedState(producerId, producer.getCommittedSequence(), producer.getCursor());
         if (findOrigin(state).isEmpty()) {
-          ImportOrigin origin = createOrigin(state, start, listener);
+          ImportOrigin origin = createOrigin(kafka, state, start, listener);
           producer.commitCursor(origin.toCursor());
           return origin;
         }
@@ -124,13 +124,13 @@ public final class ImportCursors implements AutoCloseable {
   }
 
   private ImportOrigin createOrigin(
-      CommittedState state, StartPosition start, ConnectorListener listener)
+      KafkaClients kafka, CommittedState state, StartPosition start, ConnectorListener listener)
       throws InterruptedException {
     TopicPosition position = new TopicPosition(topic.getTopicId());
     if (ImportOrigin.parseCursor(state.cursor()).isEmpty() && position.loadCursor(state.cursor())) {
       reportIgnoredStart(start, listener);
     } else {
-      start.fetchOffsets(topic, topic.fetchPartitionCount()).forEach(position::addPartition);
+      start.fetchOffsets(kafka, topic, topic.fetchPartitionCount()).forEach(position::addPartition);
     }
     return ImportOrigin.createAt(new SecureRandom().nextLong(), position);
   }

@@ -198,9 +198,22 @@ public final class KafkaClients {
       throw new UnknownTopicOrPartitionException(
           "Kafka topic '%s' does not exist; create it, or correct its name".formatted(topic), e);
     } catch (TimeoutException e) {
-      throw new TimeoutException(
-          "no Kafka broker answered; check --bootstrap-server and --kafka-config", e);
+      throw createUnreachableException(e);
     }
+  }
+
+  /** Returns once a broker has answered, and throws after default.api.timeout.ms. */
+  static void checkConnection(Admin admin) throws InterruptedException {
+    try {
+      awaitResult(admin.describeCluster().nodes());
+    } catch (TimeoutException e) {
+      throw createUnreachableException(e);
+    }
+  }
+
+  private static TimeoutException createUnreachableException(TimeoutException cause) {
+    return new TimeoutException(
+        "no Kafka broker answered; check --bootstrap-server and --kafka-config", cause);
   }
 
   /** Returns the minimum over the partitions, since a reassignment adds replicas temporarily. */

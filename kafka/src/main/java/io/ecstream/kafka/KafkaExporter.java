@@ -176,6 +176,17 @@ public final class KafkaExporter implements AutoCloseable {
       }
     }
 
+    @Override
+    public boolean probeConnections() throws InterruptedException {
+      KafkaClients.checkConnection(admin);
+      try {
+        client.listSubscriptions(); // A sink answers this.
+        return true;
+      } catch (ClientException _) {
+        return false;
+      }
+    }
+
     /** A run returns only when the shards of all processes are complete. */
     @Override
     public boolean isShardComplete(int shard) {

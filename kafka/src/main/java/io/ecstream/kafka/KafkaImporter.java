@@ -55,7 +55,7 @@ public final class KafkaImporter implements AutoCloseable {
   public void importTopic() throws InterruptedException {
     try (DeadLetters deadLetters =
         DeadLetters.openTopic(kafka, admin, options.deadLetterTopic(), List.of(options.topic()))) {
-      ImportOrigin origin = cursors.prepareOrigin(options.start(), listener);
+      ImportOrigin origin = cursors.prepareOrigin(kafka, options.start(), listener);
       // Loads the consumer's classes before the other processes stop reading this one's shards.
       kafka.createConsumer().close();
       List<Long> endOffsets = options.stopsAtEnd() ? cursors.fetchEndOffsets() : List.of();
@@ -136,6 +136,13 @@ public final class KafkaImporter implements AutoCloseable {
       }
     }
 
+    /** The heartbeats themselves need the sources. */
+    @Override
+    public boolean probeConnections() throws InterruptedException {
+      KafkaClients.checkConnection(admin);
+      return true;
+    }
+
     @Override
     public boolean isShardComplete(int shard) throws InterruptedException {
       if (!options.stopsAtEnd()) {
@@ -155,6 +162,7 @@ public final class KafkaImporter implements AutoCloseable {
     private boolean sendShard(int shard, Producer producer, List<JobDescription> jobs)
         throws InterruptedException {
       TopicPosition position = cursors.loadShardPosition(origin, producer.getCursor());
+      position.retainShard(shard);
       StepDecoder decoder =
           new StepDecoder(
               producer, options.createFormat().apply(jobs), options, listener, reportedNotices);

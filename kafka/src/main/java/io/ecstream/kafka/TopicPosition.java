@@ -125,6 +125,16 @@ final class TopicPosition {
     return ByteString.copyFrom(cursor, 0, output.getTotalBytesWritten());
   }
 
+  /** Clears the other shards' partitions, so that a cursor has room for every backlog end. */
+  void retainShard(int shard) {
+    for (int partition = 0; partition < nextOffsets.size(); partition++) {
+      if (partition % ImportCursors.SHARD_COUNT != shard) {
+        nextOffsets.set(partition, new OffsetAndMetadata(0));
+        backlogEnds.remove(partition);
+      }
+    }
+  }
+
   int getPartitionCount() {
     return nextOffsets.size();
   }

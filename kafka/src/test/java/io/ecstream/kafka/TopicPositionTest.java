@@ -53,6 +53,20 @@ class TopicPositionTest {
   }
 
   @Test
+  void storesEveryBacklogEndOfAShard() {
+    fillPartitions(createOffset((1L << 42) - 1, 16_382));
+    TopicPosition loaded = new TopicPosition(TOPIC_ID);
+
+    position.retainShard(3);
+
+    assertThat(loaded.loadCursor(position.toCursor())).isTrue();
+    for (int partition = 3; partition < TopicPosition.MAX_PARTITION_COUNT; partition += 8) {
+      assertThat(loaded.getNextOffset(partition)).isEqualTo(createOffset((1L << 42) - 1, 16_382));
+      assertThat(loaded.getBacklogEnd(partition)).isEqualTo(createOffset(Long.MAX_VALUE, 20_000));
+    }
+  }
+
+  @Test
   void failsIfTheCursorDoesNotFit() {
     fillPartitions(new OffsetAndMetadata(Long.MAX_VALUE, Optional.of(1), ""));
 

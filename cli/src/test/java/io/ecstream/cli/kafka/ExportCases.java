@@ -117,6 +117,28 @@ abstract class ExportCases extends KafkaFixture {
   }
 
   @Test
+  void failsWithoutNewResultsWhileTheBrokerIsUnreachable() throws Exception {
+    produceEvents(1, ByteString.EMPTY);
+    Path properties =
+        Files.writeString(
+            directory.resolve("idle.properties"),
+            "default.api.timeout.ms=15000\nrequest.timeout.ms=15000");
+    Path log = directory.resolve("idle.log");
+    try (var exporter =
+        JavaProcess.startCommand(log, listExportArguments("--kafka-config=" + properties))) {
+      await().atMost(TIMEOUT).until(() -> cluster.getPosition(outputTopic) == firstOffset + 1);
+      sendSignal(broker.process(), "STOP");
+      await().atMost(TIMEOUT).until(() -> !exporter.process().isAlive());
+      assertThat(exporter.process().exitValue()).isEqualTo(1);
+    } finally {
+      sendSignal(broker.process(), "CONT");
+    }
+
+    assertThat(log).content().contains("no Kafka broker answered");
+    assertThat(exportRemainingResults()).hasSize(1);
+  }
+
+  @Test
   void failsAfterOneTimeoutWhileTheBrokerIsUnreachable() throws Exception {
     produceEvents(1, ByteString.EMPTY);
     runSuccessfully(listExportArguments("--count=" + (firstOffset + 1)));

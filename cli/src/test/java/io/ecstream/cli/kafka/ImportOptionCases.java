@@ -39,6 +39,72 @@ abstract class ImportOptionCases extends KafkaFixture {
   }
 
   @Test
+  void startsAtTheFirstCommittedRecordOfATimeDespiteLaterMarkers() throws Exception {
+    Instant time = Instant.now().minusSeconds(60);
+    try (var transactional = createTransactionalProducer()) {
+      // Event 1 is aborted, and partition 1 has only an earlier record and its marker.
+      int[] delays = {-2, 5, -1, 0, -3, -4};
+      for (int id = 0; id < delays.length; id++) {
+        transactional.beginTransaction();
+        long timestamp = time.toEpochMilli() + delays[id];
+        String value = createRecord(0, id).value();
+        transactional.send(new ProducerRecord<>(inputTopic, id / 5, timestamp, "a", value)).get();
+        if (id == 1) {
+          transactional.abortTransaction();
+        } else {
+          transactional.commitTransaction();
+        }
+      }
+    }
+
+    importFrom("by-commit-time", time.toString());
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void startsAtTheNextRecordWhileATransactionIsOpen() throws Exception {
+    try (var transactional = createTransactionalProducer()) {
+      transactional.beginTransaction();
+      transactional.send(createRecord(0, 0)).get();
+      sendEvent(0, 1);
+      try (var importer = MonitoredProcess.startCommand(listImportArguments("--from=latest"))) {
+        importer.waitForMetric("shards", "8");
+        sendEvent(0, 2);
+        transactional.commitTransaction();
+        importer.waitForMetric("records_total", "[1-9]");
+        importer.waitForMetric("lag_records", "0");
+      }
+    }
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(2L);
+  }
+
+  @Test
+  void writesAReferenceToARecordThatExceedsTheLimitOfTheDeadLetterTopic() throws Exception {
+    String deadLetterTopic = inputTopic + "-invalid";
+    createTopic(deadLetterTopic);
+    setTopicConfig(deadLetterTopic, Map.of("max.message.bytes", "10000"));
+    for (String value : List.of("x".repeat(12_000), "{\"event_id\":1,\"x\":-INF,\"y\":2}")) {
+      producer.send(new ProducerRecord<>(inputTopic, 0, "kiel", value)).get();
+    }
+    sendEvent(0, 2);
+
+    runSuccessfully(listImportArguments("--until-end", "--dead-letter-topic=" + deadLetterTopic));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(2L);
+    assertThat(readRecords(listPartitions(deadLetterTopic)))
+        .extracting(
+            letter ->
+                "offset %s, %s, omitted: %b"
+                    .formatted(
+                        new String(letter.headers().lastHeader("ecstream.offset").value(), UTF_8),
+                        letter.value().length(),
+                        letter.headers().lastHeader("ecstream.omitted") != null))
+        .containsExactlyInAnyOrder("offset 0, 0, omitted: true", "offset 1, 29, omitted: false");
+  }
+
+  @Test
   void refusesAnAmbiguousOrUnreachableStart() throws Exception {
     Map.of(
             "0:0", "each of the partitions 0 to 2",

@@ -42,7 +42,8 @@ record JsonValue(String name, JsonToken token, String text) {
 
   /** Returns NaN for a missing value. */
   double convertToNumber() {
-    if (token.isNumeric()) {
+    // A numeric token that ends in a letter is a word such as NaN or -INF.
+    if (token.isNumeric() && Character.isDigit(text.charAt(text.length() - 1))) {
       return NumberInput.parseDouble(text, true);
     }
     // The text of true, false and null is a word too.

@@ -85,6 +85,10 @@ final class MemberTable {
     return new Assignment(rank, memberCount);
   }
 
+  boolean hasLiveMember() {
+    return slots.stream().anyMatch(this::isLive);
+  }
+
   private boolean isLive(Slot slot) {
     return roundCount - slot.changeRound < TIMEOUT_ROUND_COUNT;
   }

@@ -19,6 +19,9 @@ final class Membership implements AutoCloseable {
   /** Every member reads every slot in each round. */
   private static final int MAX_MEMBER_COUNT = 8;
 
+  /** Exceeds the time in which the others take over, or stop their own heartbeats. */
+  private static final int TAKEOVER_ROUND_COUNT = 3 * MemberTable.TIMEOUT_ROUND_COUNT;
+
   private record Member(Producer producer, int slotIndex, long joinNumber) {}
 
   private final ClientConfig cluster;
@@ -27,6 +30,7 @@ final class Membership implements AutoCloseable {
   private final MemberTable table = new MemberTable();
   private @Nullable Member member;
   private long heartbeatCount;
+  private long silentRoundCount;
 
   Membership(ClientConfig cluster, GroupId group) {
     this.cluster = cluster;
@@ -37,6 +41,7 @@ final class Membership implements AutoCloseable {
   /** Reads the heartbeats, joins the group if this process is not a member, and writes its own. */
   Assignment runRound() throws InterruptedException {
     table.recordRound(fetchHeartbeats());
+    silentRoundCount = 0;
     if (member == null) {
       member = joinGroup();
     }
@@ -52,6 +57,17 @@ final class Membership implements AutoCloseable {
       member = null;
       return Assignment.NONE;
     }
+  }
+
+  /**
+   * Reads the heartbeats and writes none, so that the others take over. Returns {@code assignment}
+   * until they have, since an outage may affect every member.
+   */
+  Assignment runSilentRound(Assignment assignment) throws InterruptedException {
+    table.recordRound(fetchHeartbeats());
+    return ++silentRoundCount > TAKEOVER_ROUND_COUNT && table.hasLiveMember()
+        ? Assignment.NONE
+        : assignment;
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /**
  * Runs those shards of a task that belong to this process. A member that is only slow can be taken
  * for dead. That delays its shards and does no other harm, because each run fences the earlier
- * ones.
+ * ones. A process that cannot do its work writes no heartbeat.
  */
 public final class ShardScheduler {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
@@ -35,6 +35,7 @@ public final class ShardScheduler {
   private final Map<Assignment, Worker> workers = new HashMap<>();
   private final BitSet completeShards = new BitSet();
   private Assignment assignment = Assignment.NONE;
+  private boolean isConnected = true;
 
   public ShardScheduler(ShardedTask task, Listener listener) {
     this.task = task;
@@ -46,12 +47,15 @@ public final class ShardScheduler {
    * for as long as the cluster is down.
    */
   public void runShards(ClientConfig cluster, GroupId group) throws InterruptedException {
-    try (Membership membership = new Membership(cluster, group)) {
+    try (Membership membership = new Membership(cluster, group);
+        ConnectionMonitor monitor = new ConnectionMonitor(task)) {
       while (completeShards.cardinality() < task.getShardCount()) {
         long startNanos = System.nanoTime();
         try {
           collectWorkers();
-          applyAssignment(membership.runRound());
+          recordConnection(monitor.isConnected());
+          applyAssignment(
+              isConnected ? membership.runRound() : membership.runSilentRound(assignment));
           findCompleteShards();
         } catch (UnknownOutcomeException e) {
           listener.onWarning(String.valueOf(e.getMessage()));
@@ -64,6 +68,15 @@ public final class ShardScheduler {
         worker.thread.join();
       }
     }
+  }
+
+  private void recordConnection(boolean isNowConnected) {
+    if (isConnected && !isNowConnected) {
+      listener.onWarning(
+          "Kafka or the cluster has not answered for %d s; any other process takes over the shards of this one"
+              .formatted(ConnectionMonitor.TIMEOUT.toSeconds()));
+    }
+    isConnected = isNowConnected;
   }
 
   private void collectWorkers() {

@@ -19,6 +19,12 @@ public interface ShardedTask {
    */
   boolean runShards(Assignment part) throws InterruptedException;
 
+  /**
+   * Returns whether every system that a run needs has answered. It may block, and an exception ends
+   * the process. Runs on its own thread.
+   */
+  boolean probeConnections() throws InterruptedException;
+
   /** Returns whether another process has completed {@code shard}. */
   boolean isShardComplete(int shard) throws InterruptedException;
 }

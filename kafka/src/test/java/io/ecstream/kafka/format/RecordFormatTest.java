@@ -230,7 +230,7 @@ class RecordFormatTest {
     return job.build();
   }
 
-  private static EventDecoder createDecoder(boolean allowsAbsentFeatures, JobDescription... jobs) {
+  static EventDecoder createDecoder(boolean allowsAbsentFeatures, JobDescription... jobs) {
     FieldNames names = new FieldNames(jobs.length == 0 ? List.of(JOB) : List.of(jobs));
     return new EventDecoder(new EventFormat(names, allowsAbsentFeatures, false), _ -> {});
   }
