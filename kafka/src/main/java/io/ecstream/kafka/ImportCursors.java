@@ -11,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 
@@ -131,6 +132,9 @@ public final class ImportCursors implements AutoCloseable {
       reportIgnoredStart(start, listener);
     } else {
       start.fetchOffsets(kafka, topic, topic.fetchPartitionCount()).forEach(position::addPartition);
+      position.addMissingEpochs(
+          KafkaClients.awaitResult(
+              topic.requestEndOffsets(IntStream.range(0, position.getPartitionCount()))));
     }
     return ImportOrigin.createAt(new SecureRandom().nextLong(), position);
   }

@@ -5,10 +5,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -154,7 +156,12 @@ final class PartitionReader implements AutoCloseable {
   private void handleMissingOffsets(OffsetOutOfRangeException failure) throws InterruptedException {
     topic.describeSameTopic();
     for (TopicPartition partition : failure.partitions()) {
-      OffsetAndMetadata next = losses.reportMissingOffset(consumer, partition, failure);
+      OffsetAndMetadata offset = losses.reportMissingOffset(consumer, partition, failure);
+      var ends =
+          KafkaClients.awaitResult(topic.requestEndOffsets(IntStream.of(partition.partition())));
+      OffsetAndMetadata next =
+          TopicPosition.addMissingEpoch(
+              offset, Objects.requireNonNull(ends.get(partition.partition())));
       consumer.seek(partition, next);
       queueNextOffset(partition, next);
     }

@@ -152,6 +152,27 @@ final class TopicPosition {
     removeReachedBacklogEnd(partition);
   }
 
+  /** Applies {@link #addMissingEpoch} to each partition that has one of {@code endOffsets}. */
+  void addMissingEpochs(Map<Integer, OffsetAndMetadata> endOffsets) {
+    for (int partition = 0; partition < nextOffsets.size(); partition++) {
+      OffsetAndMetadata end = endOffsets.get(partition);
+      if (end != null) {
+        nextOffsets.set(partition, addMissingEpoch(nextOffsets.get(partition), end));
+      }
+    }
+  }
+
+  /**
+   * An offset that no read has led to has no leader epoch, so a truncation below it would go
+   * unnoticed. The epoch of the partition's {@code end} serves too: only a truncation lets that
+   * epoch end below {@code next}.
+   */
+  static OffsetAndMetadata addMissingEpoch(OffsetAndMetadata next, OffsetAndMetadata end) {
+    return next.leaderEpoch().isEmpty() && next.offset() > 0 && next.offset() <= end.offset()
+        ? new OffsetAndMetadata(next.offset(), end.leaderEpoch(), "")
+        : next;
+  }
+
   @Nullable OffsetAndMetadata getBacklogEnd(int partition) {
     return backlogEnds.get(partition);
   }

@@ -16,7 +16,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the partitions of one shard from a {@link TopicPosition}. No stored state depends on how
@@ -36,6 +35,7 @@ final class TopicReader implements AutoCloseable {
   private final StepQueue queue;
   private final LossReporter losses;
   private final BacklogCheck backlogCheck;
+  private final EndOffsetSampler sampler;
   private final Map<Integer, PartitionReader> readers = new HashMap<>();
 
   /** Steps whose records are known to be of the position's topic id. */
@@ -46,8 +46,7 @@ final class TopicReader implements AutoCloseable {
 
   private boolean isJobOutdated;
   private long describedNanos = System.nanoTime();
-  private long endOffsetsRequestNanos = System.nanoTime();
-  private @Nullable Future<Map<Integer, OffsetAndMetadata>> endOffsetsRequest;
+  private volatile int sampledPartitionCount;
 
   TopicReader(
       ImportServices services,
@@ -67,6 +66,10 @@ final class TopicReader implements AutoCloseable {
     this.losses =
         new LossReporter(options.topic(), options.skipsDeletedRecords(), listener::onSkip);
     this.backlogCheck = new BacklogCheck(kafka, options.topic(), position, losses);
+    this.sampler =
+        new EndOffsetSampler(
+            () -> topic.requestEndOffsets(listPartitions(0, sampledPartitionCount)),
+            TopicInspector.REFRESH_INTERVAL);
   }
 
   void startReaders() throws InterruptedException {
@@ -74,6 +77,7 @@ final class TopicReader implements AutoCloseable {
     Map<Integer, OffsetAndMetadata> endOffsets =
         KafkaClients.awaitResult(topic.requestEndOffsets(listPartitions(0, partitionCount)));
     endOffsets.forEach((partition, end) -> unreachedEndOffsets.put(partition, end.offset()));
+    position.addMissingEpochs(endOffsets);
     assignPartitions(0, partitionCount);
     endOffsets.forEach(this::recordBacklogEnd);
     if (options.stopsAtEnd() && !endOffsets.isEmpty()) {
@@ -95,8 +99,8 @@ final class TopicReader implements AutoCloseable {
   Optional<ImportStep> pollStep() throws InterruptedException {
     if (verifiedSteps.isEmpty()) {
       takeSteps();
-      refreshBacklogEnds();
     }
+    refreshBacklogEnds();
     if (verifiedSteps.isEmpty()) {
       return Optional.empty();
     }
@@ -137,22 +141,11 @@ final class TopicReader implements AutoCloseable {
     }
   }
 
-  /**
-   * Never waits, and ignores a failure, so that a leaderless partition does not stop the others.
-   */
   private void refreshBacklogEnds() throws InterruptedException {
-    if (endOffsetsRequest == null) {
-      if (System.nanoTime() - endOffsetsRequestNanos > TopicInspector.REFRESH_INTERVAL.toNanos()) {
-        endOffsetsRequest =
-            topic.requestEndOffsets(listPartitions(0, position.getPartitionCount()));
-        endOffsetsRequestNanos = System.nanoTime();
-      }
-    } else if (endOffsetsRequest.isDone()) {
-      if (endOffsetsRequest.state() == Future.State.SUCCESS) {
-        topic.describeSameTopic();
-        endOffsetsRequest.resultNow().forEach(this::recordBacklogEnd);
-      }
-      endOffsetsRequest = null;
+    List<EndOffsetSampler.Sample> samples = sampler.takeSamples();
+    if (!samples.isEmpty()) {
+      topic.describeSameTopic();
+      samples.forEach(sample -> recordBacklogEnd(sample.partition(), sample.end()));
     }
   }
 
@@ -177,6 +170,7 @@ final class TopicReader implements AutoCloseable {
       // Every record of a partition that is newer than the first import must be imported.
       position.addPartition(0);
     }
+    sampledPartitionCount = partitionCount;
     int readerCount = Math.ceilDiv(options.threadCount(), ImportCursors.SHARD_COUNT);
     listPartitions(firstPartition, partitionCount)
         .mapToObj(this::createAssignment)
@@ -225,6 +219,7 @@ final class TopicReader implements AutoCloseable {
 
   @Override
   public void close() {
+    sampler.close();
     readers.values().forEach(PartitionReader::close);
   }
 }

@@ -13,6 +13,7 @@ import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
 import io.ecstream.client.Result;
 import io.ecstream.kafka.format.ResultJson;
+import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +116,21 @@ abstract class ExportSafetyCases extends KafkaFixture {
 
     assertThat(listEventIds(exportRemainingResults()))
         .containsExactly(2L, 0L, 9L, 1L, 0L, 1L, 2L, 3L, 0L);
+  }
+
+  @Test
+  @ExpectedFailure("an event that is sent again cannot be told from a new one with the same id")
+  void writesNoSecondResultForAnEventThatIsSentAgainAfterTheReconciliation() throws Exception {
+    produceEvents(1, ByteString.EMPTY);
+    sendResultOfEarlierRelease(outputTopic, readResults(1).getFirst());
+    sendResultOfEarlierRelease(
+        outputTopic, new Result(firstOffset + 1, 0, 0, "stream-1", 1, 1, 0.5));
+    runSuccessfully(listExportArguments("--reconcile"));
+
+    sendEvent(1, 1);
+    runSuccessfully(listImportArguments("--until-end", "--producer-id=" + outputTopic));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(0L, 1L);
   }
 
   @Test

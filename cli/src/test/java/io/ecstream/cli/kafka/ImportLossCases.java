@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,7 +57,28 @@ abstract class ImportLossCases extends KafkaFixture {
   }
 
   @Test
-  void reportsRecordsThatCompactionRemoved() throws Exception {
+  @ExpectedFailure("a consumer cannot tell a compacted record from a transaction marker")
+  void reportsRecordsThatWereCompactedBeforeAChangeOfThePolicy() throws Exception {
+    compactUnreadRecord();
+    setTopicConfig(inputTopic, Map.of("cleanup.policy", "delete"));
+
+    assertThat(runForFailure(listImportArguments("--until-end"))).contains("offsets 1 to 1");
+  }
+
+  @Test
+  @ExpectedFailure("the new leader has no trace of the truncated record")
+  void reportsATruncationOfRecordsThatItNeverSaw() throws Exception {
+    sendEvent(0, 0);
+    byte[] survivingBytes = Files.readAllBytes(findSegmentFile("log"));
+    runSuccessfully(listImportArguments("--until-end"));
+    sendEvent(0, 1);
+    restartWithLog(survivingBytes);
+
+    assertThat(runForFailure(listImportArguments("--until-end"))).contains("truncated the log");
+  }
+
+  /** Imports offset 0 of partition 0, which then has the offsets 2 and 3. */
+  private void compactUnreadRecord() throws Exception {
     setTopicConfig(
         inputTopic,
         Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0.0"));
@@ -72,6 +94,11 @@ abstract class ImportLossCases extends KafkaFixture {
     await()
         .atMost(TIMEOUT)
         .until(() -> readValues(List.of(new TopicPartition(inputTopic, 0))).size() == 2);
+  }
+
+  @Test
+  void reportsRecordsThatCompactionRemoved() throws Exception {
+    compactUnreadRecord();
 
     assertThat(runForFailure(listImportArguments("--until-end")))
         .contains("partition 0: offsets 1 to 1", "cleanup.policy", "--skip-deleted");
@@ -107,6 +134,22 @@ abstract class ImportLossCases extends KafkaFixture {
     runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
     runSuccessfully(listImportArguments("--until-end"));
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void reportsATruncationBelowItsStartOffset() throws Exception {
+    sendEvent(0, 0);
+    byte[] survivingBytes = Files.readAllBytes(findSegmentFile("log"));
+    sendEvent(0, 1);
+    runSuccessfully(listImportArguments("--until-end", "--from=latest"));
+    restartWithLog(survivingBytes);
+    sendEvent(0, 2);
+    sendEvent(0, 3);
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("partition 0: Kafka truncated the log to offset 1");
+    runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(2L, 3L);
   }
 
   @Test

@@ -7,6 +7,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.testing.ExpectedFailure;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +105,31 @@ abstract class ImportOptionCases extends KafkaFixture {
                         letter.value().length(),
                         letter.headers().lastHeader("ecstream.omitted") != null))
         .containsExactlyInAnyOrder("offset 0, 0, omitted: true", "offset 1, 29, omitted: false");
+  }
+
+  @Test
+  @ExpectedFailure("no transaction covers both a dead letter and the import's position")
+  void writesADeadLetterOnceAcrossARestart() throws Exception {
+    String deadLetterTopic = inputTopic + "-invalid";
+    createTopic(deadLetterTopic);
+    // The import stops after the first letter, since a compacted topic needs a key.
+    setTopicConfig(deadLetterTopic, Map.of("cleanup.policy", "compact"));
+    producer.send(new ProducerRecord<>(inputTopic, 0, "kiel", "first")).get();
+    producer.send(new ProducerRecord<>(inputTopic, 0, null, "second")).get();
+    Path properties = Files.writeString(directory.resolve("unbatched.properties"), "batch.size=0");
+    Object[] arguments =
+        listImportArguments(
+            "--until-end",
+            "--dead-letter-topic=" + deadLetterTopic,
+            "--kafka-config=" + properties);
+    runForFailure(arguments);
+    setTopicConfig(deadLetterTopic, Map.of("cleanup.policy", "delete"));
+
+    runSuccessfully(arguments);
+
+    assertThat(readRecords(listPartitions(deadLetterTopic)))
+        .extracting(ConsumerRecord::value)
+        .containsExactlyInAnyOrder("first", "second");
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
 import io.ecstream.client.Result;
+import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -102,6 +103,19 @@ abstract class MoveCases extends KafkaFixture {
 
     assertThat(listEventIds(readValues(listPartitions(outputTopic))))
         .containsExactly(0L, 1L, 2L, 0L, 1L, 2L);
+  }
+
+  @Test
+  @ExpectedFailure("the imports of two clusters share no state")
+  void scoresAnEventOnceWhileBothImportsRun() throws Exception {
+    runSuccessfully(listImportArguments("--until-end"));
+    String offsets = runSuccessfully(listArguments("offsets", inputTopic)).output().strip();
+    sendEvent(0, 0);
+
+    runSuccessfully(listNewArguments("import", inputTopic, "--until-end", "--from=" + offsets));
+    runSuccessfully(listImportArguments("--until-end"));
+
+    assertThat(cluster.countEvents() - firstOffset + newCluster.countEvents()).isEqualTo(1);
   }
 
   @Test

@@ -37,6 +37,7 @@ final class MemberTable {
 
   private List<Slot> slots = List.of();
   private long roundCount;
+  private long joinStartRound;
 
   static ByteString encodeHeartbeat(long joinNumber, long heartbeatNumber) {
     ByteBuffer heartbeat = ByteBuffer.allocate(HEARTBEAT_BYTES).put(FORMAT);
@@ -55,9 +56,14 @@ final class MemberTable {
     slots = updated;
   }
 
+  /** After a pause of this process, a member that died meanwhile looks live for one timeout. */
+  void recordLostSlot() {
+    joinStartRound = roundCount;
+  }
+
   /** Returns the first dead or unused slot, or empty until a dead one could have timed out. */
   OptionalInt findFreeSlot() {
-    if (!slots.isEmpty() && roundCount <= TIMEOUT_ROUND_COUNT) {
+    if (!slots.isEmpty() && roundCount - joinStartRound <= TIMEOUT_ROUND_COUNT) {
       return OptionalInt.empty();
     }
     return IntStream.rangeClosed(0, slots.size())

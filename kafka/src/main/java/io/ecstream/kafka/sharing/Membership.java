@@ -55,6 +55,7 @@ final class Membership implements AutoCloseable {
     } catch (ProducerFencedException _) {
       member.producer.close();
       member = null;
+      table.recordLostSlot();
       return Assignment.NONE;
     }
   }

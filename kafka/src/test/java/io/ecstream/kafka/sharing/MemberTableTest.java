@@ -47,6 +47,22 @@ class MemberTableTest {
   }
 
   @Test
+  void aPausedMemberThatLostItsSlotTakesThatOfAMemberThatDiedMeanwhile() {
+    for (int round = 0; round <= TIMEOUT_ROUND_COUNT; round++) {
+      table.recordRound(List.of(encodeHeartbeat(1, round), encodeHeartbeat(2, round)));
+    }
+    table.recordRound(List.of(encodeHeartbeat(3, 0), encodeHeartbeat(2, 99)));
+    table.recordLostSlot();
+
+    for (int round = 0; round <= TIMEOUT_ROUND_COUNT; round++) {
+      assertThat(table.findFreeSlot()).isEmpty();
+      table.recordRound(List.of(encodeHeartbeat(3, round + 1), encodeHeartbeat(2, 99)));
+    }
+
+    assertThat(table.findFreeSlot()).hasValue(1);
+  }
+
+  @Test
   void aLongNameGivesAValidProducerId() {
     GroupId group = new GroupId("\uD83D\uDE9A".repeat(64), -1);
 
