@@ -162,6 +162,9 @@ public final class KafkaClients {
     settings.putIfAbsent(ProducerConfig.SEND_BUFFER_CONFIG, AUTOMATIC_SOCKET_BUFFER);
     settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+    // A stream's results stay in order only if their key selects the partition.
+    settings.put(ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG, false);
+    settings.remove(ProducerConfig.PARTITIONER_CLASS_CONFIG);
     return createDurableProducer(settings);
   }
 

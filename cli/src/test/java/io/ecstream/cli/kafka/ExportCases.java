@@ -13,9 +13,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exports, and their position in Kafka. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost record fails the assertions.
@@ -103,6 +106,28 @@ abstract class ExportCases extends KafkaFixture {
     deleteRecords(positionTopic, 0, 1);
     setTopicConfig(positionTopic, Map.of("cleanup.policy", "compact"));
     assertThat(runForFailure(arguments)).contains("Kafka deleted offsets 0 to 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "partitioner.ignore.keys=true",
+        "partitioner.class=org.apache.kafka.clients.producer.RoundRobinPartitioner"
+      })
+  void writesAStreamToOnePartitionDespiteAPartitionerSetting(String setting) throws Exception {
+    produceEvents(300, ByteString.EMPTY);
+    Path properties =
+        Files.writeString(
+            directory.resolve("partitioner.properties"), setting + "\nbatch.size=200");
+
+    runSuccessfully(
+        listExportArguments("--kafka-config=" + properties, "--count=" + (firstOffset + 300)));
+
+    assertThat(
+            readRecords(listPartitions(outputTopic)).stream()
+                .map(ConsumerRecord::partition)
+                .distinct())
+        .hasSize(1);
   }
 
   @Test
