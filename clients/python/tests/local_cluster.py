@@ -13,7 +13,7 @@ import pandas as pd
 
 from ecstream import ClientConfig
 
-_COMMAND = Path(__file__).resolve().parents[3] / "bin" / "ecstream"
+COMMAND = Path(__file__).resolve().parents[3] / "bin" / "ecstream"
 FEATURE_NAMES = [f"x{index}" for index in range(6)]
 OFFSET = 50.0
 SCALE = 10.0
@@ -21,7 +21,7 @@ SCALE = 10.0
 
 def run_command(*arguments: str | Path) -> str:
     return subprocess.run(
-        [_COMMAND, *arguments], check=True, stdout=subprocess.PIPE, text=True
+        [COMMAND, *arguments], check=True, stdout=subprocess.PIPE, text=True
     ).stdout
 
 
