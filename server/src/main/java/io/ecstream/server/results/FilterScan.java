@@ -16,6 +16,9 @@ final class FilterScan {
   private static final int MAX_SELECTION_BYTES = 640 << 10;
   private static final int MAX_TOTAL_BYTES = 4 << 20;
 
+  /** At this size a scan ends within the micro-batch, to stay below gRPC's limit of 4 MiB. */
+  private static final int MAX_RESPONSE_BYTES = 2 << 20;
+
   /** With {@code stopsAtMatch}, the selection has no rows and ends at the first matching offset. */
   record Query(long startOffset, boolean stopsAtMatch) {}
 
@@ -60,7 +63,7 @@ final class FilterScan {
     for (int index = 0; index < batches.size() && !isFull; index++) {
       endOffset = ResultStore.getEndOffset(batches.get(index));
       if (!ResultStore.isPlaceholder(batches.get(index)) && hasQueryBelow(endOffset)) {
-        scanBatch(batches.get(index));
+        endOffset = scanBatch(batches.get(index));
       }
     }
     List<Selection> selections = new ArrayList<>();
@@ -80,8 +83,11 @@ final class FilterScan {
         .anyMatch(index -> !isStopped[index] && nextOffsets[index] < endOffset);
   }
 
-  /** Matches each distinct stream once, and unpacks the other columns only if a stream matches. */
-  private void scanBatch(ResultBatch batch) {
+  /**
+   * Matches each distinct stream once, and unpacks the other columns only if a stream matches.
+   * Returns the offset that the scan has reached.
+   */
+  private long scanBatch(ResultBatch batch) {
     PackedEvents events =
         batch.hasPackedEvents()
             ? batch.getPackedEvents()
@@ -94,7 +100,9 @@ final class FilterScan {
           filterIndex.findMatches(streamBuffer, streams.copyEntry(entry, streamBuffer, 0));
     }
     FilteredResultsBuilder.SourceRows rows = null;
-    for (int row = 0; row < events.getEventCount(); row++) {
+    boolean hasFullResponse = false;
+    int row = 0;
+    for (; row < events.getEventCount() && !hasFullResponse; row++) {
       long offset = batch.getFirstOffset() + row;
       for (int index : matchesByEntry[streams.getEntryIndex(row)]) {
         if (isStopped[index] || offset < nextOffsets[index]) {
@@ -115,9 +123,11 @@ final class FilterScan {
           selectionBytes[index] += rowBytes;
           totalBytes += rowBytes;
           isFull |= selectionBytes[index] >= MAX_SELECTION_BYTES || totalBytes >= MAX_TOTAL_BYTES;
+          hasFullResponse |= selectionBytes[index] >= MAX_RESPONSE_BYTES;
           nextOffsets[index] = offset + 1;
         }
       }
     }
+    return batch.getFirstOffset() + row;
   }
 }

@@ -13,8 +13,8 @@ import java.util.List;
  * response that has batches, in order. Used by one thread at a time.
  */
 final class ResponseEncoder {
-  /** Bounds a response whose micro-batches are unpacked for the subscriber. */
-  private static final int MAX_UNPACKED_RESPONSE_BYTES = 4 << 20;
+  /** Keeps a response of unpacked micro-batches below gRPC's default receive limit of 4 MiB. */
+  private static final int MAX_UNPACKED_RESPONSE_BYTES = 3 << 20;
 
   private final SubscribeRequest request;
   private final IndexedTextEncoder streamEncoder = new IndexedTextEncoder();
@@ -36,14 +36,20 @@ final class ResponseEncoder {
     SubscribeResponse.Builder response = SubscribeResponse.newBuilder().setNextOffset(firstOffset);
     int responseBytes = 0;
     for (ResultBatch stored : batches) {
-      if (responseBytes >= MAX_UNPACKED_RESPONSE_BYTES
-          || (!request.getAcceptsTextIds() && hasTextIds(stored, firstOffset))) {
+      if (!request.getAcceptsTextIds() && hasTextIds(stored, firstOffset)) {
         break;
       }
       if (!ResultStore.isPlaceholder(stored)) {
         ResultBatch batch = encodeBatch(Columns.sliceResults(stored, firstOffset));
-        response.addBatches(batch);
         responseBytes += batch.getSerializedSize();
+        if (!request.getAcceptsPackedEvents() && responseBytes > MAX_UNPACKED_RESPONSE_BYTES) {
+          if (response.getBatchesCount() == 0) {
+            ResultBatch prefix = truncateBatch(batch);
+            response.addBatches(prefix).setNextOffset(ResultStore.getEndOffset(prefix));
+          }
+          break;
+        }
+        response.addBatches(batch);
       }
       response.setNextOffset(ResultStore.getEndOffset(stored));
     }
@@ -57,6 +63,20 @@ final class ResponseEncoder {
     return request.getAcceptsIndexedStreams()
         ? EventPacker.indexStreams(batch, streamEncoder)
         : batch;
+  }
+
+  /** Returns leading results of the unpacked {@code batch} that fit into one response. */
+  private static ResultBatch truncateBatch(ResultBatch batch) {
+    ResultBatch prefix = batch;
+    while (prefix.getSerializedSize() > MAX_UNPACKED_RESPONSE_BYTES) {
+      int rowCount = Columns.countResults(prefix) / 2;
+      prefix =
+          prefix.toBuilder()
+              .setEvents(Columns.sliceEvents(prefix.getEvents(), 0, rowCount))
+              .setPredictions(prefix.getPredictions().substring(0, rowCount * Double.BYTES))
+              .build();
+    }
+    return prefix;
   }
 
   private static boolean hasTextIds(ResultBatch stored, long firstOffset) {

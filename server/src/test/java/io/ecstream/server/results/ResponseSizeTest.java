@@ -1,0 +1,70 @@
+package io.ecstream.server.results;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.client.Event;
+import io.ecstream.client.EventColumnsBuilder;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.ResultBatch;
+import io.ecstream.protocol.v1.StreamFilter;
+import io.ecstream.protocol.v1.SubscribeRequest;
+import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.server.metadata.SubscriptionFilter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A micro-batch of 10 MB must arrive whole, in responses that gRPC accepts by default. */
+class ResponseSizeTest {
+  private static final int GRPC_LIMIT_BYTES = 4 << 20;
+  private static final int RESULT_COUNT = 10_000;
+
+  private final List<ResultBatch> batches = List.of(createBatch());
+
+  @Test
+  void splitsAnUnpackedMicroBatch() {
+    ResponseEncoder encoder = new ResponseEncoder(SubscribeRequest.getDefaultInstance());
+    for (long offset = 0; offset < RESULT_COUNT; ) {
+      SubscribeResponse response = encoder.encodeBatches(batches, offset).build();
+
+      assertThat(response.getSerializedSize()).isLessThan(GRPC_LIMIT_BYTES);
+      assertRows(response.getBatches(0), offset, response.getNextOffset());
+      offset = response.getNextOffset();
+    }
+  }
+
+  @Test
+  void splitsTheMatchesOfAMicroBatch() {
+    FilterIndex index =
+        new FilterIndex(
+            List.of(new SubscriptionFilter(StreamFilter.newBuilder().addPrefixes("s").build())));
+    for (long offset = 0; offset < RESULT_COUNT; ) {
+      FilterScan.Selection selection =
+          new FilterScan(index, List.of(new FilterScan.Query(offset, false)))
+              .scanBatches(batches)
+              .getFirst();
+
+      assertThat(selection.results().getSerializedSize()).isLessThan(GRPC_LIMIT_BYTES);
+      assertRows(selection.results().getRows(), offset, selection.endOffset());
+      offset = selection.endOffset();
+    }
+  }
+
+  private static void assertRows(ResultBatch rows, long startOffset, long endOffset) {
+    assertThat(Columns.viewColumn(rows.getEvents().getEventIds()).getLong()).isEqualTo(startOffset);
+    assertThat(Columns.countEvents(rows.getEvents())).isEqualTo(endOffset - startOffset);
+    assertThat(rows.getPredictions().size()).isEqualTo((endOffset - startOffset) * Double.BYTES);
+  }
+
+  /** Each event id equals its offset. */
+  private static ResultBatch createBatch() {
+    EventColumnsBuilder events = new EventColumnsBuilder();
+    for (int offset = 0; offset < RESULT_COUNT; offset++) {
+      events.addEvent(Event.createUnlabelled("s".repeat(1_000), offset));
+    }
+    return ResultBatch.newBuilder()
+        .setEvents(events.takeColumns())
+        .setPredictions(ByteString.copyFrom(new byte[RESULT_COUNT * Double.BYTES]))
+        .build();
+  }
+}
