@@ -37,6 +37,30 @@ def test_a_value_without_a_spelling_is_refused(value: object) -> None:
         encode_column(pd.Series([value]))
 
 
+def encode_categories(values: object, categories: list[str]) -> list[float]:
+    frame = pd.DataFrame({"gate": values, "event_id": 0})
+    events = Events.convert_frame(frame, [("gate", category) for category in categories])
+    return list(np.frombuffer(events.view_features(0, len(frame))))
+
+
+def test_a_float16_value_matches_its_shortest_decimal_form() -> None:
+    assert encode_categories(np.array([7.1], np.float16), ["7.1"]) == [1]
+
+
+def test_a_category_matches_another_unicode_form_unless_the_job_lists_that() -> None:
+    composed, decomposed = "k\u00f6ln", "ko\u0308ln"
+
+    assert encode_categories([composed, decomposed], [composed]) == [1, 1]
+    assert encode_categories([composed, decomposed], [decomposed]) == [1, 1]
+    assert encode_categories([composed, decomposed], [composed, decomposed]) == [1, 0, 0, 1]
+
+
+def test_a_column_name_matches_in_the_forms_that_spreadsheets_save() -> None:
+    frame = pd.DataFrame({"\ufeffevent\xa0id": [1], "ho\u0308he": [2.0]})
+
+    assert np.frombuffer(Events.convert_frame(frame, ["h\u00f6he"]).view_features(0, 1)) == [2]
+
+
 def test_a_cluster_learns_from_a_text_column(tmp_path: Path) -> None:
     weather = np.tile(["snow", "clear", "fog", "Snow"], 2000)
     labels = np.char.lower(weather) == "snow"

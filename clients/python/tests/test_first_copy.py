@@ -18,7 +18,9 @@ class SinkHandler:
         self.result_count = 0
         self._sends_notices = sends_notices
 
-    def service(self, _: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler:
+    def service(self, details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler | None:
+        if not details.method.endswith("/Subscribe"):
+            return None
         return grpc.unary_stream_rpc_method_handler(
             self._send_responses, SubscribeRequest.FromString, SubscribeResponse.SerializeToString
         )
@@ -57,3 +59,13 @@ def test_subscriber_reads_from_whichever_sink_is_ahead(sends_notices: bool) -> N
             results = subscriber.poll(timeout_seconds=20, min_count=10)
 
             assert results.offsets.tolist() == list(range(10 * step, 10 * step + 10))
+
+
+def test_poll_without_a_minimum_returns_the_results_that_have_arrived() -> None:
+    sink = SinkHandler(sends_notices=True)
+    with start_fake_node(sink) as address, Subscriber(ClientConfig([], [address])) as subscriber:
+        sink.result_count = 1
+        deadline = time.monotonic() + 20
+        while not subscriber.poll(min_count=0):
+            assert time.monotonic() < deadline
+            time.sleep(0.01)

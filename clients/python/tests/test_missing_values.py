@@ -100,3 +100,11 @@ def test_a_missing_stream_is_refused(kind: str) -> None:
 def test_a_number_without_a_float64_value_is_refused(features: ArrayLike) -> None:
     with pytest.raises(InvalidEventError, match="features must hold numbers"):
         Events("s", [1], features)
+
+
+@pytest.mark.parametrize("value", ["1_0", b"1_0", "\u0663", 1 + 2j, np.complex64(1 + 2j)])
+def test_a_value_that_float_would_misread_is_refused(value: object) -> None:
+    frame = pd.DataFrame({"event_id": [1], "x": pd.Series([value], dtype=object)})
+
+    with pytest.raises(InvalidEventError, match="column 'x' must hold numbers"):
+        Events.convert_frame(frame, ["x"])

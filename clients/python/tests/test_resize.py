@@ -4,7 +4,7 @@ from pathlib import Path
 
 from local_cluster import generate_frame, run_command, start_cluster
 
-from ecstream import AdminClient, Producer
+from ecstream import AdminClient, Producer, Subscriber
 from ecstream._node_directory import NodeDirectory
 from ecstream.v1.ecstream_pb2 import ActiveNodes, NodeAddress
 
@@ -38,3 +38,21 @@ def test_idle_clients_follow_the_replacement_of_all_nodes(tmp_path: Path) -> Non
         admin.create_subscription("later", start_at_end=True)
         producer.send(generate_frame(10, seed=2))
         assert admin.list_subscriptions() == [("later", 10, 10)]
+
+
+def test_an_idle_producer_follows_two_replacements_of_the_sources(tmp_path: Path) -> None:
+    with start_cluster(tmp_path) as cluster, Producer(cluster.read_config(), "idle") as producer:
+        for removal in ("--remove=source-0,source-1", "--remove=source-2,source-3"):
+            run_command("cluster", "resize", cluster.directory, removal, "--sources=2")
+
+        assert producer.send(generate_frame(10, seed=1), timeout_seconds=60) == 10
+
+
+def test_an_idle_subscriber_follows_two_replacements_of_the_pair(tmp_path: Path) -> None:
+    with start_cluster(tmp_path) as cluster, Subscriber(cluster.read_config()) as subscriber:
+        for removal in ("--remove=sink-0,sink-1", "--remove=sink-2,sink-3"):
+            run_command("cluster", "resize", cluster.directory, removal, "--sinks=2")
+        with Producer(cluster.read_config(), "producer") as producer:
+            producer.send(generate_frame(10, seed=1))
+
+        assert len(subscriber.poll(timeout_seconds=60, min_count=10)) == 10

@@ -91,6 +91,8 @@ class TraceRunner:
                 self._next_fields.sink_pairs_version = number
                 self._next_fields.sink_pair = int(words[0])
                 self._next_fields.sink_pairs.extend(map(parse_pair, words[1:]))
+            case "token":
+                self._next_fields.result_token = number
             case "start":
                 self._next_fields.start_offset = number
             case _:
@@ -105,6 +107,9 @@ class TraceRunner:
     def open_call(self, endpoint: Endpoint, request: messages.SubscribeRequest) -> None:
         start = request.first_offset if request.HasField("first_offset") else "the position"
         kind = "notices" if request.notices_only else "results"
+        if request.HasField("history_token"):
+            token = request.history_token
+            kind += f" with token {token.result_token} at {token.end_offset}"
         self._write_output(f"open {format_endpoint(endpoint)} at {start} for {kind}")
 
     def cancel_call(self, endpoint: Endpoint) -> None:

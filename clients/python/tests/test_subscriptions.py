@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from math import nan
 from unittest.mock import patch
 
+import grpc
 import pandas as pd
 import pytest
 from local_cluster import generate_frame, start_cluster
@@ -19,6 +20,7 @@ from ecstream import (
     UnknownSubscriptionError,
 )
 from ecstream._nodes import Nodes, RejectionError
+from ecstream.v1.ecstream_pb2 import SubscribeRequest, SubscribeResponse
 
 TIMEOUT_SECONDS = 120
 
@@ -85,6 +87,45 @@ def test_expired_subscription_fails_when_it_is_opened(config: ClientConfig) -> N
         wait_until(lambda: admin.describe_subscription("limited").is_expired)
     with pytest.raises(OffsetReleasedError, match="max_lag of 10"):
         Subscriber(config, "limited")
+
+
+def test_commit_and_creation_report_an_expired_subscription(config: ClientConfig) -> None:
+    with AdminClient(config) as admin:
+        admin.create_subscription("expiring", start_at_end=True, max_lag=10)
+        with Subscriber(config, "expiring") as subscriber:
+            send_events(config, ["hub"] * 11)
+            wait_until(lambda: admin.describe_subscription("expiring").is_expired)
+            with pytest.raises(OffsetReleasedError, match="max_lag of 10"):
+                subscriber.commit(subscriber.next_offset)
+        with pytest.raises(OffsetReleasedError, match="max_lag of 10"):
+            admin.create_subscription("expiring")
+
+
+def test_a_stale_address_of_another_role_stops_no_client(config: ClientConfig) -> None:
+    source, sink = config.source_addresses[0], config.sink_addresses[0]
+    stale_config = ClientConfig([sink, source], [source, sink])
+
+    send_events(stale_config, ["hub"])
+    with AdminClient(stale_config) as admin:
+        assert admin.list_producers("producer")
+
+
+def test_a_stub_with_default_options_reads_a_backlog(config: ClientConfig) -> None:
+    name = "stub"
+    with AdminClient(config) as admin:
+        position = admin.create_subscription(name, start_at_end=True).position
+    send_events(config, ["x" * 1000] * 20_000)
+    with Subscriber(config, name) as subscriber:
+        subscriber.poll(TIMEOUT_SECONDS, min_count=20_000)
+
+    with grpc.insecure_channel(
+        config.sink_addresses[0], [("grpc.enable_http_proxy", 0)]
+    ) as channel:
+        subscribe = channel.unary_stream("/ecstream.v1.Results/Subscribe")
+        request = SubscribeRequest(subscription=name)
+        responses = subscribe(request.SerializeToString(), timeout=TIMEOUT_SECONDS)
+        offsets = (SubscribeResponse.FromString(data).next_offset for data in responses)
+        assert position + 20_000 in offsets
 
 
 def test_repeated_deletion_keeps_a_subscription_created_again(config: ClientConfig) -> None:

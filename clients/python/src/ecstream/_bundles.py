@@ -9,7 +9,7 @@ from collections.abc import Callable, Generator, Iterator
 from ecstream._packing.elements import encode_varint
 from ecstream.v1.ecstream_pb2 import ProduceRequest
 
-# A serialized message in parts, so that a large column is copied only into the final message.
+# A serialized message in parts, so that a large column is not copied into each enclosing field.
 MessageParts = list[bytes | memoryview]
 RequestFactory = Callable[[], MessageParts]
 
@@ -29,6 +29,33 @@ def encode_field(field_number: int, value: MessageParts) -> MessageParts:
     """Returns what to append to a serialized message to set, merge or add a field of it."""
     tag = encode_varint(field_number << 3 | _LENGTH_DELIMITED_WIRE_TYPE)
     return [tag + encode_varint(count_bytes(value)), *value]
+
+
+class QueuedRequest:
+    """A request whose message is built when a connection can take it. Thread-safe."""
+
+    def __init__(self, create_message: RequestFactory) -> None:
+        # Reentrant, since a signal handler may close the producer.
+        self._lock = threading.RLock()
+        self._create_message: RequestFactory | None = create_message
+        self._message: MessageParts = []
+
+    def build_message(self) -> None:
+        """Afterwards, the request does not refer to the arrays of its events."""
+        with self._lock:
+            if self._create_message is not None:
+                self._message = [b"".join(self._create_message())]
+                self._create_message = None
+
+    def discard_events(self) -> None:
+        """Like `build_message`, for a call that has ended. The message may stay empty."""
+        with self._lock:
+            self._create_message = None
+
+    def take_message(self) -> MessageParts:
+        self.build_message()
+        message, self._message = self._message, []
+        return message
 
 
 def bundle_requests(factories: queue.SimpleQueue[RequestFactory | None]) -> Iterator[bytes]:

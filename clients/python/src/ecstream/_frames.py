@@ -1,6 +1,7 @@
 """The field rules for frames. io.ecstream.config.fields has the same for CSV and Kafka."""
 
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from decimal import Decimal
@@ -28,6 +29,7 @@ def list_column_names(features: Iterable[FeatureSource]) -> list[str]:
 
 def normalize_name(name: str) -> str:
     """Returns the form in which two names are compared if they are not equal."""
+    name = _compose_text(name).replace("\xa0", " ").replace("\ufeff", "")
     return name.strip().lower().replace(" ", "_").replace("-", "_")
 
 
@@ -71,7 +73,10 @@ class FrameColumns:
         if len(names) == len(features) and (self._frame.dtypes.iloc[indexes] == np.float64).all():
             return self._frame.iloc[:, indexes].to_numpy()
         text_names = list_column_names(item for item in features if not isinstance(item, str))
-        text_columns = {name: _TextColumn(name, self.get_column(name)) for name in text_names}
+        text_columns = {
+            name: _TextColumn(name, self.get_column(name), _list_categories(features, name))
+            for name in text_names
+        }
         return np.array(
             [
                 self.convert_column(feature)
@@ -103,7 +108,7 @@ class FrameColumns:
 class _TextColumn:
     """Normalizes each distinct value of a column once."""
 
-    def __init__(self, name: str, column: "pd.Series[Any]") -> None:
+    def __init__(self, name: str, column: "pd.Series[Any]", categories: Sequence[str]) -> None:
         try:
             # As objects, True and 1 would be one value.
             keys = (
@@ -112,22 +117,50 @@ class _TextColumn:
                 else column
             )
             self._value_indexes, values = pd.factorize(keys)
-            texts = [_format_category(value) for value in np.asarray(values)]
+            # pandas.factorize widens float16, whose shortest decimal form is the category.
+            dtype = np.float16 if column.dtype == np.float16 else None
+            texts = [_format_category(value) for value in np.asarray(values, dtype)]
         except TypeError as error:
             raise InvalidEventError(f"column {name!r} has {error}") from error
         # The index of a missing value is -1.
         self._other_values = np.array(
             [*(np.nan if is_missing_word(text) else 0.0 for text in texts), np.nan]
         )
-        self._indexes_by_category: dict[str | Decimal, list[int]] = defaultdict(list)
+        matcher = _ValueMatcher(categories)
+        self._indexes_by_category: dict[str | Decimal | None, list[int]] = defaultdict(list)
         for index, text in enumerate(texts):
-            self._indexes_by_category[_normalize_value(text)].append(index)
+            self._indexes_by_category[matcher.find_key(text)].append(index)
 
     def encode_category(self, category: str) -> NDArray[np.float64]:
         """Returns 1 for each row that has `category`, and otherwise 0, or NaN if it is missing."""
         values = self._other_values.copy()
         values[self._indexes_by_category[_normalize_value(category)]] = 1
         return values[self._value_indexes]
+
+
+class _ValueMatcher:
+    """Prefers a value of the same Unicode form, since a job may list both forms of one text."""
+
+    def __init__(self, values: Sequence[str]) -> None:
+        self._keys = set(map(_normalize_value, values))
+        self._keys_by_composed_key = {
+            _normalize_value(_compose_text(value)): _normalize_value(value)
+            for value in reversed(values)
+        }
+
+    def find_key(self, text: str) -> str | Decimal | None:
+        """Returns the normalized form of the value that `text` matches."""
+        if (key := _normalize_value(text)) in self._keys:
+            return key
+        return self._keys_by_composed_key.get(_normalize_value(_compose_text(text)))
+
+
+def _compose_text(text: str) -> str:
+    return unicodedata.normalize("NFC", text)
+
+
+def _list_categories(features: Iterable[FeatureSource], column_name: str) -> list[str]:
+    return [item[1] for item in features if not isinstance(item, str) and item[0] == column_name]
 
 
 def _format_category(value: object) -> str:
@@ -137,8 +170,9 @@ def _format_category(value: object) -> str:
 
 
 def _find_label(column_name: str, text: str, label_values: tuple[str, str]) -> float:
+    key = _ValueMatcher(label_values).find_key(text)
     for label, value in enumerate(label_values):
-        if _normalize_value(text) == _normalize_value(value):
+        if key == _normalize_value(value):
             return label
     if is_missing_word(text):
         return np.nan

@@ -50,10 +50,21 @@ class SinkWatcher:
         self.addresses = list(config.sink_addresses)
         self._config = config
         self._is_closed = threading.Event()
-        threading.Thread(target=self._watch_sinks, name="ecstream-watcher", daemon=True).start()
+        self._attempts: dict[str, grpc.Future] = {}
+        self._thread = threading.Thread(
+            target=self._watch_sinks, name="ecstream-watcher", daemon=True
+        )
+        self._thread.start()
+
+    def request_stop(self) -> None:
+        self._is_closed.set()
 
     def close(self) -> None:
-        self._is_closed.set()
+        """Waits until the connections are closed, so that the process may fork."""
+        self.request_stop()
+        for attempt in self._attempts.values():
+            attempt.cancel()
+        self._thread.join()
 
     def _watch_sinks(self) -> None:
         if self._is_closed.wait(_POLL_INTERVAL_SECONDS):
@@ -61,14 +72,14 @@ class SinkWatcher:
         directory = NodeDirectory(self.addresses)
         with contextlib.closing(Nodes("sink", self.addresses, self._config)) as nodes:
             while True:
-                attempts = {
+                self._attempts = {
                     address: nodes.start_attempt(
                         index, "Results/ListSinks", ListSinksRequest(), _POLL_INTERVAL_SECONDS
                     )
                     for index, address in enumerate(nodes.addresses)
                 }
-                for address, attempt in attempts.items():
-                    with contextlib.suppress(grpc.RpcError):
+                for address, attempt in self._attempts.items():
+                    with contextlib.suppress(grpc.RpcError, grpc.FutureCancelledError):
                         node_list = ActiveNodes.FromString(attempt.result())
                         self.addresses = directory.record_list(address, node_list)
                 if self._is_closed.wait(_POLL_INTERVAL_SECONDS):

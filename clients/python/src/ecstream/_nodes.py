@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 import grpc
 from google.protobuf.message import Message
 
+from ecstream._forks import check_process, open_owners
 from ecstream.config import ClientConfig
 from ecstream.errors import ClientError, UnknownOutcomeError
 
@@ -68,6 +69,11 @@ def describe_status(call: grpc.Call) -> str:
     return f"{call.code().name}: {call.details()}"
 
 
+def _is_unknown_method(call: grpc.Call) -> bool:
+    """Returns whether the node has another role, or an older release, than the method needs."""
+    return describe_status(call).startswith("UNIMPLEMENTED: Method ")
+
+
 def _close_channel(channel: grpc.Channel) -> None:
     """Uses a thread, since gRPC waits for a write in progress until the node reads it."""
     thread = threading.Thread(target=channel.close, name="ecstream-closer", daemon=True)
@@ -77,6 +83,7 @@ def _close_channel(channel: grpc.Channel) -> None:
 
 class Nodes:
     def __init__(self, role: str, addresses: Sequence[str], config: ClientConfig) -> None:
+        check_process()
         if not addresses:
             raise ValueError(f"{role}_addresses is empty")
         self._role = role
@@ -95,6 +102,7 @@ class Nodes:
         self._channels: dict[tuple[str, int], grpc.Channel] = {}
         self._first_index = 0
         self.set_nodes(addresses)
+        open_owners.add(self)
 
     def __len__(self) -> int:
         return len(self.addresses)
@@ -126,10 +134,11 @@ class Nodes:
     def record_failure(self, index: int, call: grpc.Call) -> bool:
         """Records that `call` to node `index` has ended, and returns whether a retry can help.
 
-        One stale address must not stop a client whose cluster still runs. So a cluster id mismatch
-        is retryable until every node has answered with one since `record_success`.
+        One stale address must not stop a client whose cluster still runs. So a mismatch of the
+        cluster id or the role is retryable until every node has answered with one since
+        `record_success`.
         """
-        if call.code() != _CLUSTER_MISMATCH_CODE:
+        if call.code() != _CLUSTER_MISMATCH_CODE and not _is_unknown_method(call):
             return call.code() in _RETRYABLE_CODES
         self._mismatched_indexes.add(index)
         return len(self._mismatched_indexes) < len(self)
@@ -175,7 +184,7 @@ class Nodes:
                     return response_type.FromString(attempt.result())
                 failures[index] = describe_status(attempt)
                 if not self.record_failure(index, attempt):
-                    if failures[index].startswith("UNIMPLEMENTED: Method "):
+                    if _is_unknown_method(attempt):
                         failures[index] = OLDER_RELEASE_MESSAGE
                     message = f"{self.describe_node(index)} rejected {method}: {failures[index]}"
                     raise RejectionError(message, attempt.code())
@@ -192,6 +201,7 @@ class Nodes:
     def close(self) -> None:
         for channel in self._channels.values():
             _close_channel(channel)
+        open_owners.discard(self)
 
     def start_attempt(
         self, index: int, method: str, request: Message, timeout_seconds: float

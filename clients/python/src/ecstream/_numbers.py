@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from ecstream.errors import InvalidEventError
 
+_COMPLEX_TYPES = (complex, np.complexfloating)
 _MISSING_WORDS = ("", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "?", "\\n")
 _VALUES_BY_WORD = {
     **dict.fromkeys(_MISSING_WORDS, math.nan),
@@ -61,14 +62,23 @@ def convert_to_float64(values: ArrayLike) -> NDArray[np.float64]:
 
 
 def _cast_to_float64(array: NDArray[np.generic]) -> NDArray[np.float64]:
-    try:
+    if array.dtype.kind not in "OSTU":  # Objects, bytes and the two kinds of strings.
         return array.astype("<f8", copy=False)
-    except ValueError:
-        values = [
-            _VALUES_BY_WORD.get(value.strip().lower(), value) if isinstance(value, str) else value
-            for value in array.ravel().tolist()
-        ]
-        return np.array(values, object).astype("<f8").reshape(array.shape)
+    values = map(_convert_element, array.ravel().tolist())
+    return np.fromiter(values, object, array.size).astype("<f8").reshape(array.shape)
+
+
+def _convert_element(value: object) -> object:
+    """Refuses what the cast to float64 would change, and replaces the words of a CSV."""
+    if isinstance(value, _COMPLEX_TYPES):
+        raise TypeError(f"{value!r} has an imaginary part")
+    text = value.decode() if isinstance(value, bytes) else value
+    if not isinstance(text, str):
+        return value
+    # Python's float also accepts digit separators, and the digits of other scripts.
+    if "_" in text or not text.strip().isascii():
+        raise ValueError(f"could not convert string to float: {text!r:.80}")
+    return _VALUES_BY_WORD.get(text.strip().lower(), text)
 
 
 def _find_mask(values: ArrayLike) -> NDArray[np.bool]:

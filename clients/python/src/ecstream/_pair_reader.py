@@ -10,10 +10,11 @@ from ecstream._fetch_policy import FetchPolicy
 from ecstream._packing.decoding import TextDictionary
 from ecstream._result_merger import NO_OFFSET, MergeInput
 from ecstream.results import ResultPart, select_parts
-from ecstream.v1.ecstream_pb2 import SinkPair, SubscribeRequest, SubscribeResponse
+from ecstream.v1.ecstream_pb2 import HistoryToken, SinkPair, SubscribeRequest, SubscribeResponse
 
 _REOPEN_DELAY_MILLIS = 50
 _CONNECTION_TIMEOUT_MILLIS = 2000
+_TIMEOUT_PER_WAIT_MILLI = 4
 _MAX_LAG_MILLIS = 250
 
 
@@ -54,14 +55,25 @@ class SinkCall:
     has_response: bool = False
     has_delivered: bool = False
     is_unavailable: bool = False
+    is_unreachable: bool = False
     rejection: Status | None = None
     requested_millis: int | None = None
+    open_millis: int = 0
+    timeout_millis: int = _CONNECTION_TIMEOUT_MILLIS
     reopen_millis: int = 0
     lag_target_offset: int = 0
     lag_start_millis: int = 0
     stream_dictionary: TextDictionary = field(default_factory=TextDictionary)
+    history_token: HistoryToken = field(default_factory=HistoryToken)
 
-    def record_response(self, response: SubscribeResponse, has_first_offset: bool) -> None:
+    def record_response(
+        self, response: SubscribeResponse, has_first_offset: bool, now: int
+    ) -> None:
+        if now - self.open_millis >= self.timeout_millis:
+            self.timeout_millis = max(
+                _CONNECTION_TIMEOUT_MILLIS, _TIMEOUT_PER_WAIT_MILLI * self._get_wait_millis(now)
+            )
+        self.is_unreachable = False
         if not (self.has_response or has_first_offset):
             self.offset = _get_start_offset(response)
         self.has_response, self.requested_millis = True, None
@@ -72,18 +84,29 @@ class SinkCall:
     def is_available(self) -> bool:
         return self.is_open and not self.is_unavailable
 
-    def has_failed(self) -> bool:
-        return self.is_unavailable and (not self.is_open or self.has_response)
+    def has_failed(self, now: int) -> bool:
+        return self.is_unavailable and (
+            not self.is_open
+            or self.has_response
+            or self.rejection is not None
+            or self._get_wait_millis(now) >= _CONNECTION_TIMEOUT_MILLIS
+        )
 
-    def has_timed_out(self, now: int) -> bool:
-        if not self.is_open or self.requested_millis is None:
+    def check_timeout(self, now: int) -> bool:
+        if self._get_wait_millis(now) < self.timeout_millis:
             return False
-        return now - self.requested_millis >= _CONNECTION_TIMEOUT_MILLIS
+        self.timeout_millis *= 2
+        return True
 
     def check_lag(self, subscriber_offset: int, now: int) -> bool:
         if self.offset >= self.lag_target_offset:
             self.lag_target_offset, self.lag_start_millis = subscriber_offset, now
         return now - self.lag_start_millis >= _MAX_LAG_MILLIS
+
+    def _get_wait_millis(self, now: int) -> int:
+        if not self.is_open or self.requested_millis is None:
+            return 0
+        return now - self.requested_millis
 
 
 class PairReader:
@@ -112,12 +135,18 @@ class PairReader:
         has_end = self.pair.HasField("end_offset")
         return has_end and self.request.first_offset >= self.pair.end_offset
 
-    def has_failed(self) -> bool:
-        return all(call.has_failed() for call in self.calls)
+    def has_failed(self, now: int) -> bool:
+        return all(call.has_failed(now) for call in self.calls)
+
+    def is_unavailable(self) -> bool:
+        return not self.is_finished() and all(call.is_unavailable for call in self.calls)
+
+    def is_unreachable(self) -> bool:
+        return self.is_finished() or all(call.is_unreachable for call in self.calls)
 
     def close_silent_calls(self, now: int) -> None:
         for call in self.calls:
-            if call.has_timed_out(now):
+            if call.check_timeout(now):
                 self._session.cancel_call(call.endpoint)
                 self._session.replace_connection(call.endpoint)
                 self.handle_close(call, _NO_HEARTBEAT, is_retryable=True)
@@ -184,7 +213,7 @@ class PairReader:
             self._fetch_policy.record_skip(offset)
 
     def handle_close(self, call: SinkCall, status: Status, is_retryable: bool) -> None:
-        call.is_open, call.is_unavailable = False, True
+        call.is_open, call.is_unavailable, call.is_unreachable = False, True, True
         is_at_next_offset = call.offset == self.request.first_offset
         if is_at_next_offset and not (is_retryable or call.has_response or call.is_notices_only):
             call.rejection = status
@@ -225,6 +254,8 @@ class PairReader:
         call.has_response = call.has_delivered = False
         call.requested_millis = None
         call.stream_dictionary = TextDictionary()
+        call.history_token.CopyFrom(self.request.history_token)
+        call.open_millis = now
         call.reopen_millis = now + _REOPEN_DELAY_MILLIS
         self._session.open_call(call.endpoint, self.request)
 

@@ -2,6 +2,7 @@
 
 import logging
 import random
+import threading
 import time
 from collections.abc import Iterable
 
@@ -15,6 +16,7 @@ from ecstream.v1.ecstream_pb2 import OpenProducerRequest, OpenProducerResponse, 
 
 _LOGGER = logging.getLogger("ecstream")
 _WARNING_INTERVAL_SECONDS = 5
+_IDLE_POLL_INTERVAL_SECONDS = 0.1
 
 
 class ProduceSession:
@@ -39,6 +41,9 @@ class ProduceSession:
         self._sender.poll(0)
         self._refusal = ""
         self._failure: ClientError | None = None
+        # Reentrant, since a signal handler may close the producer.
+        self._lock = threading.RLock()
+        self._is_sending = self._is_stopped = False
 
     @property
     def committed_sequence(self) -> int:
@@ -46,6 +51,33 @@ class ProduceSession:
 
     def commit_requests(self, requests: Iterable[PendingRequest], timeout_seconds: float) -> None:
         """Returns when all are committed. The timeout restarts at each commit."""
+        with self._lock:
+            self._is_sending = True
+        self._send_requests(requests, timeout_seconds)
+        self._streams.build_messages()
+        self._is_sending = False
+
+    def start_idle_polling(self) -> None:
+        """Starts the thread that follows the changes of the sources between two sends."""
+        threading.Thread(target=self._poll_while_idle, name="ecstream-watcher", daemon=True).start()
+
+    def request_stop(self) -> None:
+        self._is_stopped = True
+
+    def close(self) -> None:
+        self.request_stop()
+        with self._lock:
+            self._streams.close()
+
+    def _poll_while_idle(self) -> None:
+        while not self._is_stopped:
+            time.sleep(_IDLE_POLL_INTERVAL_SECONDS)
+            with self._lock:
+                if not (self._is_sending or self._is_stopped or self._failure):
+                    self._receive_responses(timeout_seconds=0)
+                    self._sender.poll(self._get_clock_nanos())
+
+    def _send_requests(self, requests: Iterable[PendingRequest], timeout_seconds: float) -> None:
         for request in requests:
             self._sender.add_request(request)
         commit_time = warning_time = time.monotonic()
@@ -69,9 +101,6 @@ class ProduceSession:
                 _LOGGER.warning(
                     "producer %r waits: %s", self._producer_id, self._describe_problem()
                 )
-
-    def close(self) -> None:
-        self._streams.close()
 
     def on_committed(self, requests: list[PendingRequest]) -> None:
         self.cursor = requests[-1].cursor

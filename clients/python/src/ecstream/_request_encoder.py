@@ -42,6 +42,7 @@ class RequestEncoder:
         self._packed_by_start: dict[int, PackedEvents] = {}
         self._next_chunk_start = 0
         self._is_packing = False
+        self._packer: threading.Thread | None = None
         self._start_seconds = time.monotonic()
         self._start_cpu_seconds = time.process_time()
 
@@ -64,6 +65,11 @@ class RequestEncoder:
         )
         return [request.SerializeToString(), *events]
 
+    def await_packer(self) -> None:
+        """Waits until no thread reads the events. Call it after the last `encode_events`."""
+        if self._packer is not None:
+            self._packer.join()
+
     def _start_packing_after(self, row: int) -> None:
         start = max(self._next_chunk_start, row + _MIN_LEAD_CHUNK_COUNT * self._chunk_size)
         lead_end = row + _MAX_LEAD_CHUNK_COUNT * self._chunk_size
@@ -73,9 +79,11 @@ class RequestEncoder:
             for overtaken_start in [first for first in self._packed_by_start if first < row]:
                 del self._packed_by_start[overtaken_start]
             # A ThreadPoolExecutor would reject work once the main thread has ended.
-            threading.Thread(
+            packer = threading.Thread(
                 target=self._pack_chunk, args=(start, end), name="ecstream-packer", daemon=True
-            ).start()
+            )
+            packer.start()
+            self._packer = packer
 
     def _has_idle_time(self) -> bool:
         cpu_seconds = time.process_time() - self._start_cpu_seconds

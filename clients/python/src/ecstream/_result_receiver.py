@@ -13,6 +13,7 @@ from ecstream._sink_directory import SinkDirectory
 from ecstream._stripe_policy import STRIPE_COUNT, StripePolicy
 from ecstream.v1.ecstream_pb2 import SubscribeRequest, SubscribeResponse
 
+_MIN_MERGE_WAIT_MILLIS = 100
 _MAX_MERGE_WAIT_MILLIS = 5000
 _UNHEALTHY = Status(grpc.StatusCode.UNAVAILABLE, "reports that it cannot make progress")
 
@@ -37,6 +38,7 @@ class ResultReceiver:
         self._readers: list[PairReader] = []
         self._routes: dict[Endpoint, tuple[PairReader, SinkCall]] = {}
         self._merge_wait_start_millis = 0
+        self._merge_wait_millis = _MIN_MERGE_WAIT_MILLIS
         self._restart_readers()
 
     def is_paused(self, endpoint: Endpoint) -> bool:
@@ -49,13 +51,16 @@ class ResultReceiver:
         for reader in self._readers:
             reader.close_silent_calls(now)
         for reader, call in self._routes.values():
-            if call.rejection and reader.has_failed() and self._is_rejection_final(reader):
+            if call.rejection and reader.has_failed(now) and self._is_rejection_final(reader, now):
                 self._session.on_stopped(call.endpoint.address, call.rejection)
                 return
-        next_offset = self.request.first_offset
-        if is_full or all(reader.request.first_offset <= next_offset for reader in self._readers):
+        has_paused_reader = any(reader.output.is_full() for reader in self._readers)
+        if is_full or not (
+            has_paused_reader and any(map(PairReader.is_unavailable, self._readers))
+        ):
             self._merge_wait_start_millis = now
-        elif now - self._merge_wait_start_millis >= _MAX_MERGE_WAIT_MILLIS:
+        elif now - self._merge_wait_start_millis >= self._merge_wait_millis:
+            self._merge_wait_millis = min(2 * self._merge_wait_millis, _MAX_MERGE_WAIT_MILLIS)
             self._merge_wait_start_millis = now
             self._restart_readers()
         for reader in self._readers:
@@ -63,16 +68,20 @@ class ResultReceiver:
 
     def handle_response(self, endpoint: Endpoint, response: SubscribeResponse, now: int) -> None:
         reader, call = self._routes[endpoint]
-        call.record_response(response, self.request.HasField("first_offset"))
+        call.record_response(response, self.request.HasField("first_offset"), now)
         if call.is_unavailable:
             self._session.on_problem(endpoint.address, _UNHEALTHY, is_failover=False)
         is_accepting = not (self.is_accepted or call.is_unavailable)
+        has_new_history = (self.is_accepted or is_accepting) and self._update_history_token(
+            call, response
+        )
         if is_accepting:
             self.is_accepted = True
             self._is_filtered = response.HasField("filtered")
             self.accepted_offset = self.request.first_offset = call.offset
             self.request.expected_creation_token = response.creation_token
-        if self._directory.update_pairs(response) or (is_accepting and len(self._readers) > 1):
+        has_new_pairs = self._directory.update_pairs(response)
+        if has_new_pairs or has_new_history or (is_accepting and len(self._readers) > 1):
             self._restart_readers()
             self._session.set_sinks(self._directory.list_addresses())
             return
@@ -96,9 +105,34 @@ class ResultReceiver:
         reader, call = self._routes[endpoint]
         reader.handle_close(call, status, is_retryable)
 
-    def _is_rejection_final(self, rejected: PairReader) -> bool:
+    def add_sinks(self, addresses: Sequence[str]) -> None:
+        """Asks `addresses` for the pairs if no known sink is reachable, and one of them is new.
+
+        The calls are read only while the application polls, so they can end before their last list.
+        """
+        if not all(reader.is_unreachable() for reader in self._readers):
+            return
+        known_addresses = self._directory.list_addresses()
+        if not set(addresses) <= set(known_addresses):
+            self._directory = SinkDirectory([*known_addresses, *addresses])
+            self._restart_readers()
+            self._session.set_sinks(self._directory.list_addresses())
+
+    def _update_history_token(self, call: SinkCall, response: SubscribeResponse) -> bool:
+        """Returns whether the readers must restart."""
+        token = self.request.history_token
+        if not response.HasField("result_token") or response.next_offset <= token.end_offset:
+            return False
+        is_changed = token.end_offset > 0 and response.result_token != token.result_token
+        if not is_changed or call.history_token == token:
+            token.end_offset, token.result_token = response.next_offset, response.result_token
+            for reader in self._readers:
+                reader.request.history_token.CopyFrom(token)
+        return is_changed
+
+    def _is_rejection_final(self, rejected: PairReader, now: int) -> bool:
         return rejected.request.first_offset <= self.request.first_offset or all(
-            reader.is_finished() or reader.has_failed() for reader in self._readers
+            reader.is_finished() or reader.has_failed(now) for reader in self._readers
         )
 
     def _start_stripes_if_due(self, response: SubscribeResponse, now: int) -> None:
@@ -139,6 +173,7 @@ class ResultReceiver:
             parts += later_parts
         if next_offset > start_offset:
             self._merge_wait_start_millis = now
+            self._merge_wait_millis = _MIN_MERGE_WAIT_MILLIS
             self._session.on_results(parts, next_offset)
         return find_earliest_offset(inputs)
 

@@ -28,5 +28,8 @@ class SinkDirectory:
             and not set(first.addresses) > set(self._configured_addresses)
         )
         if self._uses_configured_addresses:
-            first.addresses[:] = self._configured_addresses
+            addresses = self._configured_addresses
+            if not set(addresses).isdisjoint(first.addresses):
+                addresses = list(dict.fromkeys([*addresses, *first.addresses]))
+            first.addresses[:] = addresses
         return self.pairs != previous_pairs

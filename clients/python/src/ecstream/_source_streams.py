@@ -1,12 +1,14 @@
 """The gRPC calls of a producer."""
 
+import math
 import queue
 import time
+from collections import deque
 from collections.abc import Iterator
 
 import grpc
 
-from ecstream._bundles import RequestFactory, bundle_requests, prefetch_messages
+from ecstream._bundles import QueuedRequest, RequestFactory, bundle_requests, prefetch_messages
 from ecstream._nodes import Nodes
 from ecstream._request_sender import PendingRequest
 from ecstream._streaming import ResponseReader
@@ -27,6 +29,8 @@ class SourceStreams:
         # By source index. Unlike in `nodes`, a source that has left keeps its index.
         self.addresses = list(nodes.addresses)
         self._queues: dict[int, queue.SimpleQueue[RequestFactory | None]] = {}
+        # The requests that may still refer to the caller's arrays.
+        self._requests: dict[int, deque[QueuedRequest]] = {}
         self._readers: dict[int, ResponseReader[ProduceResponse]] = {}
 
     def get_node_index(self, index: int) -> int:
@@ -34,6 +38,8 @@ class SourceStreams:
 
     def open_call(self, index: int) -> None:
         self._queues[index] = queue.SimpleQueue()
+        # The thread builds them in order, and has taken at most one that is not built.
+        self._requests[index] = deque(maxlen=_MAX_QUEUED_REQUESTS + 1)
         produce = self._nodes.get_channel(self.get_node_index(index)).stream_stream(
             "/ecstream.v1.Ingest/Produce", response_deserializer=ProduceResponse.FromString
         )
@@ -42,7 +48,7 @@ class SourceStreams:
         self._readers[index] = ResponseReader(
             produce(messages, metadata=self._nodes.call_metadata),
             _is_replaceable,
-            capacity=0,
+            capacity=math.inf,
         )
 
     def abort_call(self, index: int) -> None:
@@ -53,8 +59,17 @@ class SourceStreams:
         """Queues a request, which a thread builds when the connection can take it."""
         if self._queues[index].qsize() >= _MAX_QUEUED_REQUESTS:
             return False
-        self._queues[index].put(request.create_message)
+        queued = QueuedRequest(request.create_message)
+        self._requests[index].append(queued)
+        self._queues[index].put(queued.take_message)
         return True
+
+    def build_messages(self) -> None:
+        """Builds the queued requests, so that no thread reads the caller's arrays later."""
+        for requests in self._requests.values():
+            for request in requests:
+                request.build_message()
+            requests.clear()
 
     def take_responses(
         self, awaited_index: int, timeout_seconds: float
@@ -85,3 +100,5 @@ class SourceStreams:
     def _end_call(self, index: int) -> None:
         self._readers.pop(index).cancel()
         self._queues.pop(index).put(None)
+        for request in self._requests.pop(index):
+            request.discard_events()

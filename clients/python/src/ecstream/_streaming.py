@@ -32,6 +32,26 @@ class Clock:
         self._last_tick = now
 
 
+class Notification:
+    """Wakes one waiting thread.
+
+    An exception from a signal handler can leave the lock of a threading.Event or a queue.Queue
+    held, because their locking is Python code. That of a queue.SimpleQueue is not.
+    """
+
+    def __init__(self) -> None:
+        self._signals: queue.SimpleQueue[None] = queue.SimpleQueue()
+
+    def notify_waiter(self) -> None:
+        if self._signals.empty():
+            self._signals.put(None)
+
+    def await_notification(self, timeout_seconds: float | None = None) -> None:
+        """Consumes a notification. One that precedes the call counts."""
+        with contextlib.suppress(queue.Empty):
+            self._signals.get(timeout=timeout_seconds)
+
+
 class ResponseReader(Generic[ResponseT]):
     """Reads a call on its own thread. It keeps the last heartbeat and queues other responses.
 
@@ -43,7 +63,7 @@ class ResponseReader(Generic[ResponseT]):
         self,
         call: grpc.Call,
         is_heartbeat: Callable[[ResponseT], bool],
-        capacity: int,
+        capacity: float,
         on_activity: Callable[[], None] = lambda: None,
     ) -> None:
         self.call = call
@@ -51,7 +71,9 @@ class ResponseReader(Generic[ResponseT]):
         self.has_ended = False
         self._is_heartbeat = is_heartbeat
         self._on_activity = on_activity
-        self._responses: queue.Queue[ResponseT] = queue.Queue(capacity)
+        self._responses: queue.SimpleQueue[ResponseT] = queue.SimpleQueue()
+        self._capacity = capacity
+        self._capacity_freed = Notification()
         self._is_cancelled = False
         threading.Thread(target=self._read_responses, name="ecstream-reader", daemon=True).start()
 
@@ -60,7 +82,7 @@ class ResponseReader(Generic[ResponseT]):
         return self.has_ended and self._responses.empty()
 
     def is_blocked(self) -> bool:
-        return self._responses.full()
+        return self._responses.qsize() >= self._capacity
 
     def take_responses(self, timeout_seconds: float) -> list[ResponseT]:
         """Waits up to `timeout_seconds` for a response, and returns all that are queued."""
@@ -68,12 +90,14 @@ class ResponseReader(Generic[ResponseT]):
             first = self._responses.get(timeout=timeout_seconds)
         except queue.Empty:
             return []
-        return [first, *(self._responses.get() for _ in range(self._responses.qsize()))]
+        responses = [first, *(self._responses.get() for _ in range(self._responses.qsize()))]
+        self._capacity_freed.notify_waiter()
+        return responses
 
     def cancel(self) -> None:
         self._is_cancelled = True
+        self._capacity_freed.notify_waiter()
         self.call.cancel()
-        self.take_responses(0)  # Unblocks the thread if the queue is full.
 
     def _read_responses(self) -> None:
         # The owner reads the status from the call.
@@ -86,5 +110,7 @@ class ResponseReader(Generic[ResponseT]):
                 else:
                     self._responses.put(response)
                 self._on_activity()
+                while self.is_blocked() and not self._is_cancelled:
+                    self._capacity_freed.await_notification()
         self.has_ended = True
         self._on_activity()

@@ -1,14 +1,14 @@
 """Runs a subscriber's state machine on gRPC calls."""
 
 import logging
-import threading
 
 import grpc
 
+from ecstream._node_directory import SinkWatcher
 from ecstream._nodes import Nodes
 from ecstream._pair_reader import Endpoint, Status, is_heartbeat
 from ecstream._result_receiver import ResultReceiver
-from ecstream._streaming import Clock, ResponseReader
+from ecstream._streaming import Clock, Notification, ResponseReader
 from ecstream._stripe_policy import StripePolicy
 from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
 from ecstream.results import ResultPart
@@ -21,14 +21,15 @@ _MAX_QUEUED_RESPONSES = 64
 class SubscribeSession:
     """Runs on the polling thread."""
 
-    def __init__(self, nodes: Nodes, request: SubscribeRequest) -> None:
+    def __init__(self, nodes: Nodes, watcher: SinkWatcher, request: SubscribeRequest) -> None:
         self.receiver = ResultReceiver(nodes.addresses, request, StripePolicy(), self)
         self.failover_count = 0
         self.problem = "no response"
         self._nodes = nodes
+        self._watcher = watcher
         self._subscription = request.subscription
         self._clock = Clock()
-        self._activity = threading.Event()
+        self._activity = Notification()
         self._readers: dict[Endpoint, ResponseReader[SubscribeResponse]] = {}
         self._read_offsets: dict[Endpoint, int] = {}
         self._parts: list[ResultPart] = []
@@ -39,13 +40,14 @@ class SubscribeSession:
         """Returns the next results, or none within `timeout_seconds`, which is at most a tick."""
         if self._failure is not None:
             raise self._failure
-        self._activity.wait(timeout_seconds)
-        self._activity.clear()
+        self._activity.await_notification(timeout_seconds)
         self._clock.advance_time()
         now = int(self._clock.seconds * 1000)
         response_count = max((self._read_call(key, now) for key in [*self._readers]), default=0)
         if self._failure is None:
             self.receiver.poll(now, is_full=response_count >= _MAX_QUEUED_RESPONSES)
+        if self._failure is None:
+            self.receiver.add_sinks(self._watcher.addresses)
         parts, self._parts = self._parts, []
         return parts
 
@@ -68,7 +70,7 @@ class SubscribeSession:
             subscribe(request, metadata=self._nodes.call_metadata),
             lambda response: is_heartbeat(response) and not response.sink_pairs,
             _MAX_QUEUED_RESPONSES,
-            self._activity.set,
+            self._activity.notify_waiter,
         )
 
     def cancel_call(self, endpoint: Endpoint) -> None:
@@ -80,7 +82,7 @@ class SubscribeSession:
     def on_results(self, parts: list[ResultPart], _next_offset: int) -> None:
         self._parts += parts
         if any(reader.is_blocked() for reader in self._readers.values()):
-            self._activity.set()  # The merge may have made room for a paused call.
+            self._activity.notify_waiter()  # The merge may have made room for a paused call.
 
     def on_problem(self, address: str, status: Status, is_failover: bool) -> None:
         self.problem = f"sink {address}: {_format_status(status)}"

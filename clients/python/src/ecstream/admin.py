@@ -8,11 +8,12 @@ import grpc
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ecstream._forks import check_process, is_forked
 from ecstream._node_directory import SinkWatcher
 from ecstream._nodes import Nodes, RejectionError, create_token
 from ecstream._numbers import convert_to_float64
 from ecstream.config import ClientConfig
-from ecstream.errors import ClientError, UnknownSubscriptionError
+from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
 from ecstream.v1 import ecstream_pb2 as messages
 
 
@@ -61,7 +62,7 @@ class AdminClient:
     def __init__(self, config: ClientConfig) -> None:
         self._nodes = Nodes("sink", config.sink_addresses, config)
         self._watcher = SinkWatcher(config)
-        weakref.finalize(self, self._watcher.close)
+        weakref.finalize(self, self._watcher.request_stop)
 
     def list_subscriptions(self) -> list[Subscription]:
         return list(map(_convert_subscription, self._fetch_subscriptions().subscriptions))
@@ -91,7 +92,8 @@ class AdminClient:
             max_lag: unless 0, it expires once it is more than this many offsets behind.
 
         Raises:
-            ClientError: the existing subscription has other options or has expired.
+            OffsetReleasedError: the existing subscription has expired.
+            ClientError: the existing subscription has other options.
         """
         request = messages.CreateSubscriptionRequest(
             name=name, start_at_end=start_at_end, max_lag=max_lag, creation_token=create_token()
@@ -106,12 +108,20 @@ class AdminClient:
                 )
         if unlabelled_only:
             request.filter.unlabelled_only = True
-        request.min_creation_count = self._fetch_subscriptions().creation_count
-        return _convert_subscription(
-            self._get_nodes().call_method(
-                "Admin/CreateSubscription", request, messages.Subscription
+        listing = self._fetch_subscriptions()
+        request.min_creation_count = listing.creation_count
+        try:
+            return _convert_subscription(
+                self._get_nodes().call_method(
+                    "Admin/CreateSubscription", request, messages.Subscription
+                )
             )
-        )
+        except RejectionError as error:
+            # For a new name, OUT_OF_RANGE reports a limit of the cluster.
+            is_existing = any(message.name == name for message in listing.subscriptions)
+            if is_existing and error.code == grpc.StatusCode.OUT_OF_RANGE:
+                raise OffsetReleasedError(str(error)) from error
+            raise
 
     def delete_subscription(self, name: str) -> None:
         # NOT_FOUND also answers the retry of a successful call, so existence is checked separately.
@@ -213,6 +223,8 @@ class AdminClient:
         )
 
     def close(self) -> None:
+        if is_forked():
+            return
         self._watcher.close()
         self._nodes.close()
 
@@ -223,6 +235,7 @@ class AdminClient:
         self.close()
 
     def _get_nodes(self) -> Nodes:
+        check_process()
         if (addresses := self._watcher.addresses) != self._nodes.addresses:
             self._nodes.set_nodes(addresses)
         return self._nodes

@@ -1,6 +1,7 @@
 """Sending events."""
 
 import math
+import weakref
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Self
@@ -8,6 +9,7 @@ from typing import Self
 import pandas as pd
 
 from ecstream._bundles import MessageParts
+from ecstream._forks import check_process, is_forked
 from ecstream._jobs import JobEpoch, convert_frame, fetch_jobs, list_feature_names
 from ecstream._nodes import Nodes
 from ecstream._produce_session import ProduceSession
@@ -44,6 +46,8 @@ class Producer:
         except BaseException:
             self._nodes.close()
             raise
+        weakref.finalize(self, self._session.request_stop)
+        self._session.start_idle_polling()
 
     @property
     def feature_names(self) -> list[str]:
@@ -96,6 +100,7 @@ class Producer:
             ClientError: the cluster finds a request invalid; `committed_sequence` is final.
             UnknownOutcomeError: the timeout expired, or every source belongs to another cluster.
         """
+        check_process()
         if self._is_closed:
             raise ClientError(f"producer {self._producer_id!r} is closed; open it again")
         job = self._jobs[0]
@@ -108,17 +113,24 @@ class Producer:
                 "or a list of dicts, and pandas.DataFrame([event]) for the dict of one event"
             )
         events.validate_values(job)
-        requests = list(self._create_requests(events, job, cursor))
+        encoder = RequestEncoder(events, job)
+        requests = list(self._create_requests(events, encoder, job, cursor))
         try:
             self._session.commit_requests(requests, timeout_seconds)
         except BaseException:
-            # Requests may still commit, so their sequence numbers must not be used again.
+            # Requests may still commit, so their sequence numbers must not be used again. The
+            # flag precedes the call, which a second signal can interrupt.
+            self._is_closed = True
             self.close()
             raise
+        finally:
+            encoder.await_packer()
         return self.committed_sequence
 
     def close(self) -> None:
         self._is_closed = True
+        if is_forked():
+            return
         self._session.close()
         self._nodes.close()
 
@@ -131,11 +143,11 @@ class Producer:
     def _create_requests(
         self,
         events: Events,
+        encoder: RequestEncoder,
         job: messages.JobDescription,
         cursor: bytes | Callable[[int], bytes] | None,
     ) -> Iterator[PendingRequest]:
         first_sequence = self.committed_sequence
-        encoder = RequestEncoder(events, job)
 
         def create_message(start: int, end: int, request_cursor: bytes) -> MessageParts:
             request = messages.ProduceRequest(

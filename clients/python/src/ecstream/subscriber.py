@@ -2,15 +2,19 @@
 
 import math
 import time
+import weakref
 from typing import Self
 
 import grpc
 
+from ecstream._forks import check_process, is_forked
+from ecstream._history_tokens import format_token, parse_token
+from ecstream._node_directory import SinkWatcher
 from ecstream._nodes import Nodes, RejectionError
 from ecstream._streaming import TICK_SECONDS
 from ecstream._subscribe_session import SubscribeSession
 from ecstream.config import ClientConfig
-from ecstream.errors import ClientError, UnknownSubscriptionError
+from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
 from ecstream.results import ResultPart, Results
 from ecstream.v1 import ecstream_pb2 as messages
 
@@ -26,18 +30,27 @@ class Subscriber:
     durable on your side. A subscription with a stream filter returns only the matching results,
     with their global offsets, and the cluster advances its position past the others.
 
+    To continue after an earlier subscriber, pass its `next_offset` and its `history_token`.
+
     Raises:
         UnknownSubscriptionError: `subscription` does not exist. Once it is deleted, `poll` and
             `commit` raise this too, even if another one of its name has been created.
         OffsetReleasedError: `first_offset` is no longer retained, or the subscription has expired.
+        ClientError: a restore from a backup has discarded results that `history_token` names.
+            `poll` and `commit` raise this too.
     """
 
     def __init__(
-        self, config: ClientConfig, subscription: str = "default", first_offset: int | None = None
+        self,
+        config: ClientConfig,
+        subscription: str = "default",
+        first_offset: int | None = None,
+        history_token: str = "",
     ) -> None:
         self._request = messages.SubscribeRequest(
             subscription=subscription,
             first_offset=first_offset,
+            history_token=parse_token(history_token),
             accepts_packed_events=True,
             accepts_text_ids=True,
             accepts_filtered_results=True,
@@ -45,7 +58,8 @@ class Subscriber:
             accepts_indexed_streams=True,
         )
         self._nodes = Nodes("sink", config.sink_addresses, config)
-        self._session = SubscribeSession(self._nodes, self._request)
+        self._watcher = SinkWatcher(config)
+        self._session = SubscribeSession(self._nodes, self._watcher, self._request)
         self._parts: list[ResultPart] = []
         self._result_count = 0
         self._is_closed = False
@@ -54,12 +68,19 @@ class Subscriber:
         except BaseException:
             self.close()
             raise
+        weakref.finalize(self, self._watcher.request_stop)
+        self._next_offset = self._session.receiver.accepted_offset
+        self._history_token = format_token(self._request.history_token)
 
     @property
     def next_offset(self) -> int:
         """The offset below which `poll` has returned every result of the subscription."""
-        # Parts remain only from the constructor, until the first poll.
-        return self._session.receiver.accepted_offset if self._parts else self._request.first_offset
+        return self._next_offset
+
+    @property
+    def history_token(self) -> str:
+        """Up to 37 ASCII characters that name the results below `next_offset`."""
+        return self._history_token
 
     @property
     def failover_count(self) -> int:
@@ -73,14 +94,21 @@ class Subscriber:
         """
         self._check_open()
         deadline = time.monotonic() + timeout_seconds
+        if min_count <= 0:
+            self._receive_batches(0)
         while self._result_count < min_count:
             remaining_seconds = max(0.0, deadline - time.monotonic())
             self._receive_batches(min(TICK_SECONDS, remaining_seconds))
             if remaining_seconds == 0:
                 break
         results = Results(self._request.first_offset, self._parts)
+        history_token = format_token(self._request.history_token)
+        # No call may follow, because Python runs signal handlers at calls. The exception of one
+        # would discard `results` after the offset has passed them.
         self._parts = []
         self._result_count = 0
+        self._history_token = history_token
+        self._next_offset = results.next_offset
         return results
 
     def commit(self, next_offset: int) -> None:
@@ -96,6 +124,7 @@ class Subscriber:
             subscription=name,
             next_offset=next_offset,
             expected_creation_token=self._request.expected_creation_token,
+            history_token=parse_token(self._history_token),
         )
         try:
             self._nodes.call_method(
@@ -107,11 +136,16 @@ class Subscriber:
         except RejectionError as error:
             if error.code == grpc.StatusCode.NOT_FOUND:
                 raise UnknownSubscriptionError(name) from error
+            if error.code == grpc.StatusCode.OUT_OF_RANGE:
+                raise OffsetReleasedError(str(error)) from error
             raise
 
     def close(self) -> None:
         self._is_closed = True
+        if is_forked():
+            return
         self._session.close()
+        self._watcher.close()
         self._nodes.close()
 
     def __enter__(self) -> Self:
@@ -121,6 +155,7 @@ class Subscriber:
         self.close()
 
     def _check_open(self) -> None:
+        check_process()
         if self._is_closed:
             raise ClientError("the subscriber is closed; open it again")
 
@@ -130,7 +165,9 @@ class Subscriber:
             self._parts += parts
             self._result_count += sum(part.count_results() for part in parts)
         except BaseException:
-            # An interruption may have dropped received results, which would leave a gap.
+            # An interruption may have dropped received results, which would leave a gap. The flag
+            # precedes the call, which a second signal can interrupt.
+            self._is_closed = True
             self.close()
             raise
 

@@ -16,6 +16,7 @@ import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.FreezeModelRequest;
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.ListSubscriptionsRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.RollBackModelRequest;
@@ -98,6 +99,47 @@ class StaleCallTest {
 
     results.subscribe(request).next();
     assertThat(results.commitPosition(commit).getPosition()).isEqualTo(commit.getNextOffset());
+  }
+
+  @Test
+  void callWithoutATokenIsRefusedOnAConnectionThatHasNotOpenedTheSubscription() throws Exception {
+    admin.createSubscription("west", false);
+    produceEvent();
+    CommitPositionRequest commit = createCommit("west");
+    long position = replaceSubscription("west");
+    SubscribeRequest continuation =
+        SubscribeRequest.newBuilder()
+            .setSubscription("west")
+            .setFirstOffset(commit.getNextOffset())
+            .setFilterHash(0)
+            .build();
+
+    assertThatThrownBy(() -> results.subscribe(continuation).next())
+        .hasMessageContaining("expected_creation_token is absent");
+    assertThatThrownBy(() -> results.commitPosition(commit))
+        .hasMessageContaining("expected_creation_token is absent");
+    assertThat(cluster.getPosition("west")).isEqualTo(position);
+  }
+
+  @Test
+  void subscriberContinuesOnlyWithTheHistoryTokenOfThisCluster() throws Exception {
+    admin.createSubscription("east", true);
+    produceEvent();
+    try (Subscriber subscriber = Subscriber.open(config, "east")) {
+      assertThat(subscriber.poll(Duration.ofMinutes(2))).hasSize(1);
+      long offset = subscriber.getNextOffset();
+      HistoryToken.Builder foreignToken = HistoryToken.newBuilder().setEndOffset(offset);
+
+      Subscriber.open(config, "east", offset, subscriber.getHistoryToken()).close();
+      assertThat(subscriber.getHistoryToken()).startsWith(offset + ":");
+      assertThatThrownBy(
+              () -> Subscriber.open(config, "east", offset, offset + ":0000000000000000"))
+          .hasMessageContaining("restored from a backup");
+      CommitPositionRequest commit =
+          createCommit("east").toBuilder().setHistoryToken(foreignToken).build();
+      assertThatThrownBy(() -> results.commitPosition(commit))
+          .hasMessageContaining("restored from a backup");
+    }
   }
 
   @Test

@@ -82,16 +82,28 @@ public final class AdminClient implements AutoCloseable {
    * Creates a subscription that may have a stream filter and a lag limit, or returns the existing
    * one. This method sets {@code creation_token} and {@code min_creation_count}.
    *
-   * @throws ClientException if the existing one has other options or has expired
+   * @throws OffsetReleasedException if the existing one has expired
+   * @throws ClientException if the existing one has other options
    */
   public Subscription createSubscription(CreateSubscriptionRequest request)
       throws InterruptedException {
-    return caller.callMethod(
-        AdminGrpc.getCreateSubscriptionMethod(),
-        request.toBuilder()
-            .setCreationToken(UnaryCaller.createToken())
-            .setMinCreationCount(listSubscriptions().getCreationCount())
-            .build());
+    ListSubscriptionsResponse list = listSubscriptions();
+    try {
+      return caller.callMethod(
+          AdminGrpc.getCreateSubscriptionMethod(),
+          request.toBuilder()
+              .setCreationToken(UnaryCaller.createToken())
+              .setMinCreationCount(list.getCreationCount())
+              .build());
+    } catch (ClientException e) {
+      // For a new name, OUT_OF_RANGE reports a limit of the cluster.
+      if (UnaryCaller.getRejectionCode(e) == Status.Code.OUT_OF_RANGE
+          && list.getSubscriptionsList().stream()
+              .anyMatch(existing -> existing.getName().equals(request.getName()))) {
+        throw new OffsetReleasedException(String.valueOf(e.getMessage()));
+      }
+      throw e;
+    }
   }
 
   /**

@@ -25,6 +25,11 @@ final class CallStatuses {
     return RETRYABLE_CODES.contains(status.getCode());
   }
 
+  /** Returns whether the node has another role, or an older release, than the method needs. */
+  static boolean isUnknownMethod(Status status) {
+    return describeStatus(status).startsWith("UNIMPLEMENTED: Method ");
+  }
+
   static String describeStatus(Status status) {
     Throwable cause = status.getCause();
     return status.getCode()

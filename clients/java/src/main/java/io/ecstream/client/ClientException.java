@@ -11,4 +11,9 @@ public class ClientException extends RuntimeException {
   ClientException(String message, Throwable cause) {
     super(message, cause);
   }
+
+  /** Returns an equivalent exception, because try-with-resources cannot suppress one in itself. */
+  ClientException createCopy() {
+    return new ClientException(String.valueOf(getMessage()));
+  }
 }

@@ -9,21 +9,22 @@ import io.grpc.Status;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the expected cluster id with each call to the nodes of one role. Confined to the I/O
  * thread.
  *
- * <p>One stale address must not stop a client whose cluster still runs. So a mismatch is reported
- * as UNAVAILABLE, which causes a failover, until every node has answered with one since the last
- * accepted call.
+ * <p>One stale address must not stop a client whose cluster still runs. So a mismatch of the
+ * cluster id, or of the role, whose symptom is an unknown method, is reported as UNAVAILABLE, which
+ * causes a failover, until every node has answered with one since the last accepted call.
  */
 final class ClusterIdCheck {
-  private final String clusterId;
+  private final @Nullable String clusterId;
   private final Supplier<List<Integer>> nodeIndexes;
   private final BitSet mismatchedNodes = new BitSet();
 
-  ClusterIdCheck(String clusterId, Supplier<List<Integer>> nodeIndexes) {
+  ClusterIdCheck(@Nullable String clusterId, Supplier<List<Integer>> nodeIndexes) {
     this.clusterId = clusterId;
     this.nodeIndexes = nodeIndexes;
   }
@@ -32,7 +33,9 @@ final class ClusterIdCheck {
     return new SimpleForwardingClientCall<>(call) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
-        headers.put(ClusterIdHeader.KEY, clusterId);
+        if (clusterId != null) {
+          headers.put(ClusterIdHeader.KEY, clusterId);
+        }
         super.start(wrapListener(nodeIndex, listener), headers);
       }
     };
@@ -49,7 +52,9 @@ final class ClusterIdCheck {
 
       @Override
       public void onClose(Status status, Metadata trailers) {
-        boolean isMismatch = status.getCode() == ClusterIdHeader.MISMATCH_CODE;
+        boolean isMismatch =
+            status.getCode() == ClusterIdHeader.MISMATCH_CODE
+                || CallStatuses.isUnknownMethod(status);
         super.onClose(isMismatch ? recordMismatch(nodeIndex, status) : status, trailers);
       }
     };

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
@@ -20,9 +21,16 @@ public final class EventColumnsBuilder {
   private final Column features = new Column();
   private boolean hasSampleWeights;
   private int eventCount;
+  private int featureCount;
 
-  /** Copies {@code event} to the end of the columns, and returns the number of bytes it takes. */
+  /**
+   * Copies {@code event} to the end of the columns, and returns the number of bytes it takes.
+   *
+   * @throws InvalidEventException if the columns cannot represent it: its text has no UTF-8
+   *     encoding, or its feature count differs from the first event's. Nothing is added then
+   */
   public int addEvent(Event event) {
+    validateFeatureCount(event);
     byte[] name = encodeText(event, "stream", event.stream(), 0);
     int optionalBytes = addTextId(event) + addServedPrediction(event.servedPrediction());
     streamLengths.reserveBytes(Character.BYTES).putChar((char) name.length);
@@ -97,15 +105,34 @@ public final class EventColumnsBuilder {
   }
 
   private byte[] encodeText(Event event, String field, String text, int minBytes) {
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    if (bytes.length < minBytes || bytes.length > Character.MAX_VALUE) {
-      throw new InvalidEventException(
-          eventCount,
-          event.stream(),
-          event.formatId(),
-          "the length of %s, %d bytes, does not fit its column".formatted(field, bytes.length));
+    int byteCount;
+    try {
+      // String.getBytes would replace an unpaired surrogate with '?'.
+      byteCount = Utf8.encodedLength(text);
+    } catch (IllegalArgumentException e) {
+      throw createInvalidException(event, field + " has no UTF-8 encoding: " + e.getMessage());
     }
-    return bytes;
+    if (byteCount < minBytes || byteCount > Character.MAX_VALUE) {
+      throw createInvalidException(
+          event, "the length of %s, %d bytes, does not fit its column".formatted(field, byteCount));
+    }
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** The columns record only the total number of values, not that of each event. */
+  private void validateFeatureCount(Event event) {
+    if (eventCount == 0) {
+      featureCount = event.features().length;
+    } else if (event.features().length != featureCount) {
+      throw createInvalidException(
+          event,
+          "features has %d values, but the first event has %d"
+              .formatted(event.features().length, featureCount));
+    }
+  }
+
+  private InvalidEventException createInvalidException(Event event, String fault) {
+    return new InvalidEventException(eventCount, event.stream(), event.formatId(), fault);
   }
 
   /** A growing little-endian buffer. */

@@ -19,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Open channels to the nodes of one role, and the I/O thread that runs their callbacks. */
 @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
@@ -31,7 +30,7 @@ final class NodeChannels implements AutoCloseable {
   private final String roleName;
   private final List<String> configuredAddresses;
   private final ChannelCredentials credentials;
-  private final @Nullable ClusterIdCheck clusterIdCheck;
+  private final ClusterIdCheck clusterIdCheck;
   private final EventLoopGroup eventLoopGroup;
   private final EventLoop eventLoop;
 
@@ -54,9 +53,7 @@ final class NodeChannels implements AutoCloseable {
     this.credentials = tls == null ? InsecureChannelCredentials.create() : tls.loadCredentials();
     this.roleName = roleName;
     this.configuredAddresses = addresses;
-    String clusterId = config.clusterId();
-    this.clusterIdCheck =
-        clusterId == null ? null : new ClusterIdCheck(clusterId, this::listNodeIndexes);
+    this.clusterIdCheck = new ClusterIdCheck(config.clusterId(), this::listNodeIndexes);
     this.eventLoopGroup = createEventLoops("ecstream-client", 1);
     this.eventLoop = eventLoopGroup.next();
     try {
@@ -143,7 +140,7 @@ final class NodeChannels implements AutoCloseable {
       int nodeIndex, int connectionIndex, MethodDescriptor<Q, R> method, CallOptions options) {
     ClientCall<Q, R> call =
         nodes.get(nodeIndex).getChannel(connectionIndex).newCall(method, options);
-    return clusterIdCheck == null ? call : clusterIdCheck.wrapCall(nodeIndex, call);
+    return clusterIdCheck.wrapCall(nodeIndex, call);
   }
 
   boolean isConnected(int nodeIndex) {

@@ -1,6 +1,7 @@
 package io.ecstream.client;
 
 import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ final class PositionCommitter {
   private CompletableFuture<Boolean> delay = CompletableFuture.completedFuture(true);
   private boolean isLastCommitQueued;
   private long requestedOffset;
+  private HistoryToken historyToken = HistoryToken.getDefaultInstance();
 
   PositionCommitter(UnaryCaller caller, String subscription, LongSupplier creationToken) {
     this.caller = caller;
@@ -26,8 +28,12 @@ final class PositionCommitter {
   }
 
   /** Returns a future that completes when the position is at least {@code nextOffset}. */
-  synchronized CompletableFuture<Void> commitPosition(long nextOffset, long delayMillis) {
-    requestedOffset = Math.max(requestedOffset, nextOffset);
+  synchronized CompletableFuture<Void> commitPosition(
+      long nextOffset, HistoryToken token, long delayMillis) {
+    if (nextOffset > requestedOffset) {
+      requestedOffset = nextOffset;
+      historyToken = token;
+    }
     if (!isLastCommitQueued) {
       isLastCommitQueued = true;
       if (delayMillis > 0) {
@@ -60,15 +66,20 @@ final class PositionCommitter {
             .setSubscription(subscription)
             .setExpectedCreationToken(creationToken.getAsLong())
             .setNextOffset(requestedOffset)
+            .setHistoryToken(historyToken)
             .build();
     return caller
         .callMethodAsync(ResultsGrpc.getCommitPositionMethod(), request)
         .<Void>thenApply(response -> null)
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    UnaryCaller.getRejectionCode(failure) == Status.Code.NOT_FOUND
-                        ? new UnknownSubscriptionException(subscription)
-                        : failure));
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(convertFailure(failure)));
+  }
+
+  private Throwable convertFailure(Throwable failure) {
+    Status status = Status.fromThrowable(failure);
+    return switch (status.getCode()) {
+      case NOT_FOUND -> new UnknownSubscriptionException(subscription);
+      case OUT_OF_RANGE -> new OffsetReleasedException(CallStatuses.describeStatus(status));
+      default -> failure;
+    };
   }
 }

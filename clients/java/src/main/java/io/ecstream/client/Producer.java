@@ -44,6 +44,8 @@ public final class Producer implements AutoCloseable {
   private final ProducerOwner owner;
   private final ProduceSession session;
   private final SendWindow window;
+  private final Object closeLock = new Object();
+  private boolean isDisconnected;
 
   private Producer(
       NodeChannels channels,
@@ -225,29 +227,38 @@ public final class Producer implements AutoCloseable {
   }
 
   /**
-   * Waits up to {@code flushTimeout} for the accepted events to commit, and disconnects.
+   * Waits up to {@code flushTimeout} for the accepted events to commit, and disconnects. Every
+   * call, also a repeated or concurrent one, returns normally only if all of them are committed.
    *
    * @throws UnknownOutcomeException if some are still unanswered; their futures fail with it too
-   * @throws ClientException if the producer failed with uncommitted events and no call has thrown
-   *     that
+   * @throws ClientException if the producer failed with uncommitted events
    */
   public void close(Duration flushTimeout) {
     channels.checkMayBlock();
-    if (!window.close()) {
-      return;
-    }
+    window.close();
     try {
       window.awaitCommit(TimeUnit.NANOSECONDS.convert(flushTimeout));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    String problem = getStatus().problem();
-    channels.executeAndWait(
-        () ->
-            session.stopWithUnknownOutcome(
-                "the producer was closed" + (problem.isEmpty() ? "" : " (" + problem + ")")));
-    channels.close();
+    disconnectOnce();
     window.throwIfIncomplete();
+  }
+
+  /** A concurrent call waits for the first one. */
+  private void disconnectOnce() {
+    synchronized (closeLock) {
+      if (isDisconnected) {
+        return;
+      }
+      isDisconnected = true;
+      String problem = getStatus().problem();
+      channels.executeAndWait(
+          () ->
+              session.stopWithUnknownOutcome(
+                  "the producer was closed" + (problem.isEmpty() ? "" : " (" + problem + ")")));
+      channels.close();
+    }
   }
 
   private Supplier<CompletableFuture<Long>> prepareEvent(Event event) {

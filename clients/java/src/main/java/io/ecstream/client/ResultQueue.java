@@ -1,6 +1,7 @@
 package io.ecstream.client;
 
 import io.ecstream.client.receiving.ResultReceiver;
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,12 +13,13 @@ final class ResultQueue {
   private static final long MAX_BYTES = 16L << 20;
 
   /** {@code nextOffset} follows {@code batches} and any later results that the filter excludes. */
-  record PolledResults(List<ResultColumns> batches, long nextOffset) {}
+  record PolledResults(List<ResultColumns> batches, long nextOffset, HistoryToken historyToken) {}
 
   private final Runnable onSpaceFreed;
   private List<ResultColumns> batches = new ArrayList<>();
   private long byteCount;
   private long nextOffset;
+  private HistoryToken historyToken = HistoryToken.getDefaultInstance();
   private @Nullable RuntimeException failure;
 
   /** Creates a queue that calls {@code onSpaceFreed} when it ceases to be full. */
@@ -26,12 +28,13 @@ final class ResultQueue {
   }
 
   /** Adds {@code runs}, which are the subscription's remaining results below {@code endOffset}. */
-  synchronized void addResults(List<ResultBatch> runs, long endOffset) {
+  synchronized void addResults(List<ResultBatch> runs, long endOffset, HistoryToken token) {
     for (ResultBatch run : runs) {
       batches.add(new ResultColumns(run));
       byteCount += ResultReceiver.estimateHeapBytes(run);
     }
     nextOffset = endOffset;
+    historyToken = token;
     if (!runs.isEmpty()) {
       notifyAll();
     }
@@ -56,7 +59,7 @@ final class ResultQueue {
       }
       long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
       if (remainingNanos <= 0) {
-        return new PolledResults(List.of(), nextOffset);
+        return new PolledResults(List.of(), nextOffset, historyToken);
       }
       TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
     }
@@ -66,6 +69,6 @@ final class ResultQueue {
     List<ResultColumns> taken = batches;
     batches = new ArrayList<>();
     byteCount = 0;
-    return new PolledResults(taken, nextOffset);
+    return new PolledResults(taken, nextOffset, historyToken);
   }
 }

@@ -34,7 +34,6 @@ final class SendWindow {
   private long reportedSequence;
   private long usedBytes;
   private boolean isClosed;
-  private boolean isFailureThrown;
   private @Nullable ClientException failure;
 
   /** Is called with the window's lock held. */
@@ -161,12 +160,10 @@ final class SendWindow {
     return true;
   }
 
-  /** Rejects further events, and returns whether it was open. */
-  synchronized boolean close() {
-    boolean wasOpen = !isClosed;
+  /** Rejects further events. */
+  synchronized void close() {
     isClosed = true;
     notifyAll();
-    return wasOpen;
   }
 
   /** Rejects further events with {@code cause}, and returns the requests not yet taken. */
@@ -177,10 +174,10 @@ final class SendWindow {
     return takeRequests();
   }
 
-  /** Throws the failure if events are uncommitted and no call has thrown it yet. */
+  /** Throws if events are uncommitted. Call it after {@link #recordFailure}. */
   synchronized void throwIfIncomplete() {
-    if (reportedSequence < sealedSequence && !isFailureThrown) {
-      throwIfFailed();
+    if (reportedSequence < sealedSequence) {
+      throw Objects.requireNonNull(failure).createCopy();
     }
   }
 
@@ -194,7 +191,6 @@ final class SendWindow {
 
   private void throwIfFailed() {
     if (failure != null) {
-      isFailureThrown = true;
       throw failure;
     }
   }

@@ -141,7 +141,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
 
   @Override
   public void onResults(List<ResultBatch> runs, long nextOffset) {
-    queue.addResults(runs, nextOffset);
+    queue.addResults(runs, nextOffset, receiver.getHistoryToken());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import java.time.Duration;
 import java.util.List;
@@ -12,8 +13,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * thread polls; any thread may commit or close.
  *
  * <p>Results are retained until they are committed. Commit an offset only after the results below
- * it are durable on your side. For exactly-once output, store the next offset atomically with the
- * output and reopen there.
+ * it are durable on your side. For exactly-once output, store the next offset and the history token
+ * atomically with the output and reopen with them.
  *
  * <p>A subscription with a stream filter returns only the matching results, with their global
  * offsets. The cluster advances its position past the others.
@@ -34,7 +35,11 @@ public final class Subscriber implements AutoCloseable {
   private final SubscribeSession session;
   private final PositionCommitter committer;
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final Object closeLock = new Object();
   private volatile long nextOffset;
+
+  /** Written before {@link #nextOffset} and read after it, so it names at least those results. */
+  private volatile HistoryToken historyToken = HistoryToken.getDefaultInstance();
 
   private Subscriber(ClientConfig config, SubscribeRequest request) {
     this.channels = new NodeChannels("sink", config.sinkAddresses(), config);
@@ -59,12 +64,25 @@ public final class Subscriber implements AutoCloseable {
   }
 
   /**
-   * Opens {@code subscription} at {@code firstOffset}.
+   * Opens {@code subscription} at {@code firstOffset}, whichever results precede it.
    *
    * @throws UnknownSubscriptionException if it does not exist
    * @throws OffsetReleasedException if {@code firstOffset} is no longer retained
    */
   public static Subscriber open(ClientConfig config, String subscription, long firstOffset)
+      throws InterruptedException {
+    return open(config, subscription, firstOffset, "");
+  }
+
+  /**
+   * Continues at the {@link #getNextOffset} and {@link #getHistoryToken} of an earlier subscriber.
+   *
+   * @throws UnknownSubscriptionException if {@code subscription} does not exist
+   * @throws OffsetReleasedException if {@code firstOffset} is no longer retained
+   * @throws ClientException if a restore from a backup has discarded results that it had read
+   */
+  public static Subscriber open(
+      ClientConfig config, String subscription, long firstOffset, String historyToken)
       throws InterruptedException {
     if (firstOffset < 0) {
       throw new IllegalArgumentException("firstOffset must not be negative, found " + firstOffset);
@@ -74,6 +92,7 @@ public final class Subscriber implements AutoCloseable {
         SubscribeRequest.newBuilder()
             .setSubscription(subscription)
             .setFirstOffset(firstOffset)
+            .setHistoryToken(HistoryTokens.parseToken(historyToken))
             .build());
   }
 
@@ -81,14 +100,15 @@ public final class Subscriber implements AutoCloseable {
    * Waits up to {@code timeout} for results, and returns all that have arrived. While no sink is
    * reachable it returns empty lists and keeps reconnecting.
    *
-   * @throws ClientException if the subscription was deleted, the next offset was released, or every
-   *     sink belongs to another cluster
+   * @throws ClientException if the subscription was deleted, the next offset was released, a
+   *     restore has discarded polled results, or every sink belongs to another cluster
    */
   public List<ResultColumns> poll(Duration timeout) throws InterruptedException {
     channels.checkMayBlock();
     ResultQueue.PolledResults results =
         session.getQueue().takeBatches(TimeUnit.NANOSECONDS.convert(timeout));
     if (results.nextOffset() > nextOffset) {
+      historyToken = results.historyToken();
       nextOffset = results.nextOffset();
     }
     return results.batches();
@@ -97,6 +117,11 @@ public final class Subscriber implements AutoCloseable {
   /** Returns the offset below which {@link #poll} has returned every result of the subscription. */
   public long getNextOffset() {
     return nextOffset;
+  }
+
+  /** Returns up to 37 ASCII characters that name the results below {@link #getNextOffset}. */
+  public String getHistoryToken() {
+    return HistoryTokens.formatToken(historyToken);
   }
 
   /** Returns how often a sink that was delivering failed or was overtaken. */
@@ -131,20 +156,23 @@ public final class Subscriber implements AutoCloseable {
       throw createClosedException();
     }
     return committer.commitPosition(
-        nextOffset, session.isFiltered() ? FILTERED_COMMIT_DELAY_MILLIS : 0);
+        nextOffset, historyToken, session.isFiltered() ? FILTERED_COMMIT_DELAY_MILLIS : 0);
   }
 
   /** Waits for the pending commits, which report through their futures, and disconnects. */
   @Override
   public void close() {
     channels.checkMayBlock();
-    if (isClosed.getAndSet(true)) {
-      return;
+    // A concurrent call must wait for the pending commits too.
+    synchronized (closeLock) {
+      if (isClosed.getAndSet(true)) {
+        return;
+      }
+      channels.executeAndWait(() -> session.stopSession(createClosedException()));
+      committer.cancelDelay();
+      committer.getLastCommit().exceptionally(failure -> null).join();
+      channels.close();
     }
-    channels.executeAndWait(() -> session.stopSession(createClosedException()));
-    committer.cancelDelay();
-    committer.getLastCommit().exceptionally(failure -> null).join();
-    channels.close();
   }
 
   private static IllegalStateException createClosedException() {
@@ -166,7 +194,9 @@ public final class Subscriber implements AutoCloseable {
                             subscriber.session.getProblem()))),
         config.timeout().toMillis());
     try {
-      subscriber.nextOffset = UnaryCaller.awaitResult(acceptance).getFirstOffset();
+      SubscribeRequest accepted = UnaryCaller.awaitResult(acceptance);
+      subscriber.historyToken = accepted.getHistoryToken();
+      subscriber.nextOffset = accepted.getFirstOffset();
       return subscriber;
     } catch (RuntimeException | InterruptedException e) {
       subscriber.close();

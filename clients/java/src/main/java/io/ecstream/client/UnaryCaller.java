@@ -150,7 +150,7 @@ final class UnaryCaller {
           failuresByNode.put(nodeIndex, failure);
           nextAttemptMillis = 0;
         } else {
-          if (failure.startsWith("UNIMPLEMENTED: Method ")) {
+          if (CallStatuses.isUnknownMethod(status)) {
             failure = OLDER_RELEASE_MESSAGE;
           }
           cancelAttempts();

@@ -7,4 +7,9 @@ public final class UnknownOutcomeException extends ClientException {
   UnknownOutcomeException(String message) {
     super(message);
   }
+
+  @Override
+  ClientException createCopy() {
+    return new UnknownOutcomeException(String.valueOf(getMessage()));
+  }
 }

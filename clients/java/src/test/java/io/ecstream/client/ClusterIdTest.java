@@ -63,6 +63,20 @@ class ClusterIdTest {
   }
 
   @Test
+  void aStaleAddressOfAnotherRoleStopsNoClient() throws Exception {
+    String source = sources.get(0).getAddress();
+    String sink = sinks.get(0).getAddress();
+    ClientConfig stale = new ClientConfig(List.of(sink, source), List.of(source, sink));
+
+    try (Producer producer =
+            Producer.open(stale, "p", ProducerOptions.DEFAULTS.withPreferredSourceIndex(0));
+        AdminClient admin = new AdminClient(stale)) {
+      assertThat(producer.send(EVENT).get()).isEqualTo(1);
+      assertThat(admin.listSubscriptions().getSubscriptionsCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void unansweredEventsHaveAnUnknownOutcomeAfterTheClusterIsReplaced() throws Exception {
     sources.forEach(source -> source.losesResponses = true);
     Producer producer = Producer.open(config, "p");

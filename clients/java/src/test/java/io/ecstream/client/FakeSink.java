@@ -133,6 +133,10 @@ final class FakeSink extends FakeNode {
     @Override
     public void commitPosition(
         CommitPositionRequest request, StreamObserver<Subscription> response) {
+      if (request.getNextOffset() < retainedOffset) {
+        response.onError(Status.OUT_OF_RANGE.withDescription("has expired").asException());
+        return;
+      }
       committedOffsets.add(request.getNextOffset());
       sendResponse(response, Subscription.getDefaultInstance());
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -37,7 +36,7 @@ class InvalidRequestTest {
   void stopAll() {
     delaying.close();
     rejecting.close();
-    producer.close(Duration.ZERO);
+    ProducerTest.closeProducer(producer);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +37,16 @@ class ProducerTest {
   @AfterEach
   void stopAll() {
     sources.forEach(FakeSource::close);
-    producer.close(Duration.ZERO);
+    closeProducer(producer);
+  }
+
+  /** Checks that close throws exactly if events are uncommitted. */
+  static void closeProducer(Producer producer) {
+    if (producer.getCommittedSequence() == producer.getNextSequence()) {
+      producer.close(Duration.ZERO);
+    } else {
+      assertThatThrownBy(() -> producer.close(Duration.ZERO)).isInstanceOf(ClientException.class);
+    }
   }
 
   @Test
@@ -213,6 +223,46 @@ class ProducerTest {
         .isInstanceOf(UnknownOutcomeException.class)
         .hasMessageContaining("from sequence 0 on is unknown");
     assertThat(futures).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void everyConcurrentCloseAndFlushReportsUncommittedEvents() throws Exception {
+    sendOneCommittedAndOneIgnoredRequest();
+    List<FutureTask<?>> waiters =
+        List.of(
+            new FutureTask<>(() -> producer.flush(Duration.ofMinutes(5))),
+            new FutureTask<>(() -> producer.close(Duration.ofMinutes(5)), true));
+    for (FutureTask<?> waiter : waiters) {
+      Thread thread = new Thread(waiter);
+      thread.start();
+      await().until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+    }
+
+    assertThatThrownBy(() -> producer.close(Duration.ZERO))
+        .isInstanceOf(UnknownOutcomeException.class);
+    for (FutureTask<?> waiter : waiters) {
+      assertThatThrownBy(waiter::get).hasCauseInstanceOf(UnknownOutcomeException.class);
+    }
+  }
+
+  @Test
+  void closeRepeatsAFailureThatAnotherCallHasThrown() throws Exception {
+    sendOneCommittedAndOneIgnoredRequest();
+    Producer.open(config, "p").close();
+    resumeSources();
+
+    assertThatThrownBy(
+            () -> {
+              try (Producer fenced = producer) {
+                fenced.flush();
+              }
+            })
+        .isInstanceOf(ProducerFencedException.class)
+        .satisfies(
+            failure ->
+                assertThat(failure.getSuppressed())
+                    .singleElement()
+                    .isInstanceOf(ProducerFencedException.class));
   }
 
   @Test

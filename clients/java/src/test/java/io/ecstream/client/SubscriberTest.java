@@ -66,6 +66,16 @@ class SubscriberTest {
   }
 
   @Test
+  void aCommitOnAnExpiredSubscriptionThrowsOffsetReleased() throws Exception {
+    try (Subscriber subscriber = Subscriber.open(config, "default", 0)) {
+      readUntil(subscriber, 100);
+      sinks.forEach(sink -> sink.retainedOffset = 200);
+
+      assertThatThrownBy(() -> subscriber.commit(100)).isInstanceOf(OffsetReleasedException.class);
+    }
+  }
+
+  @Test
   void namesItsCreationTokenAfterAFailover() throws Exception {
     second.kill();
     try (Subscriber subscriber = Subscriber.open(config, "default", 0)) {

@@ -2,6 +2,7 @@ package io.ecstream.server.sink;
 
 import io.ecstream.config.Names;
 import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.protocol.v1.Subscription;
@@ -16,6 +17,7 @@ import io.ecstream.server.runtime.ResponseStream;
 import io.ecstream.server.wire.Command;
 import io.grpc.Status;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The calls of a subscriber. Each applies to the one subscription that the subscriber has opened,
@@ -33,7 +35,8 @@ public final class SubscriberRequests {
   public void subscribe(
       SubscribeRequest request,
       ClientConnection connection,
-      ResponseStream<SubscribeResponse> stream) {
+      ResponseStream<SubscribeResponse> responses) {
+    ResponseStream<SubscribeResponse> stream = new HistoryTokenStream(replica, responses);
     try {
       Names.validateName("subscription", request.getSubscription());
     } catch (IllegalArgumentException exception) {
@@ -46,9 +49,7 @@ public final class SubscriberRequests {
         && request.hasFirstOffset()
         && validateSubscribe(request, connection).isOk()) {
       resultServer.addFeed(request, request.getFirstOffset(), stream);
-      if (!request.hasExpectedCreationToken()) {
-        replica.readCurrentState(_ -> {}, _ -> recordToken(request, connection));
-      }
+      recordToken(request, connection);
       return;
     }
     replica.readCurrentState(
@@ -78,18 +79,46 @@ public final class SubscriberRequests {
         request.hasExpectedCreationToken()
             ? Optional.of(request.getExpectedCreationToken())
             : connection.findToken(name);
-    if (token.isPresent()) {
+    // This replica may lag, so only the current state can show that the history token is wrong.
+    if (token.isPresent() && validateHistoryToken(request.getHistoryToken()).isOk()) {
       submitCommit(request, token.get(), responder);
       return;
     }
     CallGate.runUnlessCancelled(
         replica,
         responder,
-        _ ->
-            findSubscription(name)
-                .ifPresentOrElse(
-                    current -> submitCommit(request, current.getCreationToken(), responder),
-                    () -> responder.fail(SubscriptionErrors.createNotFoundStatus(name))));
+        _ -> {
+          Status status = validateHistoryToken(request.getHistoryToken());
+          if (!status.isOk()) {
+            responder.fail(status);
+          } else if (token.isEmpty() && hasCreationToken(name)) {
+            // A client of 0.3.0 repeats the call at the other sink, from which it may be reading.
+            responder.fail(
+                Status.ABORTED.withDescription(
+                    "expected_creation_token is absent, and this connection has not opened subscription '%s', so the commit may be meant for a deleted one; set it to the creation_token of the SubscribeResponse"
+                        .formatted(name)));
+          } else {
+            submitCommit(request, token.orElse(0L), responder);
+          }
+        });
+  }
+
+  /** Without a token, the subscription is the first of its name: the configuration created it. */
+  private boolean hasCreationToken(String name) {
+    return findSubscription(name).filter(current -> current.getCreationToken() != 0).isPresent();
+  }
+
+  private Status validateHistoryToken(HistoryToken token) {
+    if (token.getEndOffset() == 0
+        || replica
+            .getState()
+            .findResultToken(token.getEndOffset())
+            .equals(OptionalLong.of(token.getResultToken()))) {
+      return Status.OK;
+    }
+    return Status.INVALID_ARGUMENT.withDescription(
+        "the cluster cannot confirm that its results below offset %d are those that history_token names, as after it was restored from a backup; discard the stored results past the subscription's position, and open it at that position"
+            .formatted(token.getEndOffset()));
   }
 
   private void submitCommit(
@@ -100,7 +129,7 @@ public final class SubscriberRequests {
         outcome -> Outcome.completeCall(outcome, Subscription.class, responder));
   }
 
-  /** The replica must be current. A continuation keeps the token of the call that it continues. */
+  /** A continuation keeps the token of the call that it continues. */
   private void recordToken(SubscribeRequest request, ClientConnection connection) {
     String name = request.getSubscription();
     if (findExpectedToken(request, connection).isEmpty()) {
@@ -126,6 +155,15 @@ public final class SubscriberRequests {
     if (findExpectedToken(request, connection).orElse(token) != token
         || (request.hasFilterHash() && request.getFilterHash() != current.getFilterHash())) {
       return SubscriptionErrors.createReplacedStatus(name);
+    }
+    if (isContinuation(request) && findExpectedToken(request, connection).isEmpty() && token != 0) {
+      return Status.UNIMPLEMENTED.withDescription(
+          "expected_creation_token is absent, and this connection has not opened subscription '%s', so the call may continue a deleted one; upgrade its client"
+              .formatted(name));
+    }
+    Status historyStatus = validateHistoryToken(request.getHistoryToken());
+    if (!historyStatus.isOk()) {
+      return historyStatus;
     }
     long endOffset = replica.getState().getOrder().getNextOffset();
     if (Long.compareUnsigned(request.getFirstOffset(), endOffset) > 0) {

@@ -44,6 +44,7 @@ final class FilteredSubscriber implements SimulatedReceiver.Reader {
   private long nextOffset;
   private long durableOffset;
   private long committedOffset;
+  private long creationToken;
   private boolean isReading = true;
   private boolean mayPause;
   private boolean mayRestart = true;
@@ -112,6 +113,7 @@ final class FilteredSubscriber implements SimulatedReceiver.Reader {
             cluster.pickNode(NodeRole.SINK),
             response -> {
               if (receiver == null) {
+                creationToken = response.getCreationToken();
                 durableOffset = response.getPosition() - response.getSkippedCount();
                 restartReceiver();
               }
@@ -141,6 +143,7 @@ final class FilteredSubscriber implements SimulatedReceiver.Reader {
         CommitPositionRequest.newBuilder()
             .setSubscription(options.getName())
             .setNextOffset(durableOffset)
+            .setExpectedCreationToken(creationToken)
             .build();
     ClientCall<Subscription> commit =
         new ClientCall<>(

@@ -2,6 +2,7 @@ package io.ecstream.client.receiving;
 
 import io.ecstream.client.receiving.ResultReceiver.Listener;
 import io.ecstream.client.receiving.ResultReceiver.Transport;
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
@@ -70,13 +71,30 @@ final class PairReader {
     return request.getFirstOffset();
   }
 
+  /** Sets the token of later calls. */
+  void setHistoryToken(HistoryToken token) {
+    request.setHistoryToken(token);
+  }
+
   /** Returns whether the pair has no further result. */
   boolean isFinished() {
     return pair.hasEndOffset() && getNextOffset() >= pair.getEndOffset();
   }
 
-  boolean hasFailed() {
-    return calls.stream().allMatch(SinkCall::hasFailed);
+  boolean hasFailed(long nowMillis) {
+    return calls.stream().allMatch(call -> call.hasFailed(nowMillis));
+  }
+
+  /** Returns whether the reader is too far ahead of another to read responses. */
+  boolean isPaused() {
+    return output.isFull();
+  }
+
+  /**
+   * Returns whether the reader needs results, and every sink has failed since its last progress.
+   */
+  boolean isUnavailable() {
+    return !isFinished() && calls.stream().allMatch(call -> call.isUnavailable);
   }
 
   boolean isUnreachable() {
@@ -84,13 +102,15 @@ final class PairReader {
   }
 
   /** Returns a call whose sink has refused the next offset, unless another sink may serve it. */
-  Optional<SinkCall> findRejectedCall() {
-    return calls.stream().filter(call -> call.rejection != null && hasFailed()).findFirst();
+  Optional<SinkCall> findRejectedCall(long nowMillis) {
+    return calls.stream()
+        .filter(call -> call.rejection != null && hasFailed(nowMillis))
+        .findFirst();
   }
 
   void closeSilentCalls(long nowMillis) {
     for (SinkCall call : calls) {
-      if (call.hasTimedOut(nowMillis)) {
+      if (call.checkTimeout(nowMillis)) {
         transport.cancelCall(call.endpoint);
         transport.replaceConnection(call.endpoint);
         handleClose(call, NO_HEARTBEAT, true);
@@ -234,6 +254,7 @@ final class PairReader {
       transport.cancelCall(call.endpoint);
     }
     call.recordOpen(getNextOffset(), isNoticesOnly, nowMillis);
+    call.historyToken = request.getHistoryToken();
     transport.openCall(call.endpoint, request.setNoticesOnly(isNoticesOnly).build());
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.client.receiving;
 
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.protocol.v1.SubscribeRequest;
@@ -58,9 +59,12 @@ public final class ResultReceiver {
   private static final int RUN_OVERHEAD_BYTES = 768;
 
   /**
-   * The readers restart when the merge has waited this long for one pair. That pair may have left
-   * the cluster, which the paused readers of the others cannot learn.
+   * The readers restart when one has been paused this long while another is unavailable. Its pair
+   * may have left the cluster, which a paused reader cannot learn. The delay doubles until the
+   * merge advances, because each restart transfers the paused results again.
    */
+  private static final long MIN_MERGE_WAIT_MILLIS = 100;
+
   private static final long MAX_MERGE_WAIT_MILLIS = 5_000;
 
   private static final Status UNHEALTHY =
@@ -79,6 +83,7 @@ public final class ResultReceiver {
   private boolean isAccepted;
   private boolean isFiltered;
   private long mergeWaitStartMillis;
+  private long mergeWaitMillis = MIN_MERGE_WAIT_MILLIS;
 
   public ResultReceiver(
       List<String> addresses,
@@ -105,22 +110,24 @@ public final class ResultReceiver {
   }
 
   public void poll(long nowMillis) {
-    boolean isMergeWaiting = false;
     for (PairReader reader : readers) {
       reader.closeSilentCalls(nowMillis);
-      isMergeWaiting |= reader.getNextOffset() > request.getFirstOffset();
     }
     for (PairReader reader : readers) {
-      Optional<SinkCall> rejected = reader.findRejectedCall();
-      if (rejected.isPresent() && isRejectionFinal(reader)) {
+      Optional<SinkCall> rejected = reader.findRejectedCall(nowMillis);
+      if (rejected.isPresent() && isRejectionFinal(reader, nowMillis)) {
         SinkCall call = rejected.get();
         listener.onStopped(call.endpoint.address(), Objects.requireNonNull(call.rejection));
         return;
       }
     }
+    boolean isMergeWaiting =
+        readers.stream().anyMatch(PairReader::isPaused)
+            && readers.stream().anyMatch(PairReader::isUnavailable);
     if (!isMergeWaiting || listener.isFull()) {
       mergeWaitStartMillis = nowMillis;
-    } else if (nowMillis - mergeWaitStartMillis >= MAX_MERGE_WAIT_MILLIS) {
+    } else if (nowMillis - mergeWaitStartMillis >= mergeWaitMillis) {
+      mergeWaitMillis = Math.min(2 * mergeWaitMillis, MAX_MERGE_WAIT_MILLIS);
       mergeWaitStartMillis = nowMillis;
       restartReaders();
     }
@@ -133,16 +140,17 @@ public final class ResultReceiver {
     Route route = Objects.requireNonNull(routes.get(endpoint));
     PairReader reader = route.reader();
     SinkCall call = route.call();
-    call.recordResponse(response, request.hasFirstOffset());
+    call.recordResponse(response, request.hasFirstOffset(), nowMillis);
     if (call.isUnavailable) {
       listener.onProblem(endpoint.address(), UNHEALTHY, false);
     }
     boolean isAccepting = !isAccepted && !call.isUnavailable;
+    boolean hasNewHistory = (isAccepted || isAccepting) && updateHistoryToken(call, response);
     if (isAccepting) {
       acceptSubscription(call, response);
     }
     boolean hasNewPairs = directory.updatePairs(response);
-    if (hasNewPairs || (isAccepting && readers.size() > 1)) {
+    if (hasNewPairs || hasNewHistory || (isAccepting && readers.size() > 1)) {
       restartReaders();
       transport.setSinks(directory.listAddresses());
       return;
@@ -180,6 +188,13 @@ public final class ResultReceiver {
     route.reader().handleClose(route.call(), status, isRetryable);
   }
 
+  /**
+   * Returns a token that names at least the delivered results. Its end_offset is 0 if none does.
+   */
+  public HistoryToken getHistoryToken() {
+    return request.getHistoryToken();
+  }
+
   /** Returns the sinks of the pairs with which every call has failed. */
   public List<String> listUnreachableSinks() {
     return readers.stream()
@@ -191,9 +206,31 @@ public final class ResultReceiver {
   }
 
   /** The results below a rejected offset are delivered first, if any sink can supply them. */
-  private boolean isRejectionFinal(PairReader rejected) {
+  private boolean isRejectionFinal(PairReader rejected, long nowMillis) {
     return rejected.getNextOffset() <= request.getFirstOffset()
-        || readers.stream().allMatch(reader -> reader.isFinished() || reader.hasFailed());
+        || readers.stream().allMatch(reader -> reader.isFinished() || reader.hasFailed(nowMillis));
+  }
+
+  /**
+   * Extends the token to {@code response}, and returns whether the readers must restart. They must
+   * at another result_token, which follows a restart of a controller or a restore. Only a sink can
+   * tell which, and only for the token with which its call was opened.
+   */
+  private boolean updateHistoryToken(SinkCall call, SubscribeResponse response) {
+    HistoryToken previous = request.getHistoryToken();
+    if (!response.hasResultToken() || response.getNextOffset() <= previous.getEndOffset()) {
+      return false;
+    }
+    boolean isChanged =
+        previous.getEndOffset() > 0 && response.getResultToken() != previous.getResultToken();
+    if (!isChanged || call.historyToken.equals(previous)) {
+      request.setHistoryToken(
+          HistoryToken.newBuilder()
+              .setEndOffset(response.getNextOffset())
+              .setResultToken(response.getResultToken()));
+      readers.forEach(reader -> reader.setHistoryToken(request.getHistoryToken()));
+    }
+    return isChanged;
   }
 
   private void acceptSubscription(SinkCall call, SubscribeResponse response) {
@@ -245,6 +282,7 @@ public final class ResultReceiver {
     }
     if (request.getFirstOffset() > startOffset) {
       mergeWaitStartMillis = nowMillis;
+      mergeWaitMillis = MIN_MERGE_WAIT_MILLIS;
       listener.onResults(runs, request.getFirstOffset());
     }
   }

@@ -1,6 +1,7 @@
 package io.ecstream.client.receiving;
 
 import io.ecstream.protocol.StreamIndexDecoder;
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,9 @@ final class SinkCall {
 
   /** After this much inactivity, a new connection recovers sooner than TCP retransmission. */
   private static final long CONNECTION_TIMEOUT_MILLIS = 2_000;
+
+  /** The margin for a link that several calls share. */
+  private static final long TIMEOUT_PER_WAIT_MILLI = 4;
 
   private static final long MAX_LAG_MILLIS = 250;
 
@@ -23,6 +27,9 @@ final class SinkCall {
 
   /** The dictionary of the call's stream names. */
   StreamIndexDecoder streamDecoder = new StreamIndexDecoder();
+
+  /** The sink has verified this token before it responds. */
+  HistoryToken historyToken = HistoryToken.getDefaultInstance();
 
   boolean hasResponse;
   boolean hasDelivered;
@@ -38,6 +45,11 @@ final class SinkCall {
 
   private boolean isAwaitingResponse;
   private long requestedMillis;
+  private long openMillis;
+
+  /** Doubles at each expiry, because one response may take longer on a slow link. */
+  private long timeoutMillis = CONNECTION_TIMEOUT_MILLIS;
+
   private long reopenMillis = Long.MIN_VALUE;
   private long lagTargetOffset;
   private long lagStartMillis;
@@ -54,12 +66,18 @@ final class SinkCall {
     hasResponse = false;
     hasDelivered = false;
     isAwaitingResponse = false;
+    openMillis = nowMillis;
     reopenMillis = nowMillis + REOPEN_DELAY_MILLIS;
     lagTargetOffset = firstOffset;
   }
 
   /** Without {@code hasFirstOffset}, the sink has chosen the call's first offset. */
-  void recordResponse(SubscribeResponse response, boolean hasFirstOffset) {
+  void recordResponse(SubscribeResponse response, boolean hasFirstOffset, long nowMillis) {
+    // The heartbeats that precede a call's first results say nothing about their transfer time.
+    if (nowMillis - openMillis >= timeoutMillis) {
+      long waitMillis = isAwaitingResponse ? nowMillis - requestedMillis : 0;
+      timeoutMillis = Math.max(CONNECTION_TIMEOUT_MILLIS, TIMEOUT_PER_WAIT_MILLI * waitMillis);
+    }
     if (!hasResponse && !hasFirstOffset) {
       offset = ResultDecoder.getStartOffset(response);
     }
@@ -80,9 +98,16 @@ final class SinkCall {
     return isOpen && !isUnavailable;
   }
 
-  /** Returns whether the sink is unavailable, and no new call awaits its first response. */
-  boolean hasFailed() {
-    return isUnavailable && (!isOpen || hasResponse);
+  /**
+   * Returns whether the sink is unavailable, and no call has awaited its first response for under 2
+   * s. A rejection holds until that response, since a call may be reopened as soon as it has ended.
+   */
+  boolean hasFailed(long nowMillis) {
+    return isUnavailable
+        && (!isOpen
+            || hasResponse
+            || rejection != null
+            || isSilentFor(CONNECTION_TIMEOUT_MILLIS, nowMillis));
   }
 
   /** Starts to await a response, and returns false if one is awaited or no call is open. */
@@ -95,8 +120,13 @@ final class SinkCall {
     return true;
   }
 
-  boolean hasTimedOut(long nowMillis) {
-    return isOpen && isAwaitingResponse && nowMillis - requestedMillis >= CONNECTION_TIMEOUT_MILLIS;
+  /** Returns whether the call has timed out, and then doubles the timeout of the next one. */
+  boolean checkTimeout(long nowMillis) {
+    if (!isSilentFor(timeoutMillis, nowMillis)) {
+      return false;
+    }
+    timeoutMillis *= 2;
+    return true;
   }
 
   /** Returns whether the call is below an offset that the subscriber had reached 250 ms ago. */
@@ -106,5 +136,9 @@ final class SinkCall {
       lagStartMillis = nowMillis;
     }
     return nowMillis - lagStartMillis >= MAX_LAG_MILLIS;
+  }
+
+  private boolean isSilentFor(long durationMillis, long nowMillis) {
+    return isOpen && isAwaitingResponse && nowMillis - requestedMillis >= durationMillis;
   }
 }

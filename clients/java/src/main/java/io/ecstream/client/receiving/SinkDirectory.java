@@ -2,14 +2,18 @@ package io.ecstream.client.receiving;
 
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.protocol.v1.SubscribeResponse;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The newest list of sink pairs that any sink has sent. Until one has, the configured sinks are one
  * pair.
  *
  * <p>A configured address may be that of a proxy. So the configured addresses stand for the listed
- * ones for as long as there is only their pair, unless they are a part of the listed ones.
+ * ones for as long as there is only their pair, unless they are a part of the listed ones. If only
+ * some of them are listed, the others may be stale, so the listed ones are used beside them.
  */
 final class SinkDirectory {
   private final List<String> configuredAddresses;
@@ -52,9 +56,16 @@ final class SinkDirectory {
     List<SinkPair> previousPairs = pairs;
     pairs =
         usesConfiguredAddresses
-            ? List.of(
-                first.toBuilder().clearAddresses().addAllAddresses(configuredAddresses).build())
+            ? List.of(applyConfiguredAddresses(first))
             : response.getSinkPairsList();
     return !pairs.equals(previousPairs);
+  }
+
+  private SinkPair applyConfiguredAddresses(SinkPair pair) {
+    Set<String> addresses = new LinkedHashSet<>(configuredAddresses);
+    if (!Collections.disjoint(addresses, pair.getAddressesList())) {
+      addresses.addAll(pair.getAddressesList());
+    }
+    return pair.toBuilder().clearAddresses().addAllAddresses(addresses).build();
   }
 }

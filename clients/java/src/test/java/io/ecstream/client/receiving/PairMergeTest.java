@@ -40,6 +40,7 @@ class PairMergeTest implements ResultReceiver.Transport, ResultReceiver.Listener
 
   private final Map<Endpoint, Call> calls = new LinkedHashMap<>();
   private final Set<String> pausedSinks = new HashSet<>();
+  private final Set<String> stoppedSinks = new HashSet<>();
   private final ResultReceiver receiver =
       new ResultReceiver(
           List.of("a1"),
@@ -75,6 +76,18 @@ class PairMergeTest implements ResultReceiver.Transport, ResultReceiver.Listener
     runFor(1_000);
     isReleased = true;
     runFor(9_000);
+
+    assertThat(status.getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
+  }
+
+  @Test
+  void aPausedReaderRestartsAsSoonAsTheAwaitedPairRefusesConnections() {
+    pausedSinks.addAll(List.of("b0", "b1"));
+    runFor(1_000);
+    isReleased = true;
+    stoppedSinks.addAll(pausedSinks);
+    pausedSinks.clear();
+    runFor(200);
 
     assertThat(status.getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
   }
@@ -139,6 +152,11 @@ class PairMergeTest implements ResultReceiver.Transport, ResultReceiver.Listener
   }
 
   private void answerCall(Endpoint endpoint, Call call) {
+    if (stoppedSinks.contains(endpoint.address())) {
+      calls.remove(endpoint);
+      receiver.handleClose(endpoint, Status.UNAVAILABLE, true);
+      return;
+    }
     if (isReleased) {
       calls.remove(endpoint);
       receiver.handleClose(endpoint, Status.OUT_OF_RANGE, false);

@@ -146,6 +146,7 @@ class SubscriberTracesTest {
           nextFields.setSinkPairsVersion(number).setSinkPair(Integer.parseInt(words.get(2)));
           words.stream().skip(3).forEach(pair -> nextFields.addSinkPairs(parsePair(pair)));
         }
+        case "token" -> nextFields.setResultToken(number);
         case "start" -> nextFields.setStartOffset(number);
         default -> {
           List<Long> numbers = words.stream().skip(2).map(Long::valueOf).toList();
@@ -165,11 +166,17 @@ class SubscriberTracesTest {
     @Override
     public void openCall(Endpoint endpoint, SubscribeRequest request) {
       writeOutput(
-          "open %s at %s for %s"
+          "open %s at %s for %s%s"
               .formatted(
                   formatEndpoint(endpoint),
                   request.hasFirstOffset() ? request.getFirstOffset() : "the position",
-                  request.getNoticesOnly() ? "notices" : "results"));
+                  request.getNoticesOnly() ? "notices" : "results",
+                  request.hasHistoryToken()
+                      ? " with token %d at %d"
+                          .formatted(
+                              request.getHistoryToken().getResultToken(),
+                              request.getHistoryToken().getEndOffset())
+                      : ""));
     }
 
     @Override
