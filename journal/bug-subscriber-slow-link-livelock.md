@@ -1,0 +1,9 @@
+# A subscriber on a slow link got no result
+
+- **Found by:** an independent model tester (clients).
+- **Symptom:** At 2 Mbit/s, each response of a backlog was cancelled after 2 s and requested again.
+- **Cause:** The timeout was fixed. So was the 5 s after which a waiting merge restarted its readers, which was also how long a paused reader took to learn that a pair had left.
+- **Fix:** The timeout doubles at each expiry, and then follows the transfer time. The merge restarts only while one reader is paused and another unavailable, after 100 ms, doubling to 5 s.
+- **Rejected:** Counting received bytes, which Python's gRPC does not report.
+- **Test:** Traces in `subscriber-traces.txt`, and `PairMergeTest`.
+- **Cost:** After a connection was silent for a time, its next replacement can take as long again.
