@@ -12,7 +12,8 @@ def run_with_argument(argument: bytes, **variables: str) -> bytes:
     environment = {
         name: value for name, value in os.environ.items() if not name.startswith(("LC_", "LANG"))
     }
-    process = subprocess.run([COMMAND, argument], capture_output=True, env=environment | variables)
+    environment.update(variables)
+    process = subprocess.run([COMMAND, argument], capture_output=True, env=environment)
     assert process.returncode == 2
     return process.stderr
 

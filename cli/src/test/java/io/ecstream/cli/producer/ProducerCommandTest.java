@@ -57,7 +57,8 @@ class ProducerCommandTest {
   @Test
   void stopsARunningInstanceOfADeletedId() throws Exception {
     Event event = new Event("stream", 1, Double.NaN, 1, new double[2]);
-    try (Producer producer = cluster.openProducer("running")) {
+    Producer producer = cluster.openProducer("running");
+    try {
       producer.send(event).get();
       long eventCount = cluster.countEvents();
       runSuccessfully("producer", "delete", config, "--allow-reuse", "running");
@@ -69,6 +70,8 @@ class ProducerCommandTest {
           .hasMessageContaining("was deleted");
       assertThatThrownBy(commit::get).hasCauseInstanceOf(UnknownOutcomeException.class);
       assertThat(cluster.countEvents()).isEqualTo(eventCount);
+    } finally {
+      assertThatThrownBy(producer::close).isInstanceOf(UnknownOutcomeException.class);
     }
   }
 
