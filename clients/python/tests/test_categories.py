@@ -1,16 +1,27 @@
 """Text columns of frames, in the dtypes that pandas gives them."""
 
 import json
-from pathlib import Path
+from collections.abc import Iterator
+from contextlib import closing
 from typing import Any
 
 import numpy as np
 import pandas as pd
 import pytest
-from local_cluster import run_command, start_cluster
+from local_cluster import LocalCluster, run_command, start_cluster
 from sklearn_recipe import convert_to_sklearn, standardize_features
 
-from ecstream import Events, InvalidEventError, Producer, Subscriber
+from ecstream import ClientError, Events, InvalidEventError, Producer, Subscriber
+from ecstream._nodes import Nodes
+from ecstream.v1.ecstream_pb2 import GetJobRequest, JobDescription
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    features = [{"name": "weather", "categories": ["clear", "snow"]}]
+    directory = tmp_path_factory.mktemp("categories")
+    with start_cluster(directory, features=features, optimizer={"type": "adagrad"}) as started:
+        yield started
 
 
 def encode_column(column: "pd.Series[Any]") -> list[list[float]]:
@@ -61,18 +72,27 @@ def test_a_column_name_matches_in_the_forms_that_spreadsheets_save() -> None:
     assert np.frombuffer(Events.convert_frame(frame, ["h\u00f6he"]).view_features(0, 1)) == [2]
 
 
-def test_a_cluster_learns_from_a_text_column(tmp_path: Path) -> None:
+@pytest.mark.xfail(reason="later clients send the same request", raises=pytest.fail.Exception)
+def test_a_client_that_may_ignore_categories_is_refused(cluster: LocalCluster) -> None:
+    """With this job, `kafka import` of 0.3.0 can send every category as missing."""
+    config = cluster.read_config()
+    with (
+        closing(Nodes("source", config.source_addresses, config)) as nodes,
+        pytest.raises(ClientError),
+    ):
+        nodes.call_method("Ingest/GetJob", GetJobRequest(), JobDescription)
+
+
+def test_a_cluster_learns_from_a_text_column(cluster: LocalCluster) -> None:
     weather = np.tile(["snow", "clear", "fog", "Snow"], 2000)
     labels = np.char.lower(weather) == "snow"
     frame = pd.DataFrame({"event_id": range(len(weather)), "weather": weather, "label": labels})
-    features = [{"name": "weather", "categories": ["clear", "snow"]}]
-    with start_cluster(tmp_path, features=features, optimizer={"type": "adagrad"}) as cluster:
-        config = cluster.read_config()
-        with Producer(config, "test") as producer, Subscriber(config) as subscriber:
-            producer.send(frame, timeout_seconds=120)
-            producer.send(frame[:4].drop(columns="label"), timeout_seconds=120)
-            predictions = subscriber.poll(120, min_count=len(frame) + 4).predictions[-4:]
-        model = json.loads(run_command("model", "export", "--config", cluster.config_file))
+    config = cluster.read_config()
+    with Producer(config, "test") as producer, Subscriber(config) as subscriber:
+        producer.send(frame, timeout_seconds=120)
+        producer.send(frame[:4].drop(columns="label"), timeout_seconds=120)
+        predictions = subscriber.poll(120, min_count=len(frame) + 4).predictions[-4:]
+    model = json.loads(run_command("model", "export", "--config", cluster.config_file))
 
     snow, clear, fog, capitalized_snow = predictions
     assert snow == capitalized_snow > fog > clear
