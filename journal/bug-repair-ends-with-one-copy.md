@@ -2,10 +2,11 @@
 
 - **Found by:** an independent model tester (recovery).
 - **Symptom:** With one sink down, a source with a new disk passed the documented test at once. Replacing the next disk lost 182,500 results. `sink_missing_results` and `holder_missing_records` were also 0 before the copies were synced.
-- **Cause:** Each gauge described one node's own queue, none counted a source's copy of the results, and a record left the queue on arrival. A second source stopped copying once the first had the results from the checkpoint on.
-- **Fix:** Sources and sinks exchange a `CopyReport` every 200 ms. `CopyCounter` derives `ecstream_under_replicated_events` from synced copies that running nodes report, and `holder_missing_records` stays above 0 until that is 0, so the earlier test is right too. `BackupPolicy` counts a preceding source only without a gap.
+- **Cause:** Each gauge described one node's own queue, none counted a source's copy of the results, and a record left the queue on arrival.
+- **Fix:** Sources and sinks exchange a `CopyReport` every 200 ms. `CopyCounter` derives `ecstream_under_replicated_events` from synced copies that running nodes report, and `holder_missing_records` stays above 0 until that is 0, so the earlier test is right too.
+- **Failed attempt:** Letting a second source copy until the first had no gap. Both then shared the sink's link, and the repair took twice as long.
 - **Test:** `RepairProgressTest.counts*`.
-- **Cost:** A new message between nodes. Two sources may copy the same results until the first has all of them.
+- **Cost:** A new message between nodes.
 
 ## What no fix can cover
 

@@ -71,15 +71,6 @@ public final class CopyReports {
   }
 
   /**
-   * Returns the first retained offset of {@code sinkPair} that {@code nodeId} last reported
-   * unsynced.
-   */
-  public long getSyncedOffset(String nodeId, int sinkPair) {
-    Entry entry = entriesByNode.get(nodeId);
-    return entry == null ? 0 : entry.report().getSyncedOffsetsOrDefault(sinkPair, 0);
-  }
-
-  /**
    * Returns false for a peer that, for the liveness timeout, has not followed the controllers or
    * could not store the records that it lacks.
    */

@@ -5,7 +5,6 @@ import static io.ecstream.server.runtime.Timeouts.RESULT_SYNC_TIMEOUT_NANOS;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.holder.CopyPlacement;
-import io.ecstream.server.holder.CopyReports;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.SinkPairTable;
 import io.ecstream.server.metadata.SyncedOffsets;
@@ -32,13 +31,11 @@ final class BackupPolicy {
 
   private final String sourceId;
   private final NodeLiveness liveness;
-  private final CopyReports reports;
   private long sampledOffset;
   private long sampleNanos;
   private boolean isCopyRequired;
 
-  BackupPolicy(String sourceId, NodeLiveness liveness, CopyReports reports, long nowNanos) {
-    this.reports = reports;
+  BackupPolicy(String sourceId, NodeLiveness liveness, long nowNanos) {
     this.sourceId = sourceId;
     this.liveness = liveness;
     sampleNanos = nowNanos;
@@ -69,12 +66,8 @@ final class BackupPolicy {
     long timeoutNanos =
         RESULT_SYNC_TIMEOUT_NANOS + precedingIds.size() * TIMEOUT_PER_PRECEDING_SOURCE_NANOS;
     if (nowNanos - sampleNanos >= timeoutNanos) {
-      // In the metadata, a source's synced offset omits the results below the checkpoint.
-      Stream<String> completeSourceIds =
-          precedingIds.stream()
-              .filter(id -> reports.getSyncedOffset(id, pair.getNumber()) >= sampledOffset);
       long copyCount =
-          Stream.concat(sinkIds.stream(), completeSourceIds)
+          Stream.concat(sinkIds.stream(), precedingIds.stream())
               .filter(id -> !liveness.hasTimedOut(id, nowNanos))
               .filter(id -> getSyncedOffset.applyAsLong(id) >= sampledOffset)
               .count();

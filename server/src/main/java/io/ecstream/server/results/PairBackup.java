@@ -80,10 +80,7 @@ final class PairBackup {
     fetchHandler = new ResultFetchHandler(environment.getNetwork(), replica, store);
     policy =
         new BackupPolicy(
-            environment.getNodeId(),
-            services.getLiveness(),
-            services.getCopyReports(),
-            environment.getNanoTime());
+            environment.getNodeId(), services.getLiveness(), environment.getNanoTime());
   }
 
   /** Returns the offsets from the first gap to the checkpoint, while results are being copied. */
