@@ -3,10 +3,12 @@ package io.ecstream.cli.csv;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
+import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.channels.FileChannel;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
@@ -38,6 +40,7 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
    */
   private static final String MALFORMED_INPUT_MARKER = "\udfff";
 
+  private static final Path STANDARD_INPUT = Path.of("/dev/stdin");
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int READ_AHEAD_BYTES = 1 << 20;
   private static final int SIGNATURE_BYTES = 6;
@@ -47,14 +50,25 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
   static TextInput open(Path file, Charset encoding) throws IOException {
     boolean isStandardInput = CsvInput.isStandardInput(file);
     String name = isStandardInput ? "standard input" : file.toString();
-    InputStream bytes = isStandardInput ? System.in : new FileInputStream(file.toFile());
-    boolean isRegularFile = !isStandardInput && Files.isRegularFile(file);
-    RegularFile regularFile =
-        isRegularFile ? new RegularFile(file, ((FileInputStream) bytes).getChannel()) : null;
+    Path source = isStandardInput ? STANDARD_INPUT : file;
+    // A redirected file that was deleted, or that only the shell may open, is read like a pipe.
+    boolean isRegularFile =
+        isStandardInput
+            ? Files.isRegularFile(source) && Files.isReadable(source) && countLinks(source) > 0
+            : Files.isRegularFile(source);
+    InputStream bytes =
+        isStandardInput && !isRegularFile ? System.in : new FileInputStream(source.toFile());
+    RegularFile regularFile = null;
     if (isRegularFile) {
+      FileChannel channel = ((FileInputStream) bytes).getChannel();
+      if (isStandardInput) {
+        // The shell may have read lines. Descriptor 0 keeps its position for the next reader.
+        channel.position(new FileInputStream(FileDescriptor.in).getChannel().position());
+      }
+      regularFile = new RegularFile(source, channel);
       bytes =
           ReadAheadInputStream.builder()
-              .setInputStream(bytes)
+              .setInputStream(new OverwriteCheckingInputStream(name, channel))
               .setBufferSize(READ_AHEAD_BYTES)
               .get();
     }
@@ -79,6 +93,10 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
     // The marker can also be the second half of a valid surrogate pair.
     return text.contains(MALFORMED_INPUT_MARKER)
         && !StandardCharsets.UTF_8.newEncoder().canEncode(text);
+  }
+
+  private static int countLinks(Path file) throws IOException {
+    return (Integer) Files.getAttribute(file, "unix:nlink");
   }
 
   private static InputStream decompressBytes(String name, InputStream bytes) throws IOException {

@@ -100,17 +100,41 @@ public final class CsvSender {
                   producerId == null
                       ? index.fetchProducers(realPath, events)
                       : List.of(inspector.fetchState(producerId)));
-      InputLayout layout = candidate.map(Candidate::layout).orElse(layouts.getFirst());
-      List<LeadingEvent> leadingEvents = layout.peekLeadingEvents(reader);
+      InputLayout currentLayout = layouts.getFirst();
+      if (candidate.isPresent() && producerId == null && sendOptions.skipsChangedEvents) {
+        requireLeadingEventId(index, matcher, candidate.get());
+      }
+      // Earlier columns serve only to compare the committed events.
+      InputLayout layout =
+          candidate
+              .filter(each -> each.state().committedSequence() > 0)
+              .map(Candidate::layout)
+              .filter(
+                  each ->
+                      !sendOptions.skipsChangedEvents || each.hasSameFieldColumns(currentLayout))
+              .orElse(currentLayout);
+      List<LeadingEvent> leadingEvents = matcher.readLeadingEvents(layout);
       InputPosition position = new InputPosition(reader, layout);
       if (position.loadEvents() == 0) {
+        Optional<CommittedState> known =
+            producerId == null
+                ? index.fetchPathProducer(realPath)
+                : Optional.of(inspector.fetchState(producerId));
+        if (known.isPresent()) {
+          matcher.skipCommittedEvents(position, known.get());
+        }
         errors.println(reader.getInputName() + " has no events.");
         return 0;
       }
-      if (reader.getLayout().label() < 0) {
+      if (reader.getLayout().label() < 0 && layout.hasSameFieldColumns(currentLayout)) {
         errors.printf(
             "note: %s has no column '%s', so its events are only scored%n",
             reader.getInputName(), JobDescriptions.getColumns(layout.parsedJob).label());
+      }
+      if (!layout.equals(currentLayout) && layout.hasSameFieldColumns(currentLayout)) {
+        errors.printf(
+            "note: %s is read with the label values of the job that it was first sent to; put rows with the current values in a new file%n",
+            reader.getInputName());
       }
       CommittedState state =
           candidate.isPresent()
@@ -130,30 +154,106 @@ public final class CsvSender {
       }
       // Opening fences a running instance, so the input must first match and have an event to send.
       matcher.skipCommittedEvents(position, state);
+      SecondEventCheck secondEventCheck =
+          new SecondEventCheck(
+              index,
+              reader.getInputName(),
+              state.producerId(),
+              producerId == null
+                  && (state.committedSequence() == 1
+                      || (state.committedSequence() == 0 && leadingEvents.size() == 1)));
       if (producerId == null) {
-        index.commitInput(realPath, leadingEvents.getLast(), state.producerId());
+        LeadingEvent secondEvent = position.getSecondEvent();
+        index.commitInput(
+            realPath,
+            secondEvent == null ? leadingEvents : List.of(leadingEvents.getFirst(), secondEvent),
+            state.producerId());
       }
-      try {
-        if (loadSendableEvents(position) > 0) {
-          ProducerOptions options =
-              ProducerOptions.DEFAULTS.withJobEpoch(layout.sentJob.getJobEpoch());
-          try (Producer producer = Producer.open(clientConfig, state.producerId(), options)) {
-            matcher.skipCommittedEvents(
-                position,
-                new CommittedState(
-                    state.producerId(), producer.getCommittedSequence(), producer.getCursor()));
-            sendEvents(producer, position, layout);
-          }
-        } else {
-          errors.println("Nothing to send: every event of the input is already committed.");
+      if (layout.hasSameFieldColumns(currentLayout) || !position.hasLaterRows()) {
+        return sendRemainingEvents(matcher, position, position, state, secondEventCheck);
+      }
+      String change =
+          "%s starts with the committed events, which have the columns %s, but the job now has %s"
+              .formatted(
+                  reader.getInputName(),
+                  layout.describeFieldColumns(),
+                  currentLayout.describeFieldColumns());
+      if (!reader.isRegularFile()) {
+        throw new IllegalArgumentException(
+            change
+                + ". A pipe cannot be read under both, so nothing was sent. Pass --skip-committed once, to send the later rows with the current columns");
+      }
+      try (EventCsvReader currentReader =
+          EventCsvReader.open(file, csvOptions, currentLayout.parsedJob)) {
+        List<LeadingEvent> currentEvents = currentLayout.peekLeadingEvents(currentReader);
+        InputPosition currentPosition = new InputPosition(currentReader, currentLayout);
+        try {
+          currentPosition.skipToIndex(state.committedSequence());
+        } catch (CsvException e) {
+          throw new CsvException(
+              "%s. A committed row is invalid under those: %s. Nothing was sent. Correct it in those columns, or put the later rows in a new file"
+                  .formatted(change, e.getMessage()));
         }
-      } catch (CsvException e) {
-        throw new CsvException(
-            "%s. The first %d events are committed; correct the rows after them and run the command again to send the rest"
-                .formatted(e.getMessage(), position.getEventCount()));
+        if (producerId == null) {
+          index.commitInput(realPath, currentEvents, state.producerId());
+        }
+        errors.println("note: " + change + ", which apply to the later rows");
+        return sendRemainingEvents(matcher, currentPosition, position, state, secondEventCheck);
       }
-      return position.getEventCount();
     }
+  }
+
+  /** A path alone does not show that an input is a corrected form of the one that was sent. */
+  private static void requireLeadingEventId(
+      InputIndex index, InputMatcher matcher, Candidate candidate)
+      throws IOException, InterruptedException {
+    CommittedState state = candidate.state();
+    if (!index.hasLeadingEventId(
+        state.producerId(), matcher.readLeadingEvents(candidate.layout()))) {
+      throw new IllegalArgumentException(
+          "%1$s has only its path in common with the input of producer '%2$s', whose first rows have another stream or event_id. Nothing was sent. To skip its %3$d committed events anyway, add --producer-id %2$s; to send all of it as new events, pass an unused --producer-id"
+              .formatted(
+                  matcher.reader().getInputName(), state.producerId(), state.committedSequence()));
+    }
+  }
+
+  /**
+   * Sends the events after {@code position}, and returns the number of events in the input.
+   *
+   * @param comparedPosition is at the same event, and has the columns of the cursor in {@code
+   *     state}
+   */
+  private long sendRemainingEvents(
+      InputMatcher matcher,
+      InputPosition position,
+      InputPosition comparedPosition,
+      CommittedState state,
+      SecondEventCheck secondEventCheck)
+      throws IOException, InterruptedException {
+    try {
+      if (loadSendableEvents(position) > 0) {
+        ProducerOptions options =
+            ProducerOptions.DEFAULTS.withJobEpoch(position.layout.sentJob.getJobEpoch());
+        try (Producer producer = Producer.open(clientConfig, state.producerId(), options)) {
+          // The fenced instance may have committed further events, with either set of columns.
+          CommittedState latest =
+              new CommittedState(
+                  state.producerId(), producer.getCommittedSequence(), producer.getCursor());
+          boolean hasEarlierColumns = new Candidate(position.layout, latest).hasOtherColumnNames();
+          matcher.skipCommittedEvents(
+              hasEarlierColumns || latest.equals(state) ? comparedPosition : position, latest);
+          position.skipToIndex(latest.committedSequence());
+          sendEvents(producer, position, secondEventCheck);
+        }
+      } else {
+        errors.println("Nothing to send: every event of the input is already committed.");
+      }
+    } catch (CsvException e) {
+      throw new CsvException(
+          "%s. The first %d events are committed; correct the rows after them and run the command again to send the rest"
+              .formatted(e.getMessage(), position.getEventCount()));
+    }
+    return position.getEventCount();
   }
 
   /** Returns null for a pipe, and for a file without a name, such as a deleted one. */
@@ -169,8 +269,10 @@ public final class CsvSender {
   /** At an invalid row, throws once the events before it are committed. */
   // Producer.flush throws the failure of any of the futures.
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void sendEvents(Producer producer, InputPosition position, InputLayout layout)
+  private void sendEvents(
+      Producer producer, InputPosition position, SecondEventCheck secondEventCheck)
       throws InterruptedException {
+    InputLayout layout = position.layout;
     if (!layout.missingNames.isEmpty()) {
       errors.printf(
           "Warning: the input has only the features of job epoch %d, so these are missing in every event: %s%n",
@@ -182,7 +284,7 @@ public final class CsvSender {
       progress.setProblemSupplier(() -> producer.getStatus().problem());
       try (BlockPipeline<PackedRequest> requests =
           new BlockPipeline<>(
-              () -> readRequest(position, layout, limiter.getMaxRequestEvents()),
+              () -> readRequest(position, secondEventCheck, limiter.getMaxRequestEvents()),
               request -> new PackedRequest(request, producer.prepareRequest(request.events())))) {
         for (PackedRequest request = requests.takeBlock();
             request != null;
@@ -196,7 +298,7 @@ public final class CsvSender {
               .send(request.prepared(), request.content().cursor())
               .thenRun(() -> progress.addCount(eventCount));
         }
-      } catch (CsvException e) {
+      } catch (IllegalArgumentException e) {
         producer.flush();
         throw e;
       }
@@ -207,12 +309,15 @@ public final class CsvSender {
   }
 
   private @Nullable Request readRequest(
-      InputPosition position, InputLayout layout, long maxEventCount) throws InterruptedException {
+      InputPosition position, SecondEventCheck secondEventCheck, long maxEventCount)
+      throws InterruptedException {
     int eventCount = (int) Math.min(loadSendableEvents(position), maxEventCount);
-    return eventCount == 0
-        ? null
-        : new Request(
-            layout.selectSentColumns(position.takeEvents(eventCount)), position.createCursor());
+    if (eventCount == 0) {
+      return null;
+    }
+    EventColumns events = position.takeEvents(eventCount);
+    secondEventCheck.checkTakenEvents(position);
+    return new Request(position.layout.selectSentColumns(events), position.createCursor());
   }
 
   private int loadSendableEvents(InputPosition position) throws InterruptedException {

@@ -3,6 +3,7 @@ package io.ecstream.cli.produce;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.producer.LegacyInputMarker;
+import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.Producer;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
@@ -49,12 +51,7 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
       baseIds.addAll(fetchAliasIds(event));
     }
     Set<CommittedState> producers = new LinkedHashSet<>();
-    if (realPath != null) {
-      ByteString producerId = readEntry(fetchExisting(derivePathId(realPath)), PATH_FORMAT_VERSION);
-      if (!producerId.isEmpty()) {
-        producers.add(fetchExisting(producerId.toStringUtf8()));
-      }
-    }
+    fetchPathProducer(realPath).ifPresent(producers::add);
     for (String baseId : baseIds) {
       // Release 0.2.0 appended -2, -3 and so on for further inputs with the same first event.
       CommittedState state = fetchExisting(baseId);
@@ -66,10 +63,53 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
     return producers.stream().filter(state -> state.committedSequence() > 0).toList();
   }
 
-  /** Returns whether a job update has found inputs of release 0.2.0, which have no alias. */
+  /** Returns the id that last sent {@code realPath}. */
+  Optional<CommittedState> fetchPathProducer(@Nullable Path realPath) throws InterruptedException {
+    ByteString producerId =
+        realPath == null
+            ? ByteString.EMPTY
+            : readEntry(fetchExisting(derivePathId(realPath)), PATH_FORMAT_VERSION);
+    return producerId.isEmpty()
+        ? Optional.empty()
+        : Optional.of(fetchExisting(producerId.toStringUtf8()));
+  }
+
+  /** Returns whether {@code producerId} has sent a leading event, or one with its stream and id. */
+  boolean hasLeadingEventId(String producerId, List<LeadingEvent> leadingEvents)
+      throws IOException, InterruptedException {
+    for (LeadingEvent event : leadingEvents) {
+      if (fetchAliases(event).stream().anyMatch(alias -> alias.producerId().equals(producerId))) {
+        return true;
+      }
+    }
+    return fetchProducers(null, leadingEvents).stream()
+        .anyMatch(state -> state.producerId().equals(producerId));
+  }
+
+  /** Returns whether the cluster has inputs of release 0.2.0, which have no alias. */
   boolean hasLegacyInputs() throws InterruptedException {
     CommittedState marker = fetchUnlessDeleted(LegacyInputMarker.PRODUCER_ID);
-    return marker != null && !marker.cursor().isEmpty();
+    if (marker == null || !marker.cursor().isEmpty()) {
+      return marker != null;
+    }
+    // A job update through the API sets no marker.
+    try (AdminClient admin = new AdminClient(config)) {
+      return LegacyInputMarker.commitIfNeeded(admin, config);
+    } catch (ClientException e) {
+      if (Status.fromThrowable(e).getCode() == Status.Code.PERMISSION_DENIED) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Maps {@code realPath} and the leading events to {@code producerId}. */
+  void commitInput(@Nullable Path realPath, List<LeadingEvent> leadingEvents, String producerId)
+      throws IOException, InterruptedException {
+    if (!leadingEvents.getFirst().deriveProducerId().equals(producerId)) {
+      commitAlias(leadingEvents.getFirst(), producerId);
+    }
+    commitInput(realPath, leadingEvents.getLast(), producerId);
   }
 
   /** Maps {@code realPath} and {@code event} to {@code producerId}. */
@@ -110,19 +150,26 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
   /** Returns the producer ids of the inputs that had {@code event}, exact matches first. */
   List<String> fetchAliasIds(LeadingEvent event) throws IOException, InterruptedException {
     List<String> producerIds = new ArrayList<>();
+    for (Alias alias : fetchAliases(event)) {
+      if (alias.fingerprint().matchesEvent(event.fingerprint())) {
+        producerIds.add(isExactMatch(alias, event) ? 0 : producerIds.size(), alias.producerId());
+      }
+    }
+    return producerIds;
+  }
+
+  /** Returns the aliases of all events with the stream and id of {@code event}. */
+  private List<Alias> fetchAliases(LeadingEvent event) throws IOException, InterruptedException {
+    List<Alias> aliases = new ArrayList<>();
     for (int pageIndex = 0; ; pageIndex++) {
       CommittedState page = fetchUnlessDeleted(event.deriveAliasPageId(pageIndex));
       if (page == null) {
         continue;
       }
       if (page.cursor().isEmpty()) {
-        return producerIds;
+        return aliases;
       }
-      for (Alias alias : parseAliases(page)) {
-        if (alias.fingerprint().matchesEvent(event.fingerprint())) {
-          producerIds.add(isExactMatch(alias, event) ? 0 : producerIds.size(), alias.producerId());
-        }
-      }
+      aliases.addAll(parseAliases(page));
     }
   }
 

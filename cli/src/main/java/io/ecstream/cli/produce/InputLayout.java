@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,12 +50,14 @@ final class InputLayout {
   /** The features epochs of the jobs whose features the input has, ascending. */
   final List<Integer> epochs;
 
+  private final CsvHeader header;
   private final FeatureMapping sentMapping;
   private final FeatureMapping hashedMapping;
 
   /** {@code jobs} has one job for each list of column names that the cluster has had, in order. */
   private InputLayout(CsvHeader header, List<JobDescription> jobs) {
     List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
+    this.header = header;
     sentJob = matches.getLast();
     parsedJob = InputFeatures.mergeFeatures(matches);
     List<String> parsedNames = InputFeatures.listNames(parsedJob);
@@ -85,7 +88,8 @@ final class InputLayout {
 
   /**
    * Returns a layout for each set of stream, id and label columns that the input can be read with,
-   * newest first. A job update can move these to other columns, but a sent input keeps its own.
+   * newest first. A job update can move these to other columns, but a cursor covers the earlier
+   * ones.
    */
   static List<InputLayout> listLayouts(CsvHeader header, List<JobDescription> jobs) {
     List<InputLayout> layouts = new ArrayList<>(List.of(new InputLayout(header, jobs)));
@@ -111,8 +115,8 @@ final class InputLayout {
   }
 
   /**
-   * Selects these columns in {@code reader}, and returns its leading events without consuming them.
-   * Without an id column their ids are 0, since a row index changes when a row is inserted.
+   * Selects these columns in {@code reader}, and returns the leading events of its first block
+   * without consuming them.
    */
   List<LeadingEvent> peekLeadingEvents(EventCsvReader reader) throws InterruptedException {
     reader.replaceJob(parsedJob);
@@ -120,11 +124,34 @@ final class InputLayout {
     return events == null
         ? List.of()
         : IntStream.range(0, Math.min(LeadingEvent.MAX_COUNT, Columns.countEvents(events)))
-            .mapToObj(row -> createLeadingEvent(Columns.sliceEvents(events, row, 1)))
+            .mapToObj(
+                row -> createLeadingEvent(Columns.sliceEvents(events, row, 1), reader.getLayout()))
             .toList();
   }
 
-  private LeadingEvent createLeadingEvent(EventColumns event) {
+  /** Returns whether {@code other} reads the stream, id and label from the same columns. */
+  boolean hasSameFieldColumns(InputLayout other) {
+    return Arrays.equals(
+        findFieldColumns().listIndexes().toArray(),
+        other.findFieldColumns().listIndexes().toArray());
+  }
+
+  private EventLayout findFieldColumns() {
+    return EventLayout.findColumns(header, JobDescriptions.getColumns(parsedJob));
+  }
+
+  String describeFieldColumns() {
+    InputColumns names = JobDescriptions.getColumns(parsedJob);
+    return "stream '%s', event_id '%s' and label '%s'"
+        .formatted(names.stream(), names.eventId(), names.label());
+  }
+
+  /** Without an id column the id is 0, since a row index changes when a row is inserted. */
+  LeadingEvent createLeadingEvent(EventColumns parsedEvent, EventLayout columns) {
+    EventColumns event =
+        columns.eventId() < 0
+            ? parsedEvent.toBuilder().setEventIds(ByteString.copyFrom(new byte[Long.BYTES])).build()
+            : parsedEvent;
     EventColumns hashedColumns = selectHashedColumns(event);
     return new LeadingEvent(
         hashedColumns,

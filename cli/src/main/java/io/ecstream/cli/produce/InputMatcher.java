@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 
 /**
  * Compares an input with the producer ids that may have sent it. If there is one, the input must
@@ -22,7 +24,7 @@ record InputMatcher(
     Path file, CsvOptions options, EventCsvReader reader, boolean skipsChangedEvents) {
   /** A producer id, and the columns with which it may have read the input. */
   record Candidate(InputLayout layout, CommittedState state) {
-    private boolean hasOtherColumnNames() {
+    boolean hasOtherColumnNames() {
       InputCursor.ColumnState columns = InputCursor.parseCursor(state).columns();
       return columns != null && columns.namesHash() != layout.hashColumnNames();
     }
@@ -37,12 +39,14 @@ record InputMatcher(
   /**
    * Returns the candidate that has committed the longest prefix of the input. If there is none, or
    * the input is a pipe, returns the first that has the column names of its cursor.
+   *
+   * @throws IllegalArgumentException if events would be skipped by the count of one of several ids
    */
   Optional<Candidate> findCandidate(List<InputLayout> layouts, ProducerFetcher fetcher)
       throws IOException, InterruptedException {
     List<Candidate> candidates = new ArrayList<>();
     for (InputLayout layout : layouts) {
-      List<LeadingEvent> leadingEvents = layout.peekLeadingEvents(reader);
+      List<LeadingEvent> leadingEvents = readLeadingEvents(layout);
       if (!leadingEvents.isEmpty()) {
         fetcher
             .fetchProducers(leadingEvents)
@@ -60,7 +64,38 @@ record InputMatcher(
         }
       }
     }
+    List<CommittedState> states = candidates.stream().map(Candidate::state).distinct().toList();
+    if (skipsChangedEvents
+        && states.stream().map(CommittedState::producerId).distinct().count() > 1) {
+      throw new IllegalArgumentException(
+          "%s has the path or a leading event of several inputs, so the number of events to skip is unknown. Nothing was sent. Pass --skip-committed with the --producer-id that sent it: %s"
+              .formatted(
+                  reader.getInputName(),
+                  states.stream()
+                      .map(
+                          state ->
+                              "'%s' has committed %d events"
+                                  .formatted(state.producerId(), state.committedSequence()))
+                      .collect(Collectors.joining(", "))));
+    }
     return candidates.stream().findFirst();
+  }
+
+  /** Selects {@code layout} in the reader. Of a pipe, returns only the events that have arrived. */
+  List<LeadingEvent> readLeadingEvents(InputLayout layout)
+      throws IOException, InterruptedException {
+    List<LeadingEvent> events = layout.peekLeadingEvents(reader);
+    if (events.size() != 1 || !reader.isRegularFile()) {
+      return events;
+    }
+    try (EventCsvReader secondReader = EventCsvReader.open(file, options, layout.parsedJob)) {
+      InputPosition position = new InputPosition(secondReader, layout);
+      return position.skipToIndex(LeadingEvent.MAX_COUNT)
+          ? List.of(events.getFirst(), Objects.requireNonNull(position.getSecondEvent()))
+          : events;
+    } catch (CsvException _) {
+      return events; // The sender reports the invalid row after it has sent the first.
+    }
   }
 
   /** Advances {@code position} past the events of {@code state}, or throws if the input differs. */

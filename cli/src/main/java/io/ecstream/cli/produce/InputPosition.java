@@ -22,6 +22,7 @@ final class InputPosition {
   private EventChecksums checksums = EventChecksums.EMPTY;
   private @Nullable EventColumns untakenEvents;
   private @Nullable Boolean mayInputGrow;
+  private @Nullable LeadingEvent secondEvent;
 
   InputPosition(EventCsvReader reader, InputLayout layout) {
     this.layout = layout;
@@ -31,6 +32,20 @@ final class InputPosition {
 
   long getEventCount() {
     return digest.getEventCount();
+  }
+
+  /** Returns null until the second event is taken. */
+  @Nullable LeadingEvent getSecondEvent() {
+    return secondEvent;
+  }
+
+  /** Returns whether a valid or invalid row follows the taken events. */
+  boolean hasLaterRows() throws InterruptedException {
+    try {
+      return loadEvents() > 0;
+    } catch (CsvException _) {
+      return true;
+    }
   }
 
   /** Reads events unless some are untaken, and returns how many are; 0 at the end of the input. */
@@ -80,8 +95,12 @@ final class InputPosition {
         remainingCount > 0 ? Columns.sliceEvents(available, eventCount, remainingCount) : null;
     EventColumns events = Columns.sliceEvents(available, 0, eventCount);
     EventColumns hashedEvents = layout.selectHashedColumns(events);
-    // The serial SHA-256 limits the rate of produce, so the checksums run on another thread.
     long firstIndex = getEventCount();
+    if (firstIndex <= 1 && firstIndex + eventCount > 1) {
+      EventColumns event = Columns.sliceEvents(events, (int) (1 - firstIndex), 1);
+      secondEvent = layout.createLeadingEvent(event, reader.getLayout());
+    }
+    // The serial SHA-256 limits the rate of produce, so the checksums run on another thread.
     ForkJoinTask<EventChecksums> checksumTask =
         ForkJoinTask.adapt(() -> checksums.addEvents(hashedEvents, firstIndex)).fork();
     digest.addEvents(hashedEvents);

@@ -10,8 +10,8 @@ import io.ecstream.protocol.v1.ProducerDescription;
  * A producer id whose nonempty cursor records that the cluster has inputs that release 0.2.0 sent.
  *
  * <p>Their ids hash every feature of the first job, so {@code produce} cannot recognize such an
- * input once it lacks one. {@code job update} sets the marker, because the certificate of {@code
- * produce} may not list producer ids.
+ * input once it lacks one. {@code job update} sets the marker, because the {@code client}
+ * certificate does not let {@code produce} list producer ids.
  */
 public final class LegacyInputMarker {
   /** The prefix of every producer id that {@code produce} derives. */
@@ -24,14 +24,17 @@ public final class LegacyInputMarker {
 
   private LegacyInputMarker() {}
 
-  /** Sets the marker if such an input exists, unless the user has deleted the marker. */
-  public static void commitIfNeeded(AdminClient admin, ClientConfig config)
+  /**
+   * Sets the marker if such an input exists, unless the user has deleted the marker. Returns
+   * whether one exists.
+   */
+  public static boolean commitIfNeeded(AdminClient admin, ClientConfig config)
       throws InterruptedException {
     boolean hasLegacyInput =
         admin.listProducers(CSV_ID_PREFIX).getProducersList().stream()
             .anyMatch(producer -> producer.getCursorBytes() == VERSION_1_CURSOR_BYTES);
     if (!hasLegacyInput) {
-      return;
+      return false;
     }
     ProducerDescription marker = admin.describeProducer(PRODUCER_ID);
     if (marker.getState() != ProducerDescription.State.STATE_DELETED
@@ -40,5 +43,6 @@ public final class LegacyInputMarker {
         producer.commitCursor(FORMAT_VERSION);
       }
     }
+    return true;
   }
 }

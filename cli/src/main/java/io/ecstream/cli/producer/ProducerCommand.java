@@ -7,6 +7,10 @@ import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ControlCharacters;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.client.AdminClient;
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.ClientException;
+import io.ecstream.client.Producer;
+import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.ListProducersResponse;
 import io.ecstream.protocol.v1.ProducerDescription;
 import java.io.IOException;
@@ -92,8 +96,35 @@ public final class ProducerCommand {
           producers.add(describeKnownProducer(admin, producerId));
         }
       }
-      admin.deleteProducers(producers, allowsReuse);
+      try {
+        admin.deleteProducers(producers, allowsReuse);
+      } catch (ClientException e) {
+        deleteRunningProducers(
+            admin, ClientConfigs.createAdmin(configOption.readConfig()), producers, allowsReuse);
+      }
       spec.commandLine().getErr().println("Deleted producer ids: " + producers.size() + ".");
+    }
+  }
+
+  /**
+   * A deletion applies only at the sequence that it names, which a running instance keeps raising.
+   * So each remaining id is first opened, which fences that instance.
+   */
+  private static void deleteRunningProducers(
+      AdminClient admin,
+      ClientConfig config,
+      List<ProducerDescription> producers,
+      boolean allowsReuse)
+      throws InterruptedException {
+    for (ProducerDescription producer : producers) {
+      ProducerDescription current = admin.describeProducer(producer.getProducerId());
+      if (current.getState() == ProducerDescription.State.STATE_EXISTING) {
+        Producer.open(config, producer.getProducerId()).close();
+        current = admin.describeProducer(producer.getProducerId());
+      }
+      if (current.getState() != ProducerDescription.State.STATE_UNUSED) {
+        admin.deleteProducers(List.of(current), allowsReuse);
+      }
     }
   }
 

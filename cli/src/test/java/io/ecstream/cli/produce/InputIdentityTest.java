@@ -1,8 +1,11 @@
 package io.ecstream.cli.produce;
 
+import static io.ecstream.cli.CommandResult.runCommand;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
@@ -11,9 +14,12 @@ import io.ecstream.cli.Main;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -160,6 +166,91 @@ class InputIdentityTest {
     assertThat(runForFailure("produce", config, "--producer-id=events-only", input))
         .contains("--skip-committed");
     assertEventCount(1);
+  }
+
+  @Test
+  void skipsByNoCountIfTheInputMatchesSeveralProducers() throws Exception {
+    runSuccessfully("produce", config, writeInput("a.csv", "several", "1,1", "2,2", "3,3"));
+    runSuccessfully("produce", config, writeInput("b.csv", "several", "1,5", "2,6"));
+    Path corrected = writeInput("a.csv", "several", "1,5", "2,7", "3,8", "4,9");
+
+    assertThat(runForFailure("produce", config, "--skip-committed", corrected))
+        .contains("has committed 3 events", "has committed 2 events", "--producer-id");
+    assertEventCount(5);
+  }
+
+  @Test
+  void skipsByNoCountIfOnlyThePathMatches() throws Exception {
+    runSuccessfully("produce", config, writeInput("a.csv", "path", "1,1", "2,2"));
+    Path other = writeInput("a.csv", "path", "7,1", "8,2", "9,3");
+
+    assertThat(runForFailure("produce", config, "--skip-committed", other))
+        .contains("only its path", "--producer-id");
+    assertEventCount(2);
+  }
+
+  @Test
+  void knowsTheCorrectedFirstEventAfterSkipCommitted() throws Exception {
+    runSuccessfully("produce", config, writeInput("a.csv", "first", "1,1", "2,2"));
+    runSuccessfully(
+        "produce", config, "--skip-committed", writeInput("b.csv", "first", "1,8", "2,2", "3,3"));
+
+    runForFailure("produce", config, writeInput("c.csv", "first", "1,8", "2,9", "3,3"));
+    assertEventCount(3);
+  }
+
+  @Test
+  void refusesAKnownInputThatHasOnlyAHeader() throws Exception {
+    runSuccessfully("produce", config, writeInput("a.csv", "header"));
+    runSuccessfully("produce", config, writeInput("a.csv", "header", "1,1", "2,2"));
+    runSuccessfully("produce", config, "--producer-id=header", directory.resolve("a.csv"));
+
+    Path empty = writeInput("a.csv", "header");
+    assertThat(runForFailure("produce", config, empty)).contains("it has only 0");
+    assertThat(runForFailure("produce", config, "--producer-id=header", empty))
+        .contains("it has only 0");
+  }
+
+  @Test
+  void recordsTheSecondEventOfAPipeWhoseFirstRowArrivesAlone() throws Exception {
+    assertThat(pipeRowsSeparately("alone,1,1,5\n", "alone,2,2,5\n")).isZero();
+
+    assertThat(runForFailure("produce", config, writeInput("a.csv", "alone", "1,9", "2,2")))
+        .contains("does not start with the 2 events");
+    assertEventCount(2);
+  }
+
+  @Test
+  void looksUpTheSecondEventOfAPipeWhoseFirstRowArrivesAlone() throws Exception {
+    runSuccessfully("produce", config, writeInput("a.csv", "late", "1,1", "2,2", "3,3"));
+
+    assertThat(pipeRowsSeparately("late,1,9,5\n", "late,2,2,5\nlate,3,3,5\n")).isOne();
+    assertThat(runForFailure("produce", config, writeInput("b.csv", "late", "1,9", "2,2", "3,3")))
+        .contains("Only the first was sent");
+    assertEventCount(4);
+  }
+
+  @Test
+  @ExpectedFailure("an input is known only by its path and its first two events")
+  void repeatsNoRowOfASlidingWindowUnderAnotherPath() throws Exception {
+    runSuccessfully("produce", config, writeInput("a.csv", "window", "1,1", "2,2", "3,3", "4,4"));
+    runCommand("produce", config, writeInput("b.csv", "window", "3,3", "4,4", "5,5"));
+    assertThat(cluster.countEvents() - firstOffset).isLessThanOrEqualTo(5);
+  }
+
+  /** Returns the exit code of a produce that gets {@code laterRows} once it has sent a row. */
+  private int pipeRowsSeparately(String firstRow, String laterRows) throws Exception {
+    long expectedCount = cluster.countEvents() + 1;
+    try (JavaProcess produce =
+        JavaProcess.startCommand(directory.resolve("log"), "produce", config, "-")) {
+      try (Writer input = produce.process().outputWriter(UTF_8)) {
+        input.write("stream,event_id,x,y\n" + firstRow);
+        input.flush();
+        await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() == expectedCount);
+        input.write(laterRows);
+      }
+      return produce.process().waitFor();
+    }
   }
 
   private List<String> produceAndListNewIds(Path input) throws IOException {

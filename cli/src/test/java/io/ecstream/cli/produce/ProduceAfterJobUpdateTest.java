@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
+import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerInspector;
+import io.ecstream.config.JobDescriptions;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -157,13 +161,66 @@ class ProduceAfterJobUpdateTest {
     updateJob(job.formatted("shipment", "lost"));
     updateJob(job.formatted("parcel", "lost"));
 
-    produceFromPipe(content + "3,13,0,1,62\n");
-    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 5);
-    produceFromPipe(content + "3,13,0,1,62\n", "--producer-id=named");
-    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 6);
+    String longer = content + "3,13,0,1,62\n";
+    produceFromPipe(0, content);
+    produceFromPipe(1, longer);
+    assertThat(directory.resolve("log")).content().contains("'late'", "'lost'", "--skip-committed");
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 4);
+
+    produceFromPipe(0, longer, "--skip-committed");
+    produceFromPipe(0, longer, "--skip-committed", "--producer-id=named");
+    produceFromPipe(0, longer + "4,14,0,1,63\n");
+    assertThat(listIdsAndLabels())
+        .containsExactly("1:1", "2:0", "1:1", "2:0", "13:1", "13:1", "14:1");
   }
 
-  private void produceFromPipe(String content, String... options) throws Exception {
+  @Test
+  void sendsTheLaterRowsOfAFileWithTheCurrentIdAndLabelColumns() throws Exception {
+    String job = "{features: [{name: i}], columns: {event_id: %s, label: %s}}";
+    String content = "order,box,late_15,late_30,i\n1,11,1,0,90\n2,12,1,1,91\n";
+    updateJob(job.formatted("order", "late_15"));
+    Path input = writeFile(content);
+    runSuccessfully("produce", config, input);
+    updateJob(job.formatted("box", "late_30"));
+
+    String longer = content + "3,13,1,0,92\n";
+    runForFailure("produce", config, Files.writeString(input, longer.replace("12,1,", "12,0,")));
+    runSuccessfully("produce", config, Files.writeString(input, longer));
+    runSuccessfully("produce", config, writeFile(longer + "4,14,,0,93\n"));
+    assertThat(listIdsAndLabels()).containsExactly("1:1", "2:1", "13:0", "14:0");
+  }
+
+  @Test
+  void readsBothLeadingEventsOfAFileIfARequestHoldsOnlyOne() throws Exception {
+    Path input = writeFile("x,y\n1,2\n3,4\n5,6\n");
+    assertThat(readLeadingEvents(input, 1)).hasSize(2).isEqualTo(readLeadingEvents(input, 500));
+  }
+
+  private static List<LeadingEvent> readLeadingEvents(Path input, int maxRequestEvents)
+      throws Exception {
+    JobDescription.Builder job = JobDescriptions.describeJob(SmallCluster.JOB).toBuilder();
+    List<JobDescription> jobs = List.of(job.setMaxRequestEvents(maxRequestEvents).build());
+    CsvOptions options = new CsvOptions();
+    try (EventCsvReader reader = InputLayout.openReader(input, options, jobs)) {
+      return new InputMatcher(input, options, reader, false)
+          .readLeadingEvents(InputLayout.listLayouts(reader.getHeader(), jobs).getFirst());
+    }
+  }
+
+  /** Returns event_id:label of each result since the test's start. */
+  private List<String> listIdsAndLabels() {
+    return runSuccessfully("consume", config, "--until-end")
+        .output()
+        .lines()
+        .skip(1)
+        .map(line -> line.split(",", -1))
+        .filter(fields -> Long.parseLong(fields[0]) >= firstOffset)
+        .map(fields -> fields[4] + ":" + fields[5])
+        .toList();
+  }
+
+  private void produceFromPipe(int expectedExitCode, String content, String... options)
+      throws Exception {
     Path log = directory.resolve("log");
     Object[] arguments =
         Stream.concat(Stream.of("produce", config, "-"), Stream.of(options)).toArray();
@@ -171,7 +228,7 @@ class ProduceAfterJobUpdateTest {
       try (Writer input = produce.process().outputWriter(UTF_8)) {
         input.write(content);
       }
-      assertThat(produce.process().waitFor()).as(Files.readString(log)).isZero();
+      assertThat(produce.process().waitFor()).as(Files.readString(log)).isEqualTo(expectedExitCode);
     }
   }
 

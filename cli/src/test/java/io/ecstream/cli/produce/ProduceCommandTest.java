@@ -1,5 +1,6 @@
 package io.ecstream.cli.produce;
 
+import static io.ecstream.cli.CommandResult.runCommand;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.Main;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.client.Event;
@@ -16,6 +18,7 @@ import io.ecstream.client.Producer;
 import io.ecstream.config.JobFile;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Writer;
@@ -23,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +64,45 @@ class ProduceCommandTest {
 
     runSuccessfully("produce", config, writeInput(rows + ".5\ngrowing,4,0,1,5\n"));
     assertThat(consumeEventIds()).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void withholdsTheUnterminatedLineOfAnOpenFileThatIsRedirectedToStandardInput() throws Exception {
+    Path input = writeInput("redirected,1,0,1,5\nredirected,2,1,1,7");
+    ProcessBuilder builder =
+        JavaProcess.createProcessBuilder(
+                List.of(), Main.class.getName(), List.of("produce", config, "-"))
+            .redirectInput(input.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD);
+    try (var _ = Files.newOutputStream(input, StandardOpenOption.APPEND);
+        JavaProcess produce = new JavaProcess(builder.start())) {
+      assertThat(produce.process().waitFor()).isOne();
+    }
+    assertThat(consumeEventIds()).containsExactly(1L);
+  }
+
+  @Test
+  void readsARedirectedFileFromThePositionOfStandardInput() throws Exception {
+    Path input = writeInput("shell,1,0,1,5\n" + HEADER + "shell,2,0,1,5\n");
+    ProcessBuilder builder =
+        JavaProcess.createProcessBuilder(
+                List.of(), Main.class.getName(), List.of("produce", config, "-"))
+            .redirectInput(input.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD);
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", "read a; read b; exec \"$@\"", "sh"));
+    command.addAll(builder.command());
+    try (JavaProcess produce = new JavaProcess(builder.command(command).start())) {
+      assertThat(produce.process().waitFor()).isZero();
+    }
+    assertThat(consumeEventIds()).containsExactly(2L);
+  }
+
+  @Test
+  @ExpectedFailure("a complete file can have the same bytes as the truncated one")
+  void withholdsATruncatedLastValueThatLooksLikeTheOthers() throws IOException {
+    runCommand("produce", config, writeInput("alike,1,0,1,5\nalike,2,0,1,840\nalike,3,0,1,71"));
+    assertThat(consumeEventIds()).containsExactly(1L, 2L);
   }
 
   @Test
@@ -202,6 +245,23 @@ class ProduceCommandTest {
   }
 
   @Test
+  @ExpectedFailure("a cursor of 0.2.0 or 0.3.0 has no hash of the text ids")
+  void distinguishesZeroPaddedIdsUnderAVersion1Cursor() throws Exception {
+    commitWithVersion1Cursor("", 21, 22);
+    runForFailure("produce", config, writeInput("old,021,1,1,5\nold,022,1,1,5\n"));
+  }
+
+  @Test
+  @ExpectedFailure("0.2.0 takes a cursor of a later format for that of another file")
+  void leavesACursorThatRelease020Resumes() throws Exception {
+    String producerId = commitWithVersion1Cursor("", 31, 32);
+    runSuccessfully("produce", config, writeInput("old,31,1,1,5\nold,32,1,1,5\nold,33,1,1,5\n"));
+    try (Producer producer = cluster.openProducer(producerId)) {
+      assertThat(producer.getCursor().byteAt(0)).isEqualTo((byte) 1);
+    }
+  }
+
+  @Test
   void refusesAnInputThatMayHaveAVersion1CursorOnceItLacksAFeature() throws Exception {
     commitWithVersion1Cursor("", 11, 12);
     Path job = Files.writeString(directory.resolve("job.yaml"), "features: [{name: y}]");
@@ -213,6 +273,11 @@ class ProduceCommandTest {
           .contains("inputs that ecstream 0.2.0 sent", "--producer-id");
       runSuccessfully("produce", config, writeInput("old,13,1,1,5\n"));
 
+      // An update through the API leaves the marker unused.
+      runSuccessfully("producer", "delete", config, "--allow-reuse", LegacyInputMarker.PRODUCER_ID);
+      assertThat(runForFailure("produce", config, reduced))
+          .contains("inputs that ecstream 0.2.0 sent");
+
       runSuccessfully("producer", "delete", config, LegacyInputMarker.PRODUCER_ID);
       Files.writeString(reduced, "stream,event_id,label,y\nold,14,1,5\n");
       runSuccessfully("produce", config, reduced);
@@ -223,7 +288,8 @@ class ProduceCommandTest {
     assertThat(consumeEventIds()).containsExactly(11L, 12L, 13L, 14L);
   }
 
-  private static void commitWithVersion1Cursor(String idSuffix, long... eventIds) throws Exception {
+  private static String commitWithVersion1Cursor(String idSuffix, long... eventIds)
+      throws Exception {
     EventColumnsBuilder builder = new EventColumnsBuilder();
     for (long eventId : eventIds) {
       builder.addEvent(new Event("old", eventId, 1, 1, new double[] {1, 5}));
@@ -234,6 +300,7 @@ class ProduceCommandTest {
     try (Producer producer = cluster.openProducer("csv-" + firstHash + idSuffix)) {
       producer.send(events, ByteString.fromHex(cursor)).get();
     }
+    return "csv-" + firstHash + idSuffix;
   }
 
   private static String formatHash(EventColumns events) {

@@ -5,17 +5,22 @@ import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.ecstream.cli.CommandResult;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
 import io.ecstream.client.UnknownOutcomeException;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -73,6 +78,28 @@ class ProducerCommandTest {
     } finally {
       assertThatThrownBy(producer::close).isInstanceOf(UnknownOutcomeException.class);
     }
+  }
+
+  @Test
+  void deletesAnIdThatKeepsCommittingEvents(@TempDir Path directory) throws Exception {
+    Path input =
+        Files.writeString(directory.resolve("events.csv"), "x,y\n" + "1,2\n".repeat(1_000_000));
+    long firstCount = cluster.countEvents();
+    Future<Integer> produce =
+        CommandResult.startCommand(
+            new StringWriter(),
+            "produce",
+            config,
+            "--producer-id=busy",
+            "--rate=2000",
+            input.toString());
+    await().atMost(Duration.ofMinutes(2)).until(() -> cluster.countEvents() > firstCount + 2000);
+
+    runSuccessfully("producer", "delete", config, "busy");
+
+    assertThat(produce.get()).isOne();
+    assertThat(runForFailure("produce", config, "--producer-id=busy", input))
+        .contains("'busy' was deleted");
   }
 
   @Test
