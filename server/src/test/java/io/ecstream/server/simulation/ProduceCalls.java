@@ -64,7 +64,8 @@ final class ProduceCalls implements RequestSender.Transport<SubmittedRequest> {
 
   void handleTick() {
     for (Connection connection : List.copyOf(connections.values())) {
-      if (connection.call.isReset()) {
+      // The sender may abort this call when it learns that an earlier one has closed.
+      if (connections.containsValue(connection) && connection.call.isReset()) {
         connection.handleClose("connection reset");
       }
     }
