@@ -7,6 +7,7 @@ import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
+import io.ecstream.client.ClientException;
 import io.ecstream.client.Subscriber;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.Subscription;
@@ -174,10 +175,15 @@ public final class ConsumeCommand implements Callable<Integer> {
     }
     long offset = recovery.completeRotation();
     if (offset > subscription.getPosition()) {
-      getErrors().printf("The rotated file has the rows below offset %s.%n", offset);
-      try (Subscriber subscriber = Subscriber.open(config, subscription.getName(), offset)) {
+      try (Subscriber subscriber =
+          Subscriber.open(config, subscription.getName(), offset, state.getHistoryToken())) {
         subscriber.commit(offset);
+      } catch (ClientException e) {
+        throw new IOException(
+            "cannot continue after the rotated file's rows from offset %d on: %s. If the cluster was restored, discard those rows and delete %s"
+                .formatted(subscription.getPosition(), e.getMessage(), state.path));
       }
+      getErrors().printf("The rotated file has the rows below offset %s.%n", offset);
       subscription = fetchSubscription(config);
     }
     state.clearRows();

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * int64  syncedBytes, the length up to which the row buffer is synced; not in version 1
  * int64  retractedOffset, the end of rows that were removed from the output; not in version 1
  * int64  the overflowPosition of the row buffer; not in version 1
+ * byte[40] historyToken in ASCII, padded with zeros; not in version 1
  * int32  length of the head, 0 if the output has no rows
  * byte[] the head: the first bytes of the output, which identify a copy of it
  * </pre>
@@ -46,6 +47,7 @@ final class OutputState implements Closeable {
 
   private static final int FORMAT_VERSION = 2;
   private static final int FIELDS_BYTES = RowBuffer.RING_OFFSET;
+  private static final int TOKEN_BYTES = 40;
   private static final int LOAD_BUFFER_BYTES = 1 << 20;
   private static final int MAX_LINK_COUNT = 40;
   private static final long DELETED_INODE = -1;
@@ -67,6 +69,7 @@ final class OutputState implements Closeable {
   private long syncedBytes;
   private long retractedOffset;
   private RowBuffer rowBuffer;
+  private String historyToken;
   private byte[] head = {};
 
   private OutputState(Path output, Path path, FileChannel channel) throws IOException {
@@ -94,6 +97,9 @@ final class OutputState implements Closeable {
     syncedBytes = version < 2 ? 0 : fields.getLong();
     retractedOffset = version < 2 ? 0 : fields.getLong();
     rowBuffer = new RowBuffer(channel, version < 2 ? RowBuffer.NO_OVERFLOW : fields.getLong());
+    byte[] token = new byte[version < 2 ? 0 : TOKEN_BYTES];
+    fields.get(token);
+    historyToken = new String(token, StandardCharsets.US_ASCII).trim();
     head = new byte[Math.clamp(fields.getInt(), 0, MAX_HEAD_BYTES)];
     fields.get(head);
   }
@@ -127,8 +133,19 @@ final class OutputState implements Closeable {
             clusterId + "\n" + subscription.getName() + "\n" + subscription.getCreationToken());
     if (hash != ownerHash || subscription.getPosition() < committedOffset) {
       ownerHash = hash;
+      historyToken = "";
       head = new byte[0];
     }
+  }
+
+  /** Returns a subscriber's token that names at least the results in the output. */
+  synchronized String getHistoryToken() {
+    return historyToken;
+  }
+
+  /** The next {@link #recordRows} stores {@code token}. */
+  synchronized void setHistoryToken(String token) {
+    historyToken = token;
   }
 
   synchronized boolean hasRows() {
@@ -324,6 +341,7 @@ final class OutputState implements Closeable {
     fields.putLong(ownerHash).putLong(bootHash).putLong(inode);
     fields.putLong(committedOffset).putLong(nextOffset).putLong(endBytes);
     fields.putLong(syncedBytes).putLong(retractedOffset).putLong(rowBuffer.overflowPosition());
+    fields.put(Arrays.copyOf(historyToken.getBytes(StandardCharsets.US_ASCII), TOKEN_BYTES));
     fields.putInt(head.length).put(head).flip();
     while (fields.hasRemaining()) {
       channel.write(fields, fields.position());

@@ -59,6 +59,7 @@ final class ResultCopier {
       int rowCount = fillBuffer(endOffset);
       if (rowCount > 0) {
         waits.setWriting(true);
+        output.setHistoryToken(subscriber.getHistoryToken());
         boolean isWritten = output.tryWriteRows(buffer.toByteArray(), bufferedOffset);
         waits.setWriting(false);
         if (!isWritten) {

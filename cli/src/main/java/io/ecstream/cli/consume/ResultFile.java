@@ -44,6 +44,7 @@ final class ResultFile implements ResultOutput, Closeable {
   /** Follows the last row in the file, which may be an unverified row of a killed run. */
   private long fileEndOffset;
 
+  private String historyToken = "";
   private boolean isTruncated;
   private boolean mayCopyHaveRetractedRows;
   private volatile long writtenOffset;
@@ -133,6 +134,11 @@ final class ResultFile implements ResultOutput, Closeable {
   }
 
   @Override
+  public void setHistoryToken(String token) {
+    historyToken = token;
+  }
+
+  @Override
   public boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException {
     return !isRotated() && tryAppendRows(rows, nextOffset);
   }
@@ -147,6 +153,8 @@ final class ResultFile implements ResultOutput, Closeable {
           && archives.hasCopy()) {
         state.retainRows();
       }
+      // Every earlier row has been compared with the results that this token names.
+      state.setHistoryToken(historyToken);
       state.recordRows(format.getHeaderLine(), newRows, nextOffset);
       appendBytes(newRows);
       if (!confirmAppend(startBytes)) {

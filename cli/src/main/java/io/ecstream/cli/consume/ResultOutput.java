@@ -11,6 +11,9 @@ interface ResultOutput {
    */
   boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException;
 
+  /** Sets the token that names the results of the next {@link #tryWriteRows}. */
+  default void setHistoryToken(String token) {}
+
   /** Returns whether the output must be reopened. */
   default boolean isRotated() throws IOException {
     return false;

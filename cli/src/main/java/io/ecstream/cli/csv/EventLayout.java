@@ -38,6 +38,9 @@ public record EventLayout(
     FieldNames fields = new FieldNames(List.of(job));
     InputColumns names = header.selectColumns(fields);
     int label = header.findColumn(names.label());
+    // The merged features of earlier jobs can include the label column, which hides its values.
+    InputColumns jobNames = JobDescriptions.getColumns(job);
+    InputColumns labelSource = names.label().equals(jobNames.label()) ? jobNames : names;
     return new EventLayout(
         findIdentifier(header, names.stream(), InputColumns.DEFAULTS.stream()),
         findIdentifier(header, names.eventId(), InputColumns.DEFAULTS.eventId()),
@@ -46,7 +49,7 @@ public record EventLayout(
         fields.findField(SERVED_PREDICTION) == FieldNames.SERVED_PREDICTION
             ? header.findColumn(SERVED_PREDICTION)
             : -1,
-        label < 0 ? null : names.labelValues());
+        label < 0 ? null : labelSource.labelValues());
   }
 
   public IntStream listIndexes() {

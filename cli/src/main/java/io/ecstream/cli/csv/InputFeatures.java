@@ -26,11 +26,27 @@ public final class InputFeatures {
     for (int index = 0; index < jobs.size(); index++) {
       JobDescription job = jobs.get(index);
       if (listColumnNames(job).stream().allMatch(name -> header.findColumn(name) >= 0)) {
-        InputColumns columns = header.selectColumns(new FieldNames(jobs.subList(0, index + 1)));
-        matches.add(JobDescriptions.replaceColumns(job, columns));
+        matches.add(JobDescriptions.replaceColumns(job, selectColumns(header, jobs, index)));
       }
     }
     return matches.isEmpty() ? List.of(jobs.getLast()) : matches;
+  }
+
+  /** Returns the newest names that {@code header} has, for the features of job {@code index}. */
+  private static InputColumns selectColumns(
+      CsvHeader header, List<JobDescription> jobs, int index) {
+    List<JobDescription> namingJobs = new ArrayList<>(jobs.subList(0, index + 1));
+    InputColumns earlier = header.selectColumns(new FieldNames(namingJobs));
+    for (JobDescription later : jobs.subList(index + 1, jobs.size())) {
+      namingJobs.add(later.toBuilder().clearFeatures().build());
+    }
+    InputColumns newest = header.selectColumns(new FieldNames(namingJobs));
+    InputColumns labelSource = header.findColumn(newest.label()) >= 0 ? newest : earlier;
+    return new InputColumns(
+        header.findColumn(newest.stream()) >= 0 ? newest.stream() : earlier.stream(),
+        header.findColumn(newest.eventId()) >= 0 ? newest.eventId() : earlier.eventId(),
+        labelSource.label(),
+        labelSource.labelValues());
   }
 
   /** Returns the last of {@code jobs}, with the features that only the others have appended. */

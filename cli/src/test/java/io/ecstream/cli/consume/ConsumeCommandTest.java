@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.ecstream.cli.CommandResult;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.Main;
 import io.ecstream.cli.ProgressReporter;
@@ -147,6 +148,37 @@ class ConsumeCommandTest {
 
     assertRows(Files.readString(archive), firstOffset);
     assertRows(Files.readString(file), firstOffset + ROW_COUNT);
+  }
+
+  @Test
+  void skipsNoResultForTheRowsOfAnotherHistory() throws Exception {
+    Path file = directory.resolve("results.csv");
+    produceEvents();
+    String token;
+    try (Subscriber subscriber =
+        Subscriber.open(ClientConfigs.create(cluster.getCluster().getConfig()), "default")) {
+      while (subscriber.getNextOffset() < firstOffset + ROW_COUNT) {
+        subscriber.poll(TIMEOUT);
+      }
+      token = subscriber.getHistoryToken();
+    }
+    // Leaves the state of a run that was killed before its commit, and before a restore.
+    Subscription subscription = fetchDefaultSubscription();
+    try (OutputState state = OutputState.open(file)) {
+      state.selectOwner(cluster.getCluster().getConfig().clusterId(), subscription);
+      try (ResultFile output =
+          Objects.requireNonNull(
+              ResultFile.tryOpen(file, state, subscription, ResultFormat.DEFAULT))) {
+        output.setHistoryToken(
+            token.substring(0, token.length() - 1) + (token.endsWith("0") ? "1" : "0"));
+        output.tryWriteRows((firstOffset + ",0,0,a,1,1,0.5\n").getBytes(UTF_8), firstOffset + 1);
+      }
+    }
+    Files.move(file, directory.resolve("archive.csv"));
+
+    assertThat(CommandResult.runForFailure("consume", config, "--output", file, "--until-end"))
+        .contains("restored from a backup");
+    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.ecstream.config.JobDescriptions;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -188,6 +189,34 @@ class ProduceAfterJobUpdateTest {
     runSuccessfully("produce", config, Files.writeString(input, longer));
     runSuccessfully("produce", config, writeFile(longer + "4,14,,0,93\n"));
     assertThat(listIdsAndLabels()).containsExactly("1:1", "2:1", "13:0", "14:0");
+  }
+
+  @Test
+  void readsTheCurrentColumnsOfAFileWithEarlierFeatures() throws Exception {
+    updateJob("features: [{name: k}]");
+    updateJob("{features: [{name: k}, {name: m}], columns: {event_id: crate, label: damaged}}");
+
+    runSuccessfully("produce", config, writeFile("crate,damaged,k\n501,1,510\n502,0,511\n"));
+    assertThat(listIdsAndLabels()).containsExactly("501:1", "502:0");
+  }
+
+  @Test
+  void appliesTheLabelValuesToAColumnThatWasAFeature() throws Exception {
+    updateJob("features: [{name: n}, {name: on_time}]");
+    updateJob(
+        "{features: [{name: n}], columns: {label: on_time, negative_label: 'yes', positive_label: 'no'}}");
+
+    runSuccessfully("produce", config, writeFile("event_id,on_time,n\n601,yes,610\n602,no,611\n"));
+    assertThat(listIdsAndLabels()).containsExactly("601:0", "602:1");
+  }
+
+  @Test
+  @ExpectedFailure("the columns of removed features are parsed as numbers, for the cursor's hash")
+  void ignoresTextInTheColumnOfARemovedFeature() throws Exception {
+    updateJob("features: [{name: p}, {name: temperature}]");
+    updateJob("features: [{name: p}]");
+
+    runSuccessfully("produce", config, writeFile("event_id,p,temperature\n701,710,offline\n"));
   }
 
   @Test
