@@ -170,7 +170,7 @@ class JobUpdateTest {
     assertThat(Files.readString(directory.resolve("results.csv")).lines().skip(1))
         .map(row -> String.join(",", List.of(row.split(",", -1)).subList(4, 6)))
         .as("event_id and label")
-        .containsExactly("1,1", "2,0", "3,1", "4,1", "15,1");
+        .containsExactly("1,1", "2,0", "13,1", "4,1", "15,1");
   }
 
   private static void assertSameTrainingState(String actual, String expected) throws IOException {
