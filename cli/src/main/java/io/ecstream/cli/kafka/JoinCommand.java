@@ -4,13 +4,13 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.client.ProducerInspector;
+import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.join.JoinCounter;
 import io.ecstream.kafka.join.JoinCounters;
 import io.ecstream.kafka.join.JoinListener;
 import io.ecstream.kafka.join.JoinOptions;
 import io.ecstream.kafka.join.LabelJoin;
 import io.ecstream.launcher.ClientConfigs;
-import io.ecstream.protocol.v1.JobDescription;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -110,14 +109,23 @@ final class JoinCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<JobDescription> jobs = fetchJobs();
+    try (ProducerInspector inspector =
+        new ProducerInspector(ClientConfigs.create(configOption.readConfig()))) {
+      PrintWriter errors = spec.commandLine().getErr();
+      runJoin(
+          new JobTracker(
+              inspector, recordOptions::createFormat, text -> errors.println("warning: " + text)));
+    }
+    return 0;
+  }
+
+  private void runJoin(JobTracker jobs) throws IOException, InterruptedException {
     JoinOptions options =
         new JoinOptions(
             new JoinOptions.Topics(eventsTopic, resultsTopic, labelsTopic, kafkaOptions.topic),
             window,
             keptShare,
             partitionCount,
-            recordOptions.createFormat(jobs),
             idsSpanStreams,
             recordOptions.skipsInvalidRecords(),
             recordOptions.skipsDeleted);
@@ -135,15 +143,7 @@ final class JoinCommand implements Callable<Integer> {
             spec.commandLine().getErr(),
             MonitoringOption.registerInvalidRecords(registry));
     try (var _ = monitoringOption.startMonitor(registry, join::fetchProgress)) {
-      join.joinLabels(jobs.getLast(), options, recordOptions.deadLetterTopic, listener);
-    }
-    return 0;
-  }
-
-  private List<JobDescription> fetchJobs() throws InterruptedException {
-    try (ProducerInspector inspector =
-        new ProducerInspector(ClientConfigs.create(configOption.readConfig()))) {
-      return inspector.fetchJobs();
+      join.joinLabels(jobs, options, recordOptions.deadLetterTopic, listener);
     }
   }
 

@@ -1,11 +1,15 @@
 package io.ecstream.cli.kafka;
 
+import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.SmallCluster;
+import io.ecstream.config.JobFile;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -135,6 +139,32 @@ abstract class JoinInputCases extends JoinFixture {
 
     assertJoinFails("partition 0, offset 0", "max.request.size", "--skip-invalid");
     joinEvent(1, 1, "--skip-invalid");
+  }
+
+  @Test
+  void followsAJobUpdate() throws Exception {
+    sendScoredEvent(0, "kiel", 1, 0.5);
+    sendLabel(0, null, 1, 1);
+    try (var _ = startJoin()) {
+      waitForOutput(1);
+      updateColumns("columns: {stream: depot, event_id: parcel, label: late}");
+      sendRecord(inputTopic, 0, "kiel", "{'parcel':2,'x':0.25,'y':0}");
+      sendResult("kiel", 2, 0.25);
+      sendRecord(labelsTopic, 0, null, "{'parcel':2,'late':1}");
+      waitForOutput(2);
+    } finally {
+      updateColumns("");
+    }
+
+    assertThat(readValues(listPartitions(labelledTopic)).getLast().toString())
+        .isEqualTo("{\"parcel\":2,\"x\":0.25,\"y\":0,\"late\":1,\"served_prediction\":0.25}");
+  }
+
+  private void updateColumns(String line) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("columns.yaml"), JobFile.format(SmallCluster.JOB) + line);
+    runSuccessfully("job", "update", cluster.getConfigOption(), file);
   }
 
   /** Runs the join until it has written {@code outputCount} events in total. */

@@ -78,8 +78,8 @@ public final class JoinJson {
   }
 
   /**
-   * Returns the valid JSON {@code event} with a label, and a served prediction unless that is NaN.
-   * Numbers keep their digits.
+   * Returns the valid JSON {@code event} with a label, and a served prediction unless that is NaN
+   * or the job uses its name for another field. Numbers keep their digits.
    */
   public byte[] addLabel(byte[] event, double label, double servedPrediction) {
     return JsonFields.parseObject(
@@ -96,7 +96,9 @@ public final class JoinJson {
             } else {
               ResultJson.writeLabel(generator, label);
             }
-            if (!Double.isNaN(servedPrediction)) {
+            if (!Double.isNaN(servedPrediction)
+                && names.findField(EventFormat.SERVED_PREDICTION_FIELD)
+                    == FieldNames.SERVED_PREDICTION) {
               generator.writeNumberField(EventFormat.SERVED_PREDICTION_FIELD, servedPrediction);
             }
             generator.writeEndObject();
@@ -122,8 +124,8 @@ public final class JoinJson {
   }
 
   private boolean isReplacedField(String name) {
-    return names.findField(name) == FieldNames.LABEL
-        || name.equals(EventFormat.SERVED_PREDICTION_FIELD);
+    int field = names.findField(name);
+    return field == FieldNames.LABEL || field == FieldNames.SERVED_PREDICTION;
   }
 
   private static Outcome convertOutcome(

@@ -2,13 +2,14 @@ package io.ecstream.kafka.format;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.protocol.EventValidator;
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The key of a label's record, which is its stream, its id or absent. */
 public final class LabelKey {
   private LabelKey() {}
 
-  /** Returns the key if it is a text other than {@code id}. A binary integer has a NUL byte. */
+  /** Returns the key if it is a text, and not {@code id} as a text or as a big-endian integer. */
   public static @Nullable String decodeStream(byte @Nullable [] key, String id) {
     ByteString bytes = key == null ? ByteString.EMPTY : ByteString.copyFrom(key);
     if (bytes.isEmpty() || bytes.size() > EventValidator.MAX_STREAM_BYTES || !bytes.isValidUtf8()) {
@@ -16,6 +17,18 @@ public final class LabelKey {
     }
     String text = ConnectEnvelope.unwrapKey(bytes.toStringUtf8(), bytes.toByteArray());
     boolean isId = text.equals(id) || text.equals('"' + id + '"');
-    return isId || text.contains("\0") ? null : text;
+    return isId || isBinaryId(bytes, id) || text.chars().anyMatch(LabelKey::isBinaryCharacter)
+        ? null
+        : text;
+  }
+
+  private static boolean isBinaryId(ByteString key, String id) {
+    return (key.size() == Integer.BYTES || key.size() == Long.BYTES)
+        && (new BigInteger(key.toByteArray()).toString().equals(id)
+            || new BigInteger(1, key.toByteArray()).toString().equals(id));
+  }
+
+  private static boolean isBinaryCharacter(int character) {
+    return Character.isISOControl(character) && "\t\n\r".indexOf(character) < 0;
   }
 }

@@ -7,10 +7,13 @@ import java.util.function.Predicate;
 
 /** The entries of one id, in the order of arrival. Keeps the arrival store consistent with them. */
 final class IdEntries {
+  /** Applies at an arrival, and leaves room for the {@link MissingResults} that an expiry adds. */
+  static final int MAX_ENTRY_COUNT = 900;
+
   /**
    * Keeps an id's entries, with stream names of up to 1,024 bytes, within Kafka's 1 MB per record.
    */
-  static final int MAX_ENTRY_COUNT = 900;
+  private static final int MAX_STORED_ENTRY_COUNT = 940;
 
   private final JoinState state;
   private final String id;
@@ -29,6 +32,12 @@ final class IdEntries {
 
   List<JoinEntry> findEntries(Kind kind) {
     return findEntries(entry -> entry.kind() == kind);
+  }
+
+  /** Includes the entries whose stream is unknown. */
+  List<JoinEntry> findEntries(Kind kind, String stream) {
+    return findEntries(
+        entry -> entry.kind() == kind && (entry.stream() == null || stream.equals(entry.stream())));
   }
 
   /** Starts the window of {@code entry}, and returns it with its time of arrival. */
@@ -51,8 +60,8 @@ final class IdEntries {
   }
 
   /** Leaves a dropped event of an unknown stream, since the id's history is then incomplete. */
-  void evictOldestEntries() {
-    while (entries.size() > MAX_ENTRY_COUNT) {
+  void evictOldestEntries(int maxCount) {
+    while (entries.size() > maxCount) {
       JoinEntry oldest = entries.getFirst();
       removeEntry(oldest);
       if (oldest.kind() != Kind.DROPPED_EVENT) {
@@ -68,6 +77,7 @@ final class IdEntries {
 
   void storeChanges() {
     if (isChanged) {
+      evictOldestEntries(MAX_STORED_ENTRY_COUNT);
       state.writeEntries(id, entries);
     }
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.kafka.join.JoinEntry.Kind;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * The steps of the join, applied to the entries of one id. Each call stores the changed entries.
@@ -17,19 +18,25 @@ final class IdJoin {
     void writeEvent(String stream, byte[] json, double label, double servedPrediction);
   }
 
+  private static final long NO_ARRIVAL = -1;
+
   private final JoinState state;
   private final String id;
   private final IdEntries entries;
   private final long barrierNanos;
-  private final boolean idsSpanStreams;
+  private final JoinOptions options;
+  private final MissingResults missingResults;
+  private final ResultPairing pairing;
   private final Output output;
 
-  IdJoin(JoinState state, String id, long barrierNanos, boolean idsSpanStreams, Output output) {
+  IdJoin(JoinState state, String id, long barrierNanos, JoinOptions options, Output output) {
     this.state = state;
     this.id = id;
     this.entries = new IdEntries(state, id);
     this.barrierNanos = barrierNanos;
-    this.idsSpanStreams = idsSpanStreams;
+    this.options = options;
+    this.missingResults = new MissingResults(state, entries);
+    this.pairing = new ResultPairing(state, entries, missingResults, barrierNanos);
     this.output = output;
   }
 
@@ -39,67 +46,96 @@ final class IdJoin {
     }
     if (input.entry().isEvent()) {
       // A result that precedes the barrier cannot be that of the new event.
-      ResultPairing.pairResults(entries, barrierNanos);
+      pairing.pairResults();
     }
     JoinEntry entry = entries.appendEntry(input.entry(), input.json());
     if (!entries.findEntries(Kind.WAITING_LABEL).isEmpty()) {
       state.addPendingArrival(entry.arrivalNanos(), id);
     }
-    entries.evictOldestEntries();
+    entries.evictOldestEntries(IdEntries.MAX_ENTRY_COUNT);
     entries.storeChanges();
   }
 
   void applyLabels() {
-    resolveEntries();
+    pairing.pairResults();
+    resolveGroups(NO_ARRIVAL);
     entries.storeChanges();
   }
 
+  /** Every record that was written within the entry's window must precede the barrier. */
   void expireEntry(long arrivalNanos) {
-    resolveEntries();
-    List<JoinEntry> expired = entries.findEntries(entry -> entry.arrivalNanos() == arrivalNanos);
+    Predicate<JoinEntry> isExpired = entry -> entry.arrivalNanos() == arrivalNanos;
+    pairing.pairResults();
+    for (JoinEntry entry : entries.findEntries(isExpired)) {
+      if (entry.kind() == Kind.UNSCORED_EVENT || entry.kind() == Kind.RESULT) {
+        pairing.pairAmbiguously(Objects.requireNonNull(entry.stream()));
+      }
+    }
+    resolveGroups(arrivalNanos);
+    List<JoinEntry> expired = entries.findEntries(isExpired);
     if (expired.isEmpty()) {
       state.deleteArrival(arrivalNanos);
     }
     for (JoinEntry entry : expired) {
-      entries.removeEntry(entry);
+      removeExpiredEntry(entry);
       switch (entry.kind()) {
-        case SCORED_EVENT -> {
-          state.incrementCounter(JoinCounter.EXPIRED_EVENTS);
-          entries.appendEntry(entry.withKind(Kind.EXPIRED_EVENT), ByteString.EMPTY);
-        }
-        case UNSCORED_EVENT -> {
-          state.incrementCounter(JoinCounter.UNSCORED_EVENTS);
-          entries.appendEntry(entry.withKind(Kind.DROPPED_EVENT), ByteString.EMPTY);
-        }
-        case WAITING_LABEL -> state.incrementCounter(JoinCounter.UNMATCHED_LABELS);
-        case RESULT, EXPIRED_EVENT, DROPPED_EVENT, SETTLED_LABEL -> {}
+        case SCORED_EVENT ->
+            entries.appendEntry(entry.withKind(Kind.EXPIRED_EVENT), ByteString.EMPTY);
+        case UNSCORED_EVENT ->
+            entries.appendEntry(entry.withKind(Kind.DROPPED_EVENT), ByteString.EMPTY);
+        case MISSING_RESULTS ->
+            missingResults.renewEntry(Objects.requireNonNull(entry.stream()), entry);
+        case RESULT, EXPIRED_EVENT, DROPPED_EVENT, WAITING_LABEL, SETTLED_LABEL -> {}
       }
     }
     entries.storeChanges();
   }
 
-  private void resolveEntries() {
-    ResultPairing.pairResults(entries, barrierNanos);
-    for (LabelGroup group : LabelGroup.formGroups(entries)) {
+  private void removeExpiredEntry(JoinEntry entry) {
+    entries.removeEntry(entry);
+    countMissingResult(entry);
+    switch (entry.kind()) {
+      case SCORED_EVENT -> state.incrementCounter(JoinCounter.EXPIRED_EVENTS);
+      case UNSCORED_EVENT -> state.incrementCounter(JoinCounter.UNSCORED_EVENTS);
+      case WAITING_LABEL -> state.incrementCounter(JoinCounter.UNMATCHED_LABELS);
+      case RESULT, EXPIRED_EVENT, DROPPED_EVENT, SETTLED_LABEL, MISSING_RESULTS -> {}
+    }
+  }
+
+  private void countMissingResult(JoinEntry dropped) {
+    if (dropped.kind() == Kind.UNSCORED_EVENT) {
+      missingResults.addCount(Objects.requireNonNull(dropped.stream()), 1, dropped);
+    }
+  }
+
+  /**
+   * The group of the entry that arrived at {@code expiringNanos} waits for no further correction.
+   */
+  private void resolveGroups(long expiringNanos) {
+    for (LabelGroup group : LabelGroup.formGroups(entries, options.getReuseDelay())) {
       List<JoinEntry> labels = group.labels().stream().filter(this::precedesBarrier).toList();
       if (group.isSettled()) {
         labels.stream()
             .skip(1)
             .forEach(
                 label -> removeRepeat(label, labels.getFirst(), JoinCounter.CONFLICTING_LABELS));
-      } else if (isComplete(group, labels)) {
+      } else if (isComplete(group)
+          && (group.containsArrival(expiringNanos) || !awaitsCorrection(group, labels))) {
         resolveGroup(group, labels);
       }
     }
   }
 
-  /** After the barrier, only a duplicate label may have arrived. */
-  private boolean isComplete(LabelGroup group, List<JoinEntry> labels) {
+  private boolean isComplete(LabelGroup group) {
     return !group.lacksEvents()
         && group.events().stream().filter(JoinEntry::isWaitingEvent).allMatch(this::precedesBarrier)
-        && precedesBarrier(group.labels().getFirst())
-        && group.labels().stream()
-            .allMatch(label -> precedesBarrier(label) || label.value() == labels.getLast().value());
+        && precedesBarrier(group.labels().getFirst());
+  }
+
+  /** Returns whether a label other than a duplicate has arrived after the barrier. */
+  private boolean awaitsCorrection(LabelGroup group, List<JoinEntry> labels) {
+    return group.labels().stream()
+        .anyMatch(label -> !precedesBarrier(label) && label.value() != labels.getLast().value());
   }
 
   private void resolveGroup(LabelGroup group, List<JoinEntry> labels) {
@@ -111,9 +147,10 @@ final class IdJoin {
     if (events.isEmpty()) {
       state.incrementCounter(
           expiredEvents.isEmpty() ? JoinCounter.UNMATCHED_LABELS : JoinCounter.EXPIRED_LABELS);
-    } else if (group.isAmbiguous(idsSpanStreams)) {
+    } else if (group.isAmbiguous(options.idsSpanStreams())) {
       for (JoinEntry event : events) {
         entries.replaceEntry(event.withKind(Kind.DROPPED_EVENT));
+        countMissingResult(event);
         state.incrementCounter(JoinCounter.AMBIGUOUS_EVENTS);
       }
     } else {
@@ -121,22 +158,36 @@ final class IdJoin {
           events.stream().filter(event -> event.kind() == Kind.SCORED_EVENT).toList();
       scoredEvents.forEach(event -> writeEvent(event, label));
       if (scoredEvents.size() < events.size()) {
+        if (!scoredEvents.isEmpty()) {
+          group.supersededEvents().forEach(this::removeExpiredEntry);
+        }
         return;
       }
       earlierLabelCounter = JoinCounter.CORRECTED_LABELS;
     }
+    group.supersededEvents().forEach(this::removeExpiredEntry);
     expiredEvents.forEach(entries::removeEntry);
-    entries.replaceEntry(label.withKind(Kind.SETTLED_LABEL));
+    settleLabel(label);
     for (JoinEntry earlier : labels.subList(0, labels.size() - 1)) {
       removeRepeat(earlier, label, earlierLabelCounter);
     }
+  }
+
+  /** A repeat is compared with only the last settled label of its stream. */
+  private void settleLabel(JoinEntry label) {
+    entries.findEntries(Kind.SETTLED_LABEL).stream()
+        .filter(settled -> Objects.equals(settled.stream(), label.stream()))
+        .forEach(entries::removeEntry);
+    entries.replaceEntry(label.withKind(Kind.SETTLED_LABEL));
   }
 
   private void writeEvent(JoinEntry event, JoinEntry label) {
     byte[] json = state.readJson(event);
     entries.removeEntry(event);
     // After it missed tombstones, release 0.3.0 could log an entry whose event it had removed.
-    if (json != null) {
+    if (json != null && json.length == 0) {
+      state.incrementCounter(JoinCounter.FEATURELESS_EVENTS);
+    } else if (json != null) {
       output.writeEvent(Objects.requireNonNull(event.stream()), json, label.value(), event.value());
       state.incrementCounter(JoinCounter.LABELLED_EVENTS);
       if (Double.isNaN(event.value())) {

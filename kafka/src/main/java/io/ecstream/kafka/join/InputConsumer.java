@@ -2,6 +2,7 @@ package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupLossDetector;
+import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.LossReporter;
 import java.time.Duration;
 import java.util.Collection;
@@ -29,6 +30,7 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
   private static final long UNKNOWN_OFFSET = -1;
 
   private final GroupInputs inputs;
+  private final JobTracker jobs;
   private final Function<String, LossReporter> lossesByTopic;
   private final Map<String, GroupLossDetector> detectorsByTopic;
 
@@ -38,10 +40,12 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
   InputConsumer(
       Map<String, Object> settings,
       GroupInputs inputs,
+      JobTracker jobs,
       Function<String, LossReporter> lossesByTopic,
       Map<String, GroupLossDetector> detectorsByTopic) {
     super(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     this.inputs = inputs;
+    this.jobs = jobs;
     this.lossesByTopic = lossesByTopic;
     this.detectorsByTopic = detectorsByTopic;
   }
@@ -73,6 +77,12 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
       ConsumerRecords<byte[], byte[]> records = super.poll(timeout);
       checkTopicIds(records.nextOffsets().keySet());
       checkGaps(records);
+      // A record that was written after a job update must be decoded with the new job.
+      if (records.partitions().stream()
+          .map(TopicPartition::topic)
+          .anyMatch(inputs::containsTopic)) {
+        jobs.refreshFormat();
+      }
       return records;
     } catch (OffsetOutOfRangeException e) {
       checkTopicIds(e.partitions());

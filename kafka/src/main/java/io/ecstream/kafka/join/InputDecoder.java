@@ -13,6 +13,7 @@ import io.ecstream.kafka.join.JoinEntry.Kind;
 import io.ecstream.kafka.join.JoinEntry.Origin;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -29,21 +30,23 @@ final class InputDecoder {
   private static final int MAX_JSON_GROWTH_FACTOR = 3;
 
   private final JoinOptions options;
+  private final EventFormat format;
   private final EventDecoder events;
   private final JoinJson json;
   private final int maxEventBytes;
 
-  InputDecoder(JoinOptions options, JoinJson json, int maxRecordBytes) {
+  InputDecoder(JoinOptions options, EventFormat format, int maxRecordBytes) {
     this.options = options;
-    this.events = new EventDecoder(options.format(), _ -> {});
-    this.json = json;
+    this.format = format;
+    this.events = new EventDecoder(format, _ -> {});
+    this.json = new JoinJson(format.names().getJob(), format);
     this.maxEventBytes = maxRecordBytes - RECORD_OVERHEAD_BYTES;
   }
 
   /** Returns null if the join does not keep the id. */
   @Nullable String decodeId(String topic, byte[] value) {
     boolean isResult = topic.equals(options.topics().results());
-    String id = JoinJson.decodeId(value, isResult ? EventFormat.DEFAULTS : options.format());
+    String id = JoinJson.decodeId(value, isResult ? EventFormat.DEFAULTS : format);
     byte[] idBytes = id.getBytes(UTF_8);
     if (!isKept(idBytes)) {
       return null;
@@ -96,7 +99,20 @@ final class InputDecoder {
     }
     return new JoinInput(
         new JoinEntry(Kind.UNSCORED_EVENT, 0, event.stream(), Double.NaN, origin),
-        ByteString.copyFrom(value));
+        isFeatureless(event, key, value) ? ByteString.EMPTY : ByteString.copyFrom(value));
+  }
+
+  /** An import refuses such an event with a label. It is kept to take its result and its label. */
+  private boolean isFeatureless(Event event, byte @Nullable [] key, byte[] value) {
+    if (!Arrays.stream(event.features()).allMatch(Double::isNaN)) {
+      return false;
+    }
+    try {
+      events.decodeEvent(key, json.addLabel(value, 0, Double.NaN));
+      return false;
+    } catch (InvalidEventException _) {
+      return true;
+    }
   }
 
   /**

@@ -11,14 +11,17 @@ import org.apache.kafka.streams.processor.api.RecordMetadata;
 
 /** Keys the records of the input topics by id, and reports the invalid ones. */
 final class InputProcessor extends ContextualProcessor<byte[], byte[], String, byte[]> {
-  private final InputDecoder decoder;
+  private final FormatCache<InputDecoder> decoders;
   private final boolean skipsInvalidRecords;
   private final JoinServices services;
   private boolean hasReportedTombstone;
 
-  InputProcessor(InputDecoder decoder, boolean skipsInvalidRecords, JoinServices services) {
-    this.decoder = decoder;
-    this.skipsInvalidRecords = skipsInvalidRecords;
+  InputProcessor(JoinOptions options, JoinServices services) {
+    this.decoders =
+        new FormatCache<>(
+            services.latestFormat(),
+            format -> new InputDecoder(options, format, services.maxRecordBytes()));
+    this.skipsInvalidRecords = options.skipsInvalidRecords();
     this.services = services;
   }
 
@@ -36,6 +39,7 @@ final class InputProcessor extends ContextualProcessor<byte[], byte[], String, b
       }
       return;
     }
+    InputDecoder decoder = decoders.getValue();
     Origin origin = new Origin(record.timestamp(), source.partition());
     String id = null;
     JoinInput input;

@@ -2,6 +2,7 @@ package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupLossDetector;
+import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.LossReporter;
 import java.util.Map;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ import org.apache.kafka.streams.KafkaClientSupplier;
 /** The clients of Kafka Streams. */
 record JoinClients(
     GroupInputs inputs,
+    JobTracker jobs,
     Function<String, LossReporter> lossesByTopic,
     Map<String, GroupLossDetector> detectorsByTopic)
     implements KafkaClientSupplier {
@@ -32,7 +34,7 @@ record JoinClients(
 
   @Override
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> settings) {
-    return new InputConsumer(settings, inputs, lossesByTopic, detectorsByTopic);
+    return new InputConsumer(settings, inputs, jobs, lossesByTopic, detectorsByTopic);
   }
 
   @Override

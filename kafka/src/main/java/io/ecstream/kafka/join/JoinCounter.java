@@ -23,5 +23,7 @@ public enum JoinCounter {
   /** Events that were dropped, because their label may have been that of another event. */
   AMBIGUOUS_EVENTS,
   /** Labelled events without a served prediction, because it may have been that of another. */
-  AMBIGUOUS_PREDICTIONS
+  AMBIGUOUS_PREDICTIONS,
+  /** Events that were dropped at their label, because all their features are missing. */
+  FEATURELESS_EVENTS
 }

@@ -3,6 +3,7 @@ package io.ecstream.kafka.join;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +12,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param arrivalNanos the {@link JoinState}'s clock at the arrival, which is unique in a partition
  * @param stream null if it is unknown
- * @param value the label, or the prediction, which is NaN if it is ambiguous
+ * @param value the label; the prediction, which is NaN if it is ambiguous; or the number of missing
+ *     results
  */
 record JoinEntry(
     Kind kind, long arrivalNanos, @Nullable String stream, double value, Origin origin) {
   static final byte FORMAT = 2;
   private static final byte FORMAT_WITHOUT_ORIGIN = 1;
+
+  /** Has the layout of {@link #FORMAT}. Makes a release that lacks the kind refuse the entry. */
+  private static final byte FORMAT_OF_MISSING_RESULTS = 3;
+
   private static final int FIXED_BYTES = 2 + 2 * Long.BYTES + Double.BYTES + 2 * Integer.BYTES;
 
   /**
@@ -30,6 +36,7 @@ record JoinEntry(
    * (UN)SCORED_EVENT -> DROPPED_EVENT  its label is ambiguous
    * EXPIRED_EVENT  -> removed        it has a label
    * WAITING_LABEL  -> SETTLED_LABEL  its events are written, or can no longer be
+   * MISSING_RESULTS -> MISSING_RESULTS  its window ends while the results are still due
    * any other      -> removed        its window ends
    * </pre>
    */
@@ -41,7 +48,9 @@ record JoinEntry(
     WAITING_LABEL,
     SETTLED_LABEL,
     /** Is never written. It keeps its label and its result from passing to another event. */
-    DROPPED_EVENT
+    DROPPED_EVENT,
+    /** See {@link MissingResults}. */
+    MISSING_RESULTS
   }
 
   /** The timestamp and the partition of the input record. */
@@ -70,6 +79,20 @@ record JoinEntry(
     return isWaitingEvent() || kind == Kind.EXPIRED_EVENT || kind == Kind.DROPPED_EVENT;
   }
 
+  boolean isWrittenAfter(JoinEntry other) {
+    return origin.timestampMillis > other.origin.timestampMillis;
+  }
+
+  /**
+   * Returns whether the timestamp is known to be more than {@code delay} after that of {@code
+   * other}.
+   */
+  boolean isWrittenAfter(JoinEntry other, Duration delay) {
+    return !other.origin.equals(Origin.UNKNOWN)
+        && isWrittenAfter(other)
+        && origin.timestampMillis - other.origin.timestampMillis > delay.toMillis();
+  }
+
   /** Returns whether both entries may concern the same stream. */
   boolean matchesStream(JoinEntry other) {
     return stream == null || other.stream == null || stream.equals(other.stream);
@@ -79,7 +102,7 @@ record JoinEntry(
   byte[] toBytes() {
     byte[] name = stream == null ? new byte[0] : stream.getBytes(UTF_8);
     return ByteBuffer.allocate(FIXED_BYTES + name.length)
-        .put(FORMAT)
+        .put(kind == Kind.MISSING_RESULTS ? FORMAT_OF_MISSING_RESULTS : FORMAT)
         .put((byte) kind.ordinal())
         .putLong(arrivalNanos)
         .putDouble(value)
@@ -103,15 +126,17 @@ record JoinEntry(
         arrivalNanos,
         nameLength < 0 ? null : new String(name, UTF_8),
         value,
-        format == FORMAT ? new Origin(input.getLong(), input.getInt()) : Origin.UNKNOWN);
+        format == FORMAT_WITHOUT_ORIGIN
+            ? Origin.UNKNOWN
+            : new Origin(input.getLong(), input.getInt()));
   }
 
   static byte readFormat(ByteBuffer input) {
     byte format = input.get();
-    if (format != FORMAT && format != FORMAT_WITHOUT_ORIGIN) {
+    if (format < FORMAT_WITHOUT_ORIGIN || format > FORMAT_OF_MISSING_RESULTS) {
       throw new KafkaException(
-          "the join's state has format %d, expected %d or %d; run the release that wrote it, or pass a new --application-id"
-              .formatted(format, FORMAT_WITHOUT_ORIGIN, FORMAT));
+          "the join's state has format %d, expected %d to %d; run the release that wrote it, or pass a new --application-id"
+              .formatted(format, FORMAT_WITHOUT_ORIGIN, FORMAT_OF_MISSING_RESULTS));
     }
     return format;
   }

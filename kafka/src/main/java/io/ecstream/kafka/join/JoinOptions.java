@@ -1,6 +1,5 @@
 package io.ecstream.kafka.join;
 
-import io.ecstream.kafka.format.EventFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,7 +19,6 @@ public record JoinOptions(
     Duration window,
     double keptShare,
     int partitionCount,
-    EventFormat format,
     boolean idsSpanStreams,
     boolean skipsInvalidRecords,
     boolean skipsDeletedRecords) {
@@ -50,5 +48,10 @@ public record JoinOptions(
     if (partitionCount < 1) {
       throw new IllegalArgumentException("--partitions must be positive, found " + partitionCount);
     }
+  }
+
+  /** Returns the time after which an id may be reused although its event has no label. */
+  Duration getReuseDelay() {
+    return window.multipliedBy(2);
   }
 }

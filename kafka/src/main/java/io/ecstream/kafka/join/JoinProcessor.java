@@ -14,8 +14,8 @@ import org.apache.kafka.streams.processor.api.Record;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link IdJoin} on one partition of ids. Each tick applies the labels, and then expires
- * the entries, for which the last barrier has passed.
+ * Runs the {@link IdJoin} on one partition of ids. Each tick applies the labels that precede the
+ * last barrier, and then expires the entries whose window ended before the previous one.
  */
 final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
@@ -32,7 +32,7 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   /** Leaves a part of each tick interval to the inputs. */
   private static final Duration MAX_WORK_TIME = Duration.ofMillis(200);
 
-  private final JoinJson json;
+  private final FormatCache<JoinJson> json;
   private final JoinOptions options;
   private final JoinServices services;
   private final long workNanos;
@@ -50,8 +50,13 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   /** Every record that was in an input topic at this time of the state's clock has arrived. */
   private long barrierNanos;
 
-  JoinProcessor(JoinJson json, JoinOptions options, JoinServices services) {
-    this.json = json;
+  /** Every record that was in an input topic at this time precedes {@link #barrierNanos}. */
+  private long previousBarrierNanos;
+
+  JoinProcessor(JoinOptions options, JoinServices services) {
+    this.json =
+        new FormatCache<>(
+            services.latestFormat(), format -> new JoinJson(format.names().getJob(), format));
     this.options = options;
     this.services = services;
     this.workNanos =
@@ -65,6 +70,7 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
     this.lastTickMillis = Long.MAX_VALUE;
     this.awaitedBarrier = null;
     this.barrierNanos = -1;
+    this.previousBarrierNanos = -1;
     context.schedule(TICK_INTERVAL, PunctuationType.WALL_CLOCK_TIME, _ -> handleTick());
   }
 
@@ -75,6 +81,7 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
       openJoin(record.key()).addInput(JoinInput.parseBytes(record.value()));
     } else if (InputBarrier.parseBytes(context.taskId().partition(), record.value())
         .equals(awaitedBarrier)) {
+      previousBarrierNanos = barrierNanos;
       barrierNanos = awaitedBarrierNanos;
       requestBarrier();
     }
@@ -95,7 +102,7 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
     }
     // Kafka fences a former owner of the partition only if it commits the offset of a record.
     if (barrierNanos >= 0) {
-      state.replaceSentinel();
+      state.startTick();
       handleDueArrivals();
     }
     services.counters().publishCounts(context.taskId(), state.readCounters());
@@ -108,7 +115,7 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
       state
           .getArrivals()
           .drainArrivals(
-              barrierNanos - TimeUnit.NANOSECONDS.convert(options.window()),
+              previousBarrierNanos - TimeUnit.NANOSECONDS.convert(options.window()),
               arrival -> openJoin(arrival.id()).expireEntry(arrival.nanos()),
               isOverdue);
     }
@@ -127,7 +134,7 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   }
 
   private IdJoin openJoin(String id) {
-    return new IdJoin(state, id, barrierNanos, options.idsSpanStreams(), this::writeEvent);
+    return new IdJoin(state, id, barrierNanos, options, this::writeEvent);
   }
 
   private void writeEvent(String stream, byte[] event, double label, double servedPrediction) {
@@ -135,7 +142,7 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
     context.forward(
         new Record<>(
             stream.getBytes(UTF_8),
-            json.addLabel(event, label, servedPrediction),
+            json.getValue().addLabel(event, label, servedPrediction),
             context.currentSystemTimeMs()));
   }
 

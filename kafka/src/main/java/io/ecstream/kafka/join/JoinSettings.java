@@ -2,6 +2,7 @@ package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.KafkaClients;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -12,6 +13,17 @@ import org.apache.kafka.streams.StreamsConfig;
  * The join's settings of Kafka Streams. Those that its guarantees depend on override the user's.
  */
 final class JoinSettings {
+  /** Kafka Streams' defaults of these read every record, partition by id and fail on an error. */
+  private static final List<String> IGNORED_SETTINGS =
+      List.of(
+          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+          ConsumerConfig.ISOLATION_LEVEL_CONFIG,
+          ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG,
+          ProducerConfig.ACKS_CONFIG,
+          ProducerConfig.PARTITIONER_CLASS_CONFIG,
+          ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG,
+          "exception.handler");
+
   private JoinSettings() {}
 
   /** Under group.protocol=streams, Kafka Streams would not use the {@link InputConsumer}. */
@@ -28,6 +40,7 @@ final class JoinSettings {
       int threadCount,
       int replicaCount) {
     Map<String, Object> settings = kafka.copyProperties();
+    settings.keySet().removeIf(JoinSettings::isIgnoredSetting);
     settings.putIfAbsent(StreamsConfig.REPLICATION_FACTOR_CONFIG, replicaCount);
     // Otherwise every kill discards the local state, and the restart reads a whole window from
     // Kafka.
@@ -48,6 +61,11 @@ final class JoinSettings {
     settings.put(StreamsConfig.NUM_STREAM_THREADS_CONFIG, threadCount);
     settings.put(ProducerConfig.ACKS_CONFIG, "all");
     return new StreamsConfig(settings);
+  }
+
+  /** {@code name} can have a prefix, such as {@code main.consumer.} or {@code production.}. */
+  private static boolean isIgnoredSetting(String name) {
+    return IGNORED_SETTINGS.stream().anyMatch(ignored -> ("." + name).endsWith("." + ignored));
   }
 
   static int getMaxRecordBytes(StreamsConfig config) {

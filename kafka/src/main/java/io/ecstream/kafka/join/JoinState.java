@@ -35,6 +35,7 @@ final class JoinState {
   private static final String PENDING_STORE = "pending";
   private static final String COUNTER_STORE = "counters";
   private static final String CLOCK_KEY = "CLOCK_NANOS";
+  private static final String SCORED_KEY_PREFIX = "SCORED_NANOS_";
 
   private final KeyValueStore<byte[], byte[]> entries;
   private final ArrivalQueue arrivals;
@@ -43,8 +44,7 @@ final class JoinState {
   private final TombstoneCheck tombstoneCheck;
   private long clockNanos;
 
-  /** True at first, since the previous owner may have committed changes after its last sentinel. */
-  private boolean hasChangedEntries = true;
+  private boolean hasReplacedSentinel;
 
   JoinState(ProcessingContext context) {
     this.entries = context.getStateStore(ENTRY_STORE);
@@ -78,15 +78,31 @@ final class JoinState {
   void writeEntries(String id, List<JoinEntry> list) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     list.forEach(entry -> output.writeBytes(entry.toBytes()));
-    hasChangedEntries = true;
+    if (!tombstoneCheck.hasSentinel() || (list.isEmpty() && !hasReplacedSentinel)) {
+      tombstoneCheck.replaceSentinel(createUniqueTime());
+      hasReplacedSentinel = true;
+    }
     entries.put(id.getBytes(UTF_8), list.isEmpty() ? null : output.toByteArray());
   }
 
-  void replaceSentinel() {
-    if (hasChangedEntries) {
+  /** Only a tick deletes ids, and Kafka Streams commits only between ticks. */
+  void startTick() {
+    tombstoneCheck.requireCompleteStore();
+    hasReplacedSentinel = false;
+    if (!tombstoneCheck.hasSentinel()) {
       tombstoneCheck.replaceSentinel(createUniqueTime());
-      hasChangedEntries = false;
     }
+  }
+
+  /** Records that {@code event} has got a result which is certainly its own. */
+  void recordScoredEvent(JoinEntry event) {
+    String key = SCORED_KEY_PREFIX + event.origin().partition();
+    counters.put(key, Math.max(readNumber(key), event.arrivalNanos()));
+  }
+
+  /** Returns whether an event of the same input partition arrived later, and has been scored. */
+  boolean hasScoredLaterEvent(JoinEntry entry) {
+    return readNumber(SCORED_KEY_PREFIX + entry.origin().partition()) > entry.arrivalNanos();
   }
 
   /** Starts the window of {@code entry}, and returns it with its time of arrival. */

@@ -1,7 +1,5 @@
 package io.ecstream.kafka.join;
 
-import io.ecstream.kafka.format.JoinJson;
-import io.ecstream.protocol.v1.JobDescription;
 import java.util.Set;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.AutoOffsetReset;
@@ -25,9 +23,7 @@ final class JoinTopology {
     return "%s-%s-repartition".formatted(applicationId, REPARTITION_NAME);
   }
 
-  static Topology createTopology(JobDescription job, JoinOptions options, JoinServices services) {
-    JoinJson json = new JoinJson(job, options.format());
-    InputDecoder decoder = new InputDecoder(options, json, services.maxRecordBytes());
+  static Topology createTopology(JoinOptions options, JoinServices services) {
     JoinOptions.Topics topics = options.topics();
     StreamsBuilder builder = new StreamsBuilder();
     Set<StoreBuilder<?>> stores = JoinState.defineStores();
@@ -38,13 +34,13 @@ final class JoinTopology {
             Consumed.with(Serdes.ByteArray(), Serdes.ByteArray())
                 .withOffsetResetPolicy(AutoOffsetReset.earliest()) // InputConsumer needs this.
                 .withTimestampExtractor((record, _) -> Math.max(0, record.timestamp())))
-        .process(() -> new InputProcessor(decoder, options.skipsInvalidRecords(), services))
+        .process(() -> new InputProcessor(options, services))
         .repartition(
             Repartitioned.with(Serdes.String(), Serdes.ByteArray())
                 .withName(REPARTITION_NAME)
                 .withNumberOfPartitions(options.partitionCount()))
         .process(
-            () -> new JoinProcessor(json, options, services),
+            () -> new JoinProcessor(options, services),
             stores.stream().map(StoreBuilder::name).toArray(String[]::new))
         .to(topics.output(), Produced.with(Serdes.ByteArray(), Serdes.ByteArray()));
     return builder.build();

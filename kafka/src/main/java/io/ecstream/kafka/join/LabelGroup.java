@@ -1,12 +1,14 @@
 package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.join.JoinEntry.Kind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +18,18 @@ import org.jspecify.annotations.Nullable;
  * and have no earlier label. If there are none, it repeats the preceding label. The first label of
  * a stream then applies to the next event instead. A settled label applies to no further event.
  *
+ * <p>A backlog can hold records that a running join would have expired. So an event is superseded
+ * by one that follows it after the reuse delay, and a label waits for no event beyond that delay.
+ *
+ * @param supersededEvents precede the label, but belong to an earlier use of the id
  * @param labels in the order of their timestamps; only the first can be settled
  */
-record LabelGroup(List<JoinEntry> events, List<JoinEntry> labels) {
+record LabelGroup(
+    List<JoinEntry> events, List<JoinEntry> supersededEvents, List<JoinEntry> labels) {
   private static final Comparator<JoinEntry> BY_TIMESTAMP =
       Comparator.comparingLong(entry -> entry.origin().timestampMillis());
 
-  static List<LabelGroup> formGroups(IdEntries entries) {
+  static List<LabelGroup> formGroups(IdEntries entries, Duration reuseDelay) {
     List<JoinEntry> freeEvents = new ArrayList<>(entries.findEntries(JoinEntry::isEvent));
     freeEvents.sort(BY_TIMESTAMP);
     List<LabelGroup> groups = new ArrayList<>();
@@ -36,12 +43,15 @@ record LabelGroup(List<JoinEntry> events, List<JoinEntry> labels) {
               .toList();
       freeEvents.removeAll(events);
       LabelGroup group = selectGroup(groups, label, !events.isEmpty());
-      group.events.addAll(events);
+      for (JoinEntry event : events) {
+        boolean isSuperseded = events.getLast().isWrittenAfter(event, reuseDelay);
+        (isSuperseded ? group.supersededEvents : group.events).add(event);
+      }
       group.labels.add(label);
     }
     for (LabelGroup group : groups) {
       if (group.lacksEvents()) {
-        group.takeNextEvents(freeEvents);
+        group.takeNextEvents(freeEvents, reuseDelay);
       }
     }
     return groups;
@@ -49,6 +59,11 @@ record LabelGroup(List<JoinEntry> events, List<JoinEntry> labels) {
 
   boolean isSettled() {
     return labels.getFirst().kind() == Kind.SETTLED_LABEL;
+  }
+
+  boolean containsArrival(long arrivalNanos) {
+    return Stream.concat(events.stream(), labels.stream())
+        .anyMatch(entry -> entry.arrivalNanos() == arrivalNanos);
   }
 
   boolean lacksEvents() {
@@ -91,10 +106,12 @@ record LabelGroup(List<JoinEntry> events, List<JoinEntry> labels) {
     return labels.getFirst().matchesStream(label);
   }
 
-  private void takeNextEvents(List<JoinEntry> freeEvents) {
+  private void takeNextEvents(List<JoinEntry> freeEvents, Duration reuseDelay) {
     Set<@Nullable String> streams = new HashSet<>();
     for (JoinEntry event : freeEvents) {
-      if (event.matchesStream(labels.getFirst()) && streams.add(event.stream())) {
+      if (event.matchesStream(labels.getFirst())
+          && !event.isWrittenAfter(labels.getLast(), reuseDelay)
+          && streams.add(event.stream())) {
         events.add(event);
       }
     }
@@ -102,7 +119,7 @@ record LabelGroup(List<JoinEntry> events, List<JoinEntry> labels) {
   }
 
   private static LabelGroup addGroup(List<LabelGroup> groups) {
-    groups.add(new LabelGroup(new ArrayList<>(), new ArrayList<>()));
+    groups.add(new LabelGroup(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
     return groups.getLast();
   }
 }

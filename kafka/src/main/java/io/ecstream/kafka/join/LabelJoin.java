@@ -4,10 +4,10 @@ import io.ecstream.kafka.DeadLetters;
 import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupInputsTopic;
 import io.ecstream.kafka.GroupLossDetector;
+import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
 import io.ecstream.kafka.Progress;
-import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,16 +77,13 @@ public final class LabelJoin {
    * @param deadLetterTopic gets the skipped invalid records, unless it is null
    */
   public void joinLabels(
-      JobDescription job,
-      JoinOptions options,
-      @Nullable String deadLetterTopic,
-      JoinListener listener)
+      JobTracker jobs, JoinOptions options, @Nullable String deadLetterTopic, JoinListener listener)
       throws IOException, InterruptedException {
     Admin admin = kafka.createAdmin();
     List<String> topics = new ArrayList<>(options.topics().listInputs());
     topics.add(options.topics().output());
     try (DeadLetters deadLetters = DeadLetters.openTopic(kafka, admin, deadLetterTopic, topics)) {
-      runTopology(admin, job, options, deadLetters, listener);
+      runTopology(admin, jobs, options, deadLetters, listener);
     } finally {
       admin.close(Duration.ZERO); // Does not wait for a request of a background step.
     }
@@ -94,7 +91,7 @@ public final class LabelJoin {
 
   private void runTopology(
       Admin admin,
-      JobDescription job,
+      JobTracker jobs,
       JoinOptions options,
       DeadLetters deadLetters,
       JoinListener listener)
@@ -112,13 +109,14 @@ public final class LabelJoin {
                 isFirstStart,
                 config.getInt(StreamsConfig.REPLICATION_FACTOR_CONFIG).shortValue());
     loadedInputs = inputs;
-    JoinClients clients = createClients(admin, inputs, options, listener);
+    JoinClients clients = createClients(admin, inputs, jobs, options, listener);
     // By default RocksDB extracts its library to a temporary file, which each kill leaves behind.
     NativeLibraryLoader.getInstance()
         .loadLibrary(Files.createDirectories(stateDirectory).toString());
     BarrierSender barriers = new BarrierSender(kafka, admin, applicationId, inputs);
     JoinServices services =
         new JoinServices(
+            jobs::getFormat,
             JoinSettings.getMaxRecordBytes(config),
             barriers::requestBarrier,
             counters,
@@ -126,7 +124,7 @@ public final class LabelJoin {
             letter -> skipInvalidRecord(letter, deadLetters, listener),
             System::nanoTime);
     KafkaStreams streams =
-        new KafkaStreams(JoinTopology.createTopology(job, options, services), config, clients);
+        new KafkaStreams(JoinTopology.createTopology(options, services), config, clients);
     runStreams(streams, clients, barriers, listener);
   }
 
@@ -141,7 +139,7 @@ public final class LabelJoin {
   }
 
   private JoinClients createClients(
-      Admin admin, GroupInputs inputs, JoinOptions options, JoinListener listener)
+      Admin admin, GroupInputs inputs, JobTracker jobs, JoinOptions options, JoinListener listener)
       throws InterruptedException {
     Function<String, LossReporter> lossesByTopic =
         topic -> new LossReporter(topic, options.skipsDeletedRecords(), listener::onSkip);
@@ -152,7 +150,7 @@ public final class LabelJoin {
       detector.refreshBacklogEnds();
       detectors.put(topic, detector);
     }
-    return new JoinClients(inputs, lossesByTopic, detectors);
+    return new JoinClients(inputs, jobs, lossesByTopic, detectors);
   }
 
   private void runStreams(

@@ -13,9 +13,10 @@ import org.apache.kafka.streams.state.KeyValueStore;
  * Detects a local store that has missed tombstones, because Kafka removed them from the changelog
  * before the store was restored (KAFKA-19943). Such a store holds events that were already written.
  *
- * <p>The store has one sentinel key, which is replaced after each change. So a store that missed
- * tombstones has also missed that of its sentinel, and holds two. The age of its directory would
- * not show this: after a kill, a store returns to its last flush, which can be days older.
+ * <p>The store has one sentinel key, which is replaced before a transaction's first deletion. Kafka
+ * removes tombstones in the order of their offsets, so a store that missed any has also missed that
+ * of its sentinel, and holds two. The age of its directory would not show this: after a kill, a
+ * store returns to its last flush, which can be days older.
  */
 final class TombstoneCheck {
   /** No id starts with this byte, which does not occur in UTF-8. */
@@ -39,6 +40,10 @@ final class TombstoneCheck {
     if (sentinelKeys.size() > 1) {
       throw new TaskCorruptedException(Set.of(task));
     }
+  }
+
+  boolean hasSentinel() {
+    return !sentinelKeys.isEmpty();
   }
 
   /** {@code uniqueNumber} is positive, and was never used in this partition. */

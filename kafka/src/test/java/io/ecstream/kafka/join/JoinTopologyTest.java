@@ -12,6 +12,7 @@ import static io.ecstream.kafka.join.JoinCounter.UNSCORED_EVENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ecstream.kafka.format.EventFormat;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -43,6 +44,7 @@ class JoinTopologyTest extends TopologyFixture {
 
   @Test
   void keepsEveryOtherFieldOfTheEvent() {
+    format = new EventFormat(format.names(), false, true);
     startJoin(1, false);
     sendRecord(
         "events",
@@ -102,6 +104,7 @@ class JoinTopologyTest extends TopologyFixture {
     sendLabel("punctual", 1);
     advanceClock(2);
     sendLabel("late", 1);
+    sendResult("a", "unscored", 0.5);
     advanceClock(WINDOW_SECONDS + 1);
 
     assertThat(readOutput()).containsExactly(formatOutput("a", "punctual", 1, 1, 0.5));
@@ -161,6 +164,10 @@ class JoinTopologyTest extends TopologyFixture {
     assertThat(readNonzeroCounters())
         .containsEntry(EVICTED_RECORDS, 2L)
         .containsEntry(UNSCORED_EVENTS, IdEntries.MAX_ENTRY_COUNT - 1L);
+    // A later event's result shows that the missing ones will not arrive.
+    sendScoredEvent("a", "later", 1);
+    sendLabel("later", 1);
+    advanceClock(2 * WINDOW_SECONDS + 2);
     assertStoresAreEmpty();
   }
 
@@ -259,8 +266,8 @@ class JoinTopologyTest extends TopologyFixture {
     }
 
     assertThat(readOutput()).containsExactly("a {'late':1,'served_prediction':0.5}");
-    assertThatThrownBy(() -> sendToRepartitionTopic("p", new byte[] {3}))
+    assertThatThrownBy(() -> sendToRepartitionTopic("p", new byte[] {4}))
         .rootCause()
-        .hasMessageContaining("has format 3");
+        .hasMessageContaining("has format 4");
   }
 }

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class TopologyFixture {
   static final int WINDOW_SECONDS = 10;
   static final int MAX_RECORD_BYTES = 100_000;
-  private static final JobDescription JOB =
+  static final JobDescription JOB =
       JobDescription.newBuilder()
           .addFeatures(JobDescription.Feature.newBuilder().setName("x").setScale(1))
           .setStreamColumn("depot")
@@ -42,6 +42,7 @@ abstract class TopologyFixture {
   @TempDir private Path directory;
   TopologyTestDriver driver;
   boolean idsSpanStreams;
+  EventFormat format = createFormat(JOB);
 
   /** The simulated duration of each step of a tick. */
   long stepNanos = 1;
@@ -61,7 +62,6 @@ abstract class TopologyFixture {
             Duration.ofSeconds(WINDOW_SECONDS),
             keptShare,
             1,
-            new EventFormat(new FieldNames(List.of(JOB)), false, false),
             idsSpanStreams,
             skipsInvalidRecords,
             false);
@@ -70,14 +70,24 @@ abstract class TopologyFixture {
     settings.setProperty(StreamsConfig.APPLICATION_ID_CONFIG, "join");
     JoinServices services =
         new JoinServices(
+            () -> format,
             MAX_RECORD_BYTES,
             requestedBarriers::add,
             counters,
             skippedRecords::add,
             letter -> skippedRecords.add(letter.problem()),
             () -> nowNanos += stepNanos);
-    driver = new TopologyTestDriver(JoinTopology.createTopology(JOB, options, services), settings);
+    driver = new TopologyTestDriver(JoinTopology.createTopology(options, services), settings);
     advanceClock(1);
+  }
+
+  static EventFormat createFormat(JobDescription... jobs) {
+    return new EventFormat(new FieldNames(List.of(jobs)), false, false);
+  }
+
+  /** Advances only the timestamps of the following records, as in a backlog. */
+  void advanceTimestamp(int seconds) {
+    timestampMillis += seconds * 1000L;
   }
 
   void sendEvent(String stream, String id, int x) {
@@ -128,10 +138,16 @@ abstract class TopologyFixture {
 
   /** Delivers a barrier that follows all records so far, and runs a tick. */
   void passBarrier() {
-    // The processor requested the first before these records.
+    // The processor requested the first before these records. An expiry needs two later ones.
     for (int count = 0; count < 2; count++) {
       sendToRepartitionTopic(null, requestedBarriers.remove().toBytes());
     }
+    passRequestedBarrier();
+  }
+
+  /** Delivers the barrier that was requested when the previous one arrived, and runs a tick. */
+  void passRequestedBarrier() {
+    sendToRepartitionTopic(null, requestedBarriers.remove().toBytes());
     driver.advanceWallClockTime(Duration.ofMillis(250));
   }
 

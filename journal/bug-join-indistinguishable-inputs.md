@@ -1,0 +1,25 @@
+# Inputs that the join cannot tell apart
+
+Found by a review of the journal, which listed them as limits. `JoinKnownIssueTest` has an expected failure for each row of the tables.
+
+The join's output is a function of its records and their timestamps. Each row has two histories with the same records and
+different correct outputs, so no rule is right for both. Only a further field, such as an id that is never reused, separates them.
+
+| Records: events E, labels L, results R | One history | The other | The join |
+| --- | --- | --- | --- |
+| E1, E2, L | Repeated scans: both get L | The id was reused early: only E1 gets L | Labels both |
+| L, E | L overtook its event | L's event was never read | Labels E |
+| R, E | R overtook its event | R's event was never read | Pairs them, unless E's own result has arrived too |
+| E1, L, E2, L | Two equal labels | A duplicate of the first | Labels both |
+| E1, E2, L1, L2 | Each has its own label | L2 corrects the label of repeated scans | Drops both |
+
+Likewise, results do not name their input partition, so concurrent events of one id in several partitions get no prediction.
+A written label cannot be corrected, because the model's update cannot be withdrawn.
+
+| Still open, without such a proof | Reason |
+| --- | --- |
+| Nothing is written during a backlog or an open transaction | An unread record can be an earlier event or label of any id. For an open transaction, waiting is the only safe choice. For a backlog, barriers at intermediate timestamps could help if each partition's timestamps were ordered; that was not attempted |
+| A backlog with over 900 records of one id evicts the oldest | An id's entries are one Kafka record, and none is resolved before the barrier. A fix needs one record per entry; that was not attempted |
+
+Kafka 4.4 can also lose a transaction marker of a partition without a leader (KAFKA-20734). The join then wrote events twice and
+stalled, in one run. The export repairs its own transactions; those of Kafka Streams are not repaired, and no test shows the case.

@@ -1,0 +1,67 @@
+package io.ecstream.kafka.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.kafka.format.EventFormat;
+import io.ecstream.kafka.format.LabelKey;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The join's records follow the job, so that an import accepts them unchanged. */
+class JoinFormatTest extends TopologyFixture {
+  @Test
+  void keepsAFeatureNamedServedPrediction() {
+    format =
+        createFormat(
+            JOB.toBuilder()
+                .setFeatures(0, JOB.getFeatures(0).toBuilder().setName("served_prediction"))
+                .build());
+    startJoin(1, false);
+    sendRecord("events", "a", "{'parcel':'p','served_prediction':0.9}");
+    sendResult("a", "p", 0.1);
+    sendLabel("p", 1);
+
+    assertThat(readOutput()).containsExactly("a {'parcel':'p','served_prediction':0.9,'late':1}");
+  }
+
+  @Test
+  void writesAnEventWithoutFeaturesOnlyOnRequest() {
+    startJoin(1, false);
+    for (String id : List.of("refused", "allowed")) {
+      format = new EventFormat(format.names(), false, id.equals("allowed"));
+      sendRecord("events", "a", "{'parcel':'%s','x':null}".formatted(id));
+      sendResult("a", id, 0.1);
+      sendLabel(id, 1);
+    }
+
+    assertThat(readOutput())
+        .containsExactly("a {'parcel':'allowed','x':null,'late':1,'served_prediction':0.1}");
+    assertThat(readNonzeroCounters()).containsEntry(JoinCounter.FEATURELESS_EVENTS, 1L);
+  }
+
+  @Test
+  void followsRenamedColumns() {
+    startJoin(1, false);
+    format = createFormat(JOB, JOB.toBuilder().setStreamColumn("hub").setLabelColumn("y").build());
+    sendRecord("events", "key", "{'parcel':'p','hub':'a','x':1}");
+    sendResult("a", "p", 0.1);
+    sendRecord("labels", null, "{'parcel':'p','y':1}");
+
+    assertThat(readOutput())
+        .containsExactly("a {'parcel':'p','hub':'a','x':1,'y':1,'served_prediction':0.1}");
+  }
+
+  @Test
+  void takesNoBinaryKeyForAStream() {
+    startJoin(1, false);
+    for (int id : List.of(20_000_001, 0x41424344)) {
+      assertThat(LabelKey.decodeStream(ByteBuffer.allocate(4).putInt(id).array(), "" + id))
+          .isNull();
+    }
+    long id = 0x4142434445464748L;
+    assertThat(LabelKey.decodeStream(ByteBuffer.allocate(8).putLong(id).array(), "" + id)).isNull();
+    assertThat(LabelKey.decodeStream(new byte[] {1, '1', '-', 1}, "17")).isNull();
+    assertThat(LabelKey.decodeStream(new byte[] {'k', 'i', 'e', 'l'}, "17")).isEqualTo("kiel");
+  }
+}

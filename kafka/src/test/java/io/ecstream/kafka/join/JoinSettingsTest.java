@@ -1,0 +1,38 @@
+package io.ecstream.kafka.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.kafka.KafkaClients;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.streams.StreamsConfig;
+import org.junit.jupiter.api.Test;
+
+/** No property of --kafka-config makes the join skip or misroute a record. */
+class JoinSettingsTest {
+  @Test
+  void overridesUnsafeSettingsWithEveryPrefix() {
+    KafkaClients kafka =
+        new KafkaClients(
+            Map.of(
+                "bootstrap.servers", "localhost:1",
+                "auto.offset.reset", "latest",
+                "main.consumer.auto.offset.reset", "latest",
+                "main.consumer.isolation.level", "read_uncommitted",
+                "partitioner.ignore.keys", "true",
+                "producer.partitioner.class",
+                    "org.apache.kafka.clients.producer.RoundRobinPartitioner",
+                "processing.exception.handler",
+                    "org.apache.kafka.streams.errors.LogAndContinueProcessingExceptionHandler"));
+
+    StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 1);
+
+    assertThat(config.getMainConsumerConfigs("join", "client", 0))
+        .containsEntry("auto.offset.reset", "earliest")
+        .containsEntry("isolation.level", "read_committed");
+    assertThat(config.getProducerConfigs("client"))
+        .doesNotContainKeys("partitioner.ignore.keys", "partitioner.class");
+    assertThat(config.getClass("processing.exception.handler").getSimpleName())
+        .isEqualTo("LogAndFailProcessingExceptionHandler");
+  }
+}
