@@ -5,12 +5,15 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.Witnesses;
+import io.ecstream.server.wire.HistoryPosition;
+import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.RaftStatus;
 import io.ecstream.server.wire.StatusQuery;
 import io.ecstream.server.wire.WitnessReport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,8 +21,14 @@ import org.slf4j.LoggerFactory;
 final class AdmissionExchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionExchange.class);
 
-  /** The least distance from the highest reported term to a fencing term. */
-  private static final long FENCING_TERM_GAP = 1000;
+  /** The least distance from the highest reported term to a raised term. */
+  private static final long MIN_TERM_GAP = 1000;
+
+  /** The range of a raised term's random part, which is about a second of its clock part. */
+  private static final long RANDOM_TERM_BOUND = 1 << 20;
+
+  /** The time in which a fence normally arrives as the term of the controller that announced it. */
+  private static final long UNUSED_FENCE_TIMEOUT_NANOS = 100_000_000;
 
   private final Environment environment;
   private final RaftCore core;
@@ -33,7 +42,15 @@ final class AdmissionExchange {
   private final Interval warningInterval = Interval.ofMillis(10_000);
 
   private boolean isAdmitted;
-  private boolean isFenced;
+  private boolean hasRaisedTerm;
+
+  /** The term that the witnesses must know before it is used, or 0. */
+  private long fenceTerm;
+
+  /** The highest fence that a witness has reported, and since when. */
+  private long witnessedFenceTerm;
+
+  private long witnessedFenceNanos;
 
   AdmissionExchange(
       Environment environment,
@@ -61,9 +78,22 @@ final class AdmissionExchange {
     return isAdmitted;
   }
 
+  boolean isWaitingForWitnesses() {
+    return rule.isWaitingForWitnesses();
+  }
+
   void recordWitness(String nodeId, WitnessReport report) {
+    long nowNanos = environment.getNanoTime();
+    if (report.getFenceTerm() > witnessedFenceTerm) {
+      witnessedFenceTerm = report.getFenceTerm();
+      witnessedFenceNanos = nowNanos;
+    }
     if (!isAdmitted) {
-      rule.recordWitness(nodeId, report, environment.getNanoTime());
+      rule.recordWitness(nodeId, report, nowNanos);
+    } else if (witnessedFenceTerm > log.getTerm()
+        && nowNanos - witnessedFenceNanos > UNUSED_FENCE_TIMEOUT_NANOS) {
+      // The witness ignores this term's commits, since a log of the fence's term may exist.
+      core.raiseTerm(witnessedFenceTerm + MIN_TERM_GAP);
     }
   }
 
@@ -82,6 +112,9 @@ final class AdmissionExchange {
     }
     StatusQuery request = rule.createQuery().setStartToken(startToken).build();
     controllerIds.forEach(controllerId -> sendMessage(controllerId, request));
+    if (fenceTerm > 0 && !hasRaisedTerm) {
+      announceFence();
+    }
     if (warningInterval.tryRestart(nowNanos)) {
       LOGGER.warn("This controller is not in the quorum yet: {}", rule.describeWait());
     }
@@ -89,24 +122,29 @@ final class AdmissionExchange {
 
   private void answerRequest(String requesterId, StatusQuery request) {
     LogPosition last = log.getLastPosition();
+    Predicate<HistoryPosition> hasHistory = applier.createHistoryCheck();
     RaftStatus.Builder status =
         RaftStatus.newBuilder()
             .setCurrentTerm(log.getTerm())
             .setLastTerm(last.term())
             .setLastIndex(last.index())
-            .setHasWitnessedHistory(applier.hasHistory(request.getWitnessedPosition()))
-            .setIsAdmitted(isAdmitted);
+            .setHasWitnessedHistory(hasHistory.test(request.getWitnessedPosition()))
+            .setIsAdmitted(isAdmitted)
+            .setIsBlank(log.isBlank());
+    request.getHistoryMarksMap().entrySet().stream()
+        .filter(mark -> !hasHistory.test(mark.getValue()))
+        .forEach(mark -> status.addMissingMarkIds(mark.getKey()));
     sendMessage(requesterId, request.toBuilder().setStatus(status).build());
   }
 
   private void recordReply(String controllerId, StatusQuery reply) {
     rule.recordReply(controllerId, reply, environment.getNanoTime());
     AdmissionFloor floor = rule.getFloor().orElse(null);
-    if (floor == null) {
-      return;
+    if (rule.isFirstStart() && log.getTerm() == 0) {
+      core.raiseTerm(1);
     }
-    if (rule.isFloorFromWitnesses() && !isFenced) {
-      fenceUnreachableController(floor.term());
+    if (floor == null || !tryRaiseTerm(floor)) {
+      return;
     }
     core.setFloor(floor);
     isAdmitted = rule.isCaughtUp();
@@ -116,14 +154,45 @@ final class AdmissionExchange {
   }
 
   /**
-   * Moves above every term that the unreachable controller can have won with a vote that this disk
-   * has lost. Otherwise its log could later replace newer commits. The wall clock keeps the term
-   * above that of an earlier fence that is lost too.
+   * Leaves the terms that another log may have used, where necessary.
+   *
+   * <p>A start without an admitted controller may follow a restore, and the discarded history must
+   * share no position with the new one.
+   *
+   * <p>An unreachable controller may have won terms with a vote that this disk has lost, and its
+   * log must not replace newer commits.
+   *
+   * <p>The witnesses record each such fence before it is used, so that later commits have higher
+   * terms even if this disk is lost and the clock is set back.
+   *
+   * @return false while the witnesses have not recorded the fence
    */
-  private void fenceUnreachableController(long reportedTerm) {
-    isFenced = true;
-    long clockTerm = TimeUnit.MILLISECONDS.toMicros(environment.getUnixTimeMillis());
-    core.raiseTerm(Math.max(reportedTerm + FENCING_TERM_GAP, clockTerm));
+  private boolean tryRaiseTerm(AdmissionFloor floor) {
+    if (hasRaisedTerm || (rule.hasAdmittedController() && !rule.isFloorFromWitnesses())) {
+      return true;
+    }
+    if (fenceTerm == 0) {
+      // The wall clock makes a later history outrank one that a restore has discarded.
+      long clockTerm = TimeUnit.MILLISECONDS.toMicros(environment.getUnixTimeMillis());
+      long usedTerm = Math.max(floor.term(), witnessedFenceTerm + MIN_TERM_GAP);
+      fenceTerm =
+          Math.max(usedTerm + MIN_TERM_GAP, clockTerm)
+              + environment.getRandom().nextLong(RANDOM_TERM_BOUND);
+      announceFence();
+    }
+    hasRaisedTerm = rule.isFenceWitnessed(fenceTerm);
+    if (hasRaisedTerm) {
+      core.raiseTerm(fenceTerm);
+    }
+    return hasRaisedTerm;
+  }
+
+  private void announceFence() {
+    NodeMessage message =
+        NodeMessage.newBuilder()
+            .setCommitAnnouncement(HistoryPosition.newBuilder().setTerm(fenceTerm).setIsFence(true))
+            .build();
+    rule.getReporterIds().forEach(witnessId -> environment.getNetwork().send(witnessId, message));
   }
 
   private void sendMessage(String controllerId, StatusQuery query) {

@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import com.google.common.collect.Maps;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.HistoryPosition;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,14 +27,18 @@ import org.jspecify.annotations.Nullable;
  * <p>The floor is the highest term and log position of the reporting controllers. It is valid if
  *
  * <ul>
- *   <li>all controllers report, because each committed entry is on a disk other than this one; or
  *   <li>a majority and every witness report, because no node has received an entry above the
  *       position that it reports; or
  *   <li>a majority with an admitted controller reports, and so do all backups of each missing
- *       witness, because each entry that it received is known to a backup or to every controller.
+ *       witness, because each entry that it received is known to a backup or to every controller;
+ *       or
+ *   <li>all controllers report, because each committed entry is on a disk other than this one.
+ *       Unless the other two are admitted, two disks may be lost or old, so the witnesses must
+ *       agree: by their {@link HistoryMarks} or, if two disks are blank, as in the preceding case.
  * </ul>
  *
- * In all cases the most up-to-date log must have the hash of the highest witnessed position.
+ * In all cases the most up-to-date log must start with the highest witnessed position. No timeout
+ * replaces any of these reports.
  *
  * <p>The witnesses are those of the latest list in their own reports. This controller's disk and
  * file may be too old to tell. A list stays in force until a witness and its backup have applied a
@@ -42,7 +48,7 @@ final class AdmissionRule {
   /** How long a controller may be unresponsive before the witnesses stand in for it. */
   static final long INACTIVITY_TIMEOUT_NANOS = 500_000_000;
 
-  private record Report(StatusQuery reply, long receivedNanos) {
+  private record Report(String controllerId, StatusQuery reply, long receivedNanos) {
     LogPosition getPosition() {
       return new LogPosition(reply.getStatus().getLastTerm(), reply.getStatus().getLastIndex());
     }
@@ -53,11 +59,13 @@ final class AdmissionRule {
   private final long startNanos;
   private final Map<String, Report> reports = new HashMap<>();
   private final Set<String> completeWitnessIds = new TreeSet<>();
-  private final Set<String> connectedWitnessIds = new TreeSet<>();
+  private final Map<String, Long> fenceTerms = new HashMap<>();
+  private final HistoryMarks marks = new HistoryMarks();
   private WitnessList witnesses;
   private HistoryPosition witnessedPosition = HistoryPosition.getDefaultInstance();
   private @Nullable AdmissionFloor floor;
   private boolean isFloorFromWitnesses;
+  private boolean isFirstStart;
 
   AdmissionRule(
       String nodeId, List<String> controllerIds, WitnessList initialWitnesses, long startNanos) {
@@ -68,7 +76,8 @@ final class AdmissionRule {
   }
 
   void recordWitness(String witnessId, WitnessReport report, long nowNanos) {
-    connectedWitnessIds.add(witnessId);
+    marks.recordReport(witnessId, report);
+    fenceTerms.put(witnessId, report.getFenceTerm());
     if (Histories.POSITION_ORDER.compare(report.getPosition(), witnessedPosition) > 0) {
       witnessedPosition = report.getPosition();
     }
@@ -87,7 +96,7 @@ final class AdmissionRule {
 
   /** Returns whether running witnesses have had time to report entries that two disks have lost. */
   boolean isQueryAllowed(long nowNanos) {
-    return connectedWitnessIds.containsAll(Witnesses.listIds(witnesses))
+    return getReporterIds().containsAll(listWitnessIds())
         || nowNanos - startNanos > INACTIVITY_TIMEOUT_NANOS;
   }
 
@@ -96,25 +105,67 @@ final class AdmissionRule {
     return StatusQuery.newBuilder()
         .setWitnessedPosition(witnessedPosition)
         .setWitnessEpoch(witnesses.getEpoch())
+        .putAllHistoryMarks(marks.getMarks())
         .addAllMissingWitnessIds(listMissingWitnessIds());
   }
 
   /** Records the reply of any controller, this one included, and evaluates the rule. */
   void recordReply(String controllerId, StatusQuery reply, long nowNanos) {
-    reports.put(controllerId, new Report(reply, nowNanos));
+    reports.put(controllerId, new Report(controllerId, reply, nowNanos));
     reports
         .values()
         .removeIf(report -> nowNanos - report.receivedNanos() > INACTIVITY_TIMEOUT_NANOS);
-    Report best = Collections.max(reports.values(), Comparator.comparing(Report::getPosition));
-    boolean hasAllControllers = reports.size() == controllerIds.size();
+    Report best = findBestReport();
+    boolean isVerified =
+        best.reply().getStatus().getHasWitnessedHistory()
+            && ((hasMajority() && canOmitWitnesses(best.reply()))
+                || (hasAllControllers() && findObjection(best).isEmpty()));
+    isFirstStart = isVerified && hasAllControllers() && best.getPosition().index() == 0;
+    // Otherwise a controller that was never admitted would count as a lost disk.
+    if (!isVerified || (isFirstStart && countBlankDisks() > 0)) {
+      return;
+    }
     // Every floor stays valid, so keep the lowest: the only log at a higher one may be gone.
-    if ((hasAllControllers || (hasMajority() && canOmitWitnesses(best.reply())))
-        && best.reply().getStatus().getHasWitnessedHistory()
-        && (floor == null || !best.getPosition().isAtLeast(floor.position()))) {
+    if (floor == null
+        || !best.getPosition().isAtLeast(floor.position())
+        || (isFloorFromWitnesses && hasAllControllers())) {
       long term = streamStatuses().mapToLong(RaftStatus::getCurrentTerm).max().orElseThrow();
       floor = new AdmissionFloor(term, best.getPosition());
-      isFloorFromWitnesses = !hasAllControllers;
+      isFloorFromWitnesses = !hasAllControllers();
     }
+  }
+
+  /** Returns whether all logs are verified to be empty. Each disk then needs a term for a floor. */
+  boolean isFirstStart() {
+    return isFirstStart;
+  }
+
+  boolean hasAdmittedController() {
+    return streamStatuses().anyMatch(RaftStatus::getIsAdmitted);
+  }
+
+  /** See {@link Consensus#isWaitingForWitnesses}. */
+  boolean isWaitingForWitnesses() {
+    if (floor != null || !hasAllControllers()) {
+      return false;
+    }
+    Report best = findBestReport();
+    return best.reply().getStatus().getHasWitnessedHistory()
+        && best.reply().getStatus().getMissingMarkIdsCount() == 0
+        && !isSoleLog(best)
+        && !hasForeignTerm()
+        && Objects.requireNonNull(reports.get(nodeId)).getPosition().equals(best.getPosition());
+  }
+
+  /** Returns the witnesses that have reported. */
+  Set<String> getReporterIds() {
+    return marks.getMarks().keySet();
+  }
+
+  /** Returns whether a later start or else every later release involves a witness of the fence. */
+  boolean isFenceWitnessed(long term) {
+    return marks.isQuorum(
+        Maps.filterValues(fenceTerms, fence -> fence >= term).keySet(), witnesses);
   }
 
   /** Returns whether the floor was derived without the status of some controller. */
@@ -140,8 +191,14 @@ final class AdmissionRule {
     List<String> unresponsiveIds =
         controllerIds.stream().filter(id -> !reports.containsKey(id)).toList();
     if (unresponsiveIds.isEmpty()) {
-      return "no controller has the %d entries that sources and sinks have seen; restore a newer data_directory"
-          .formatted(witnessedPosition.getEntryCount());
+      Report best = findBestReport();
+      if (streamStatuses().noneMatch(RaftStatus::getHasWitnessedHistory)) {
+        return "no controller has the %d entries that sources and sinks have seen; restore a newer data_directory"
+            .formatted(witnessedPosition.getEntryCount());
+      }
+      return best.reply().getStatus().getHasWitnessedHistory()
+          ? findObjection(best).orElse("it waits for every controller's first write")
+          : describeForeignLog(best);
     }
     String description = "%s do not answer; start them".formatted(unresponsiveIds);
     if (hasMajority() && streamStatuses().noneMatch(RaftStatus::getHasWitnessedHistory)) {
@@ -160,18 +217,88 @@ final class AdmissionRule {
   }
 
   private List<String> listMissingWitnessIds() {
-    return Witnesses.listIds(witnesses).stream()
+    return listWitnessIds().stream()
         .filter(id -> !completeWitnessIds.contains(id))
         .sorted()
         .toList();
   }
 
+  private List<String> listWitnessIds() {
+    return Witnesses.listIds(witnesses);
+  }
+
+  private boolean hasAllControllers() {
+    return reports.size() == controllerIds.size();
+  }
+
+  private Report findBestReport() {
+    return Collections.max(reports.values(), Comparator.comparing(Report::getPosition));
+  }
+
+  /** Returns why the reports of all controllers do not suffice to admit the log of {@code best}. */
+  private Optional<String> findObjection(Report best) {
+    StatusQuery reply = best.reply();
+    if (arePeersAdmitted()) {
+      return hasForeignTerm() ? Optional.of(describeForeignLog(best)) : Optional.empty();
+    }
+    if (isSoleLog(best)) {
+      return hasBackupsOfMissingWitnesses(reply)
+          ? Optional.empty()
+          : Optional.of(
+              "only %s has a log, which may lack commits, and %s are unreachable or have restarted; start the other controllers with their data_directory"
+                  .formatted(best.controllerId(), listMissingWitnessIds()));
+    }
+    List<String> refutingIds =
+        HistoryMarks.listRefutingIds(reply, reports.values().stream().map(Report::reply).toList());
+    if (!refutingIds.isEmpty()) {
+      return Optional.of(
+          streamStatuses()
+                  .anyMatch(
+                      status -> Collections.disjoint(status.getMissingMarkIdsList(), refutingIds))
+              ? describeForeignLog(best)
+              : "no controller has the entries that %s have seen; restore a newer data_directory or, after restoring a backup, restore those nodes too"
+                  .formatted(refutingIds));
+    }
+    return marks.isQuorum(reply.getHistoryMarksMap().keySet(), witnesses)
+        ? Optional.empty()
+        : Optional.of(
+            "it waits for sources and sinks to confirm the log; of %s, only %s have reported"
+                .formatted(listWitnessIds(), new TreeSet<>(getReporterIds())));
+  }
+
+  private static String describeForeignLog(Report report) {
+    return "the log of %s is from another history; start it with an empty data_directory"
+        .formatted(report.controllerId());
+  }
+
+  private boolean arePeersAdmitted() {
+    return streamStatuses().filter(RaftStatus::getIsAdmitted).count() == controllerIds.size() - 1;
+  }
+
+  /** Returns whether this log has a term in which neither admitted peer can have voted. */
+  private boolean hasForeignTerm() {
+    long lastTerm = Objects.requireNonNull(reports.get(nodeId)).getPosition().term();
+    return arePeersAdmitted()
+        && streamStatuses()
+            .noneMatch(status -> status.getIsAdmitted() && status.getCurrentTerm() >= lastTerm);
+  }
+
+  private boolean isSoleLog(Report best) {
+    return best.getPosition().index() > 0 && countBlankDisks() > 1;
+  }
+
+  private long countBlankDisks() {
+    return streamStatuses().filter(RaftStatus::getIsBlank).count();
+  }
+
   private boolean canOmitWitnesses(StatusQuery query) {
-    List<String> missingIds = query.getMissingWitnessIdsList();
+    return hasBackupsOfMissingWitnesses(query)
+        && (query.getMissingWitnessIdsList().isEmpty() || hasAdmittedController());
+  }
+
+  private boolean hasBackupsOfMissingWitnesses(StatusQuery query) {
     return query.getWitnessEpoch() == witnesses.getEpoch()
-        && (missingIds.isEmpty()
-            || (streamStatuses().anyMatch(RaftStatus::getIsAdmitted)
-                && !Witnesses.containsBackedWitness(witnesses, missingIds)));
+        && !Witnesses.containsBackedWitness(witnesses, query.getMissingWitnessIdsList());
   }
 
   private Stream<RaftStatus> streamStatuses() {

@@ -1,8 +1,9 @@
 package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.WitnessReport;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /** A replicated log among the controllers. All methods and callbacks run on the role thread. */
 public interface Consensus {
@@ -16,8 +17,14 @@ public interface Consensus {
     /** Replaces the state with a snapshot of any controller. An empty one is the initial state. */
     void restoreSnapshot(ByteString snapshot);
 
-    /** Returns the hash of the first {@code entryCount} applied entries, if it is still known. */
-    OptionalLong findHistoryHash(long entryCount);
+    /** Returns the hash of the applied entries. */
+    long getHistoryHash();
+
+    /** Returns whether the applied entries are verified to start with {@code position}. */
+    boolean containsPosition(HistoryPosition position);
+
+    /** Returns the content, if any, of this controller's first entry as leader of {@code term}. */
+    Optional<ByteString> createFirstEntry(long term);
   }
 
   /** Starts delivering committed entries. Does not block. */
@@ -28,6 +35,15 @@ public interface Consensus {
 
   /** Returns whether this controller votes and is in contact with a leader. */
   boolean isInQuorum();
+
+  /**
+   * Returns whether this controller has the most up-to-date of all three logs, and its admission
+   * waits only for sources and sinks to start.
+   */
+  boolean isWaitingForWitnesses();
+
+  /** Returns the leader of the current term, or "" if it is unknown. */
+  String getLeaderId();
 
   /** Returns whether the log's syncs stall. */
   boolean isDiskSlow();

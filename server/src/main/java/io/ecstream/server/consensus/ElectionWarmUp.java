@@ -8,6 +8,7 @@ import io.ecstream.server.wire.RaftMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 
 /** Runs elections among three members in memory, so that the first real one loads no class. */
@@ -32,6 +33,7 @@ public final class ElectionWarmUp {
               log,
               (peerId, message) -> sendMessage(memberId, peerId, message.toByteString()),
               _ -> true,
+              _ -> Optional.empty(),
               nowNanos);
       core.setFloor(new AdmissionFloor(0, log.getLastPosition()));
       logs.add(log);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Extends and commits the log during one term. Its own sync is one of three, so the two followers
@@ -20,12 +21,14 @@ final class Leader {
   /** An entry of an earlier term is committed only together with one of this term. */
   private final long firstIndex;
 
-  Leader(RaftLog log, List<Peer> peers, long nowNanos) {
+  Leader(RaftLog log, List<Peer> peers, Optional<ByteString> firstContent, long nowNanos) {
     this.log = log;
     for (Peer peer : peers) {
       replicators.put(peer, new Replicator(log, peer, nowNanos));
     }
-    log.appendEntry(RaftEntry.newBuilder().setTerm(log.getTerm()).build());
+    RaftEntry.Builder firstEntry = RaftEntry.newBuilder().setTerm(log.getTerm());
+    firstContent.ifPresent(firstEntry::setContent);
+    log.appendEntry(firstEntry.build());
     firstIndex = log.getLastIndex();
   }
 

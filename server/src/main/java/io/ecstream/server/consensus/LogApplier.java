@@ -1,10 +1,14 @@
 package io.ecstream.server.consensus;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.RaftEntry;
 import io.ecstream.server.wire.RaftSnapshot;
-import java.util.OptionalLong;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** Applies the committed part of a {@link RaftLog} to the state machine, and compacts the log. */
@@ -73,30 +77,33 @@ final class LogApplier {
     }
   }
 
+  Optional<ByteString> createFirstEntry(long term) {
+    return stateMachine.createFirstEntry(term);
+  }
+
   /**
-   * Returns whether the log, committed or not, starts with the history of {@code witnessed}. If a
-   * snapshot has replaced its last entry, only the terms are compared.
+   * Returns a test of whether the log, committed or not, is verified to start with a position. It
+   * is valid until the log changes.
    */
-  boolean hasHistory(HistoryPosition witnessed) {
-    OptionalLong appliedHash =
-        stateMachine.findHistoryHash(Math.min(witnessed.getEntryCount(), entryCount));
-    boolean hasTerm = log.getLastPosition().term() >= witnessed.getTerm();
-    if (!hasTerm || appliedHash.isEmpty()) {
-      return hasTerm;
+  Predicate<HistoryPosition> createHistoryCheck() {
+    List<Long> unappliedHashes = new ArrayList<>();
+    long historyHash = stateMachine.getHistoryHash();
+    for (RaftEntry entry : log.readEntriesAfter(appliedPosition.index(), Long.MAX_VALUE)) {
+      if (entry.hasContent()) {
+        historyHash = Histories.extendHash(historyHash, entry.getContent());
+        unappliedHashes.add(historyHash);
+      }
     }
-    long historyHash = appliedHash.getAsLong();
-    long count = entryCount;
-    for (long index = appliedPosition.index() + 1; count < witnessed.getEntryCount(); index++) {
-      if (index > log.getLastIndex()) {
+    return position -> {
+      long unappliedCount = position.getEntryCount() - entryCount;
+      if (log.getLastPosition().term() < position.getTerm()
+          || unappliedCount > unappliedHashes.size()) {
         return false;
       }
-      RaftEntry entry = log.getEntry(index);
-      if (entry.hasContent()) {
-        count++;
-        historyHash = Histories.extendHash(historyHash, entry.getContent());
-      }
-    }
-    return historyHash == witnessed.getHistoryHash();
+      return unappliedCount > 0
+          ? unappliedHashes.get((int) unappliedCount - 1) == position.getHistoryHash()
+          : stateMachine.containsPosition(position);
+    };
   }
 
   /** At random, so that the three controllers do not write their snapshots at the same time. */

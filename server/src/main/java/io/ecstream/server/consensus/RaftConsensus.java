@@ -62,7 +62,7 @@ public class RaftConsensus implements Consensus {
       throw new UncheckedIOException("Cannot recover the Raft log in " + disk + ": " + e, e);
     }
     writer = new LogWriter(environment, log, files, new DiskExecutor(environment, disk, "raft"));
-    core = createCore(environment, config, log);
+    core = createCore();
     quorumEndNanos = environment.getNanoTime();
   }
 
@@ -80,6 +80,16 @@ public class RaftConsensus implements Consensus {
   @Override
   public boolean isInQuorum() {
     return environment.getNanoTime() - quorumEndNanos < 0;
+  }
+
+  @Override
+  public boolean isWaitingForWitnesses() {
+    return !writer.hasFailed() && getAdmission().isWaitingForWitnesses();
+  }
+
+  @Override
+  public String getLeaderId() {
+    return core.getLeaderId();
   }
 
   @Override
@@ -163,7 +173,7 @@ public class RaftConsensus implements Consensus {
         "Discarding the Raft log and copying the leader's: it has entries that the other"
             + " controllers discarded while this one was unreachable");
     log.replaceWithSnapshot(RaftSnapshot.getDefaultInstance());
-    core = createCore(environment, config, log);
+    core = createCore();
     quorumEndNanos = environment.getNanoTime();
     getApplier().restoreSnapshot();
     startAdmission();
@@ -216,7 +226,7 @@ public class RaftConsensus implements Consensus {
     return Objects.requireNonNull(admission, "start was not called");
   }
 
-  private static RaftCore createCore(Environment environment, ClusterConfig config, RaftLog log) {
+  private RaftCore createCore() {
     String nodeId = environment.getNodeId();
     List<String> peerIds =
         config.getNodeIds(NodeRole.CONTROLLER).stream().filter(id -> !id.equals(nodeId)).toList();
@@ -227,6 +237,7 @@ public class RaftConsensus implements Consensus {
         (peerId, message) ->
             sendControl(environment, peerId, ConsensusControl.newBuilder().setRaftMessage(message)),
         environment.getNetwork()::isConnected,
+        term -> getApplier().createFirstEntry(term),
         environment.getNanoTime());
   }
 

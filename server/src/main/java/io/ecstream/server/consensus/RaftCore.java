@@ -12,8 +12,10 @@ import io.ecstream.server.wire.RaftMessage;
 import io.ecstream.server.wire.RaftPosition;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class RaftCore {
   private final RaftLog log;
   private final List<Peer> peers;
   private final Predicate<String> isConnected;
+  private final LongFunction<Optional<ByteString>> createFirstEntry;
   private final ElectionTimer timer;
   private final Set<String> voterIds = new HashSet<>();
   private @Nullable LogPosition floorPosition;
@@ -55,11 +58,13 @@ final class RaftCore {
       RaftLog log,
       BiPredicate<String, RaftMessage> sender,
       Predicate<String> isConnected,
+      LongFunction<Optional<ByteString>> createFirstEntry,
       long nowNanos) {
     Preconditions.checkArgument(peerIds.size() == 2, "expected 2 peers, found %s", peerIds);
     this.nodeId = nodeId;
     this.log = log;
     this.isConnected = isConnected;
+    this.createFirstEntry = createFirstEntry;
     peers = peerIds.stream().map(peerId -> new Peer(peerId, sender, nowNanos)).toList();
     timer = new ElectionTimer(nowNanos);
     commitIndex = log.getSnapshot().getPosition().getIndex();
@@ -130,6 +135,10 @@ final class RaftCore {
           && nowNanos - third.getConfirmedNanos() < MIN_LEADER_TIMEOUT_NANOS / 2) {
         // The third member still follows it, and would otherwise wait for its timeout.
         startElection(message.getTerm() + 1, nowNanos);
+      } else if (message.getKindCase() == RaftMessage.KindCase.KIND_NOT_SET) {
+        // A starting member raises the term without an election, which must not double the timeout.
+        abandonRole();
+        log.setVote(message.getTerm(), "");
       } else {
         startTerm(message.getTerm(), "", nowNanos);
       }
@@ -217,7 +226,7 @@ final class RaftCore {
     voterIds.add(voterId);
     if (voterIds.size() >= MAJORITY_COUNT) {
       isCandidate = false;
-      leader = new Leader(log, peers, nowNanos);
+      leader = new Leader(log, peers, createFirstEntry.apply(log.getTerm()), nowNanos);
     }
   }
 

@@ -31,6 +31,8 @@ final class RaftLog {
   private long writtenIndex;
 
   private long syncedIndex;
+  private long writtenTerm;
+  private long syncedTerm;
   private boolean needsSnapshotWrite = true;
   private boolean needsVoteWrite = true;
   private boolean isVoteSynced;
@@ -46,6 +48,7 @@ final class RaftLog {
       log.truncateAfter(record.getFirstIndex() - 1);
       record.getEntriesList().forEach(log::appendEntry);
     }
+    log.syncedTerm = log.term;
     return log;
   }
 
@@ -56,6 +59,11 @@ final class RaftLog {
   /** Returns the candidate that has this controller's vote in the current term, or "". */
   String getVotedId() {
     return votedId;
+  }
+
+  /** Returns whether the disk has no term, like that of a controller that was never admitted. */
+  boolean isBlank() {
+    return syncedTerm == 0;
   }
 
   boolean isVoteSynced() {
@@ -170,6 +178,7 @@ final class RaftLog {
       record.setSnapshot(snapshot);
     }
     writtenIndex = getLastIndex();
+    writtenTerm = term;
     needsSnapshotWrite = false;
     needsVoteWrite = false;
     return Optional.of(record);
@@ -179,6 +188,7 @@ final class RaftLog {
   void finishWrite(boolean isSynced) {
     if (isSynced) {
       syncedIndex = writtenIndex;
+      syncedTerm = writtenTerm;
       isVoteSynced = !needsVoteWrite;
     } else {
       needsSnapshotWrite = true;

@@ -15,10 +15,13 @@ import io.ecstream.server.wire.FollowMetadata;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.RemovalNotice;
+import io.ecstream.server.wire.StartSegment;
 import io.ecstream.server.wire.WitnessReport;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Orders the proposals of sources and sinks through consensus, and sends them the order. */
@@ -34,6 +37,9 @@ public final class ControllerRole implements Role {
   private final ProposalTail tail = new ProposalTail(MAX_TAIL_BYTES);
   private final FollowerSet followers;
   private MetadataState state = new MetadataState();
+
+  /** The token of the last segment that this process has proposed, or 0. */
+  private long segmentToken;
 
   /** Creates the role and starts {@code consensus}. */
   public ControllerRole(Environment environment, ClusterConfig config, Consensus consensus) {
@@ -77,7 +83,9 @@ public final class ControllerRole implements Role {
                   .build());
     } else if (message.hasPropose() && (isPeer || follower != null)) {
       router.routeProposal(senderId, message.getPropose(), environment.getNanoTime());
-    } else if (message.hasFollowMetadata() && followers.mayBeWitness(senderId)) {
+    } else if (message.hasFollowMetadata()
+        && followers.mayBeWitness(
+            senderId, message.getFollowMetadata().getWitnessReport().getWitnessList())) {
       FollowMetadata request = message.getFollowMetadata();
       recordWitness(senderId, request.getWitnessReport());
       if (follower != null && consensus.isInQuorum()) {
@@ -98,6 +106,7 @@ public final class ControllerRole implements Role {
     router.poll(environment.getNanoTime());
     consensus.poll();
     if (consensus.isInQuorum()) {
+      followers.recordQuorum();
       HistoryPosition applied = getAppliedPosition();
       long nowNanos = environment.getNanoTime();
       boolean isLeader = consensus.isLeader();
@@ -110,7 +119,7 @@ public final class ControllerRole implements Role {
 
   @Override
   public boolean isHealthy() {
-    return consensus.isInQuorum() && !consensus.isDiskSlow();
+    return (consensus.isInQuorum() || consensus.isWaitingForWitnesses()) && !consensus.isDiskSlow();
   }
 
   private void recordWitness(String nodeId, WitnessReport report) {
@@ -120,11 +129,7 @@ public final class ControllerRole implements Role {
   }
 
   private HistoryPosition getAppliedPosition() {
-    return HistoryPosition.newBuilder()
-        .setTerm(consensus.getAppliedTerm())
-        .setEntryCount(state.getAppliedCount())
-        .setHistoryHash(state.getHistoryHash())
-        .build();
+    return state.getPosition().toBuilder().setTerm(consensus.getAppliedTerm()).build();
   }
 
   private final class MetadataStateMachine implements Consensus.StateMachine {
@@ -152,8 +157,26 @@ public final class ControllerRole implements Role {
     }
 
     @Override
-    public OptionalLong findHistoryHash(long entryCount) {
-      return tail.findHistoryHash(entryCount);
+    public long getHistoryHash() {
+      return state.getHistoryHash();
+    }
+
+    @Override
+    public boolean containsPosition(HistoryPosition position) {
+      OptionalLong historyHash = tail.findHistoryHash(position.getEntryCount());
+      return historyHash.isPresent()
+          ? historyHash.getAsLong() == position.getHistoryHash()
+          : state.containsPosition(position);
+    }
+
+    @Override
+    public Optional<ByteString> createFirstEntry(long term) {
+      if (segmentToken != 0 && state.getLineage().containsToken(segmentToken)) {
+        return Optional.empty();
+      }
+      segmentToken = environment.getRandom().nextLong() | 1;
+      StartSegment.Builder start = StartSegment.newBuilder().setToken(segmentToken).setTerm(term);
+      return Optional.of(Proposal.newBuilder().setStartSegment(start).build().toByteString());
     }
   }
 }

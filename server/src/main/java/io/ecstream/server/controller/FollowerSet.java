@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The sources and sinks that a controller serves: the members of its log, or those of its file
  * until the log names them. It also accepts the connections of removed nodes, to notify them, and
  * of the witnesses that others report, because its own log and file may be too old to name them.
+ * They may name no current witness at all, so until its first quorum it accepts any node of the
+ * cluster.
  */
 final class FollowerSet {
   private final Network network;
@@ -35,6 +37,7 @@ final class FollowerSet {
   private long membershipCount;
 
   private boolean isMembershipReleased;
+  private boolean hasJoinedQuorum;
 
   FollowerSet(
       ClusterConfig config,
@@ -47,6 +50,15 @@ final class FollowerSet {
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
     fileList = Witnesses.createInitialList(config);
     updateFollowers();
+    network.setAcceptsAnyPeer(true);
+  }
+
+  /** Records that the applied membership is current. */
+  void recordQuorum() {
+    if (!hasJoinedQuorum) {
+      hasJoinedQuorum = true;
+      network.setAcceptsAnyPeer(false);
+    }
   }
 
   /** Call after each change of the state, before any entry is released. */
@@ -87,8 +99,9 @@ final class FollowerSet {
   }
 
   /** Returns whether {@code nodeId} is a source or sink by the log, the file or the witnesses. */
-  boolean mayBeWitness(String nodeId) {
+  boolean mayBeWitness(String nodeId, WitnessList ownList) {
     return followers.containsKey(nodeId)
+        || (!hasJoinedQuorum && Witnesses.listIds(ownList).contains(nodeId))
         || Witnesses.listIds(fileList).contains(nodeId)
         || Witnesses.listIds(reportedList).contains(nodeId);
   }

@@ -13,17 +13,22 @@ import java.util.function.BinaryOperator;
 /** Records the commits that the controllers announce, for a controller that has lost its log. */
 final class CommitWitness {
   private final Map<String, HistoryPosition> announcedPositions = new LinkedHashMap<>();
+  private long fenceTerm;
 
   CommitWitness(List<String> controllerIds) {
     controllerIds.forEach(id -> announcedPositions.put(id, HistoryPosition.getDefaultInstance()));
   }
 
   void recordAnnouncement(String controllerId, HistoryPosition position) {
-    announcedPositions.merge(
-        controllerId, position, BinaryOperator.maxBy(Histories.POSITION_ORDER));
+    if (position.getIsFence()) {
+      fenceTerm = Math.max(fenceTerm, position.getTerm());
+    } else if (position.getTerm() >= fenceTerm) {
+      announcedPositions.merge(
+          controllerId, position, BinaryOperator.maxBy(Histories.POSITION_ORDER));
+    }
   }
 
-  WitnessReport createReport(boolean isComplete, WitnessList witnessList) {
+  WitnessReport createReport(boolean isComplete, WitnessList witnessList, HistoryPosition mark) {
     HistoryPosition highest = getHighestPosition();
     HistoryPosition lowest = Collections.min(announcedPositions.values(), Histories.POSITION_ORDER);
     return WitnessReport.newBuilder()
@@ -31,6 +36,8 @@ final class CommitWitness {
         .setUnanimousCount(lowest.getTerm() == highest.getTerm() ? lowest.getEntryCount() : 0)
         .setIsComplete(isComplete)
         .setWitnessList(witnessList)
+        .setHistoryMark(mark)
+        .setFenceTerm(fenceTerm)
         .build();
   }
 

@@ -7,6 +7,8 @@ import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.wire.ClusterDefinition;
+import io.ecstream.server.wire.HistoryPosition;
+import io.ecstream.server.wire.LineageSegment;
 import io.ecstream.server.wire.MetadataSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +17,14 @@ import java.util.List;
  * Remembers across restarts which history this node's data belongs to, so that controllers that
  * lost or rolled back their log cannot give the data another meaning.
  *
- * <p>A mark is the key of an empty record: a snapshot reduced to history id, count and hash.
+ * <p>A mark is the key of an empty record: a snapshot reduced to history id, count, hash and the
+ * last segment of its {@link Lineage}.
  */
 final class HistoryGuard {
   private final RecordLog log;
   private final List<StoredRecord> storedMarks;
   private final Interval writeInterval = Interval.ofMillis(1000);
+  private final Interval segmentWriteInterval = Interval.ofMillis(50);
   private MetadataSnapshot mark = MetadataSnapshot.getDefaultInstance();
   private boolean isWriting;
 
@@ -39,13 +43,23 @@ final class HistoryGuard {
     return mark.getAppliedCount();
   }
 
-  /** Stops the node if {@code state}, which is not behind the mark, has another history. */
-  void verifyHistory(MetadataState state) {
-    if (mark.getAppliedCount() > 0
-        && state.getDefinition().getHistoryId() != mark.getDefinition().getHistoryId()) {
-      throw createContradiction(mark.getAppliedCount());
+  HistoryPosition getMarkedPosition() {
+    return HistoryPosition.newBuilder()
+        .setTerm(getMarkedSegment().getTerm())
+        .setEntryCount(mark.getAppliedCount())
+        .setHistoryHash(mark.getHistoryHash())
+        .setSegmentToken(getMarkedSegment().getToken())
+        .build();
+  }
+
+  /** Stops the node unless {@code state} is verified to continue the mark and {@code known}. */
+  void verifyHistory(MetadataState state, HistoryPosition known) {
+    // The first segment precedes the definition.
+    long historyId = mark.getDefinition().getHistoryId();
+    if ((historyId != 0 && historyId != state.getDefinition().getHistoryId())
+        || !state.containsPosition(known)) {
+      throw createContradiction(known.getEntryCount());
     }
-    verifyHash(state.getAppliedCount(), state.getHistoryHash());
   }
 
   /** Stops the node if the mark has {@code appliedCount} and another {@code historyHash}. */
@@ -57,20 +71,24 @@ final class HistoryGuard {
 
   static FatalNodeException createContradiction(long appliedCount) {
     return new FatalNodeException(
-        "the controllers' history contradicts the %d entries that this node has seen; restore the controllers' data directories, or start a new cluster with empty ones on every node"
+        "the controllers' history contradicts the %d entries that this node has seen; after restoring a backup, restore this node's data_directory too or empty it; otherwise restore the controllers' data directories"
             .formatted(appliedCount));
   }
 
+  /** Marks a new segment at once, since its results must not pass for those of another history. */
   void recordProgress(MetadataState state, long nowNanos) {
+    LineageSegment segment = state.getLineage().getLastSegment();
+    Interval interval = segment.equals(getMarkedSegment()) ? writeInterval : segmentWriteInterval;
     if (isWriting
         || state.getAppliedCount() == mark.getAppliedCount()
-        || !writeInterval.tryRestart(nowNanos)) {
+        || !interval.tryRestart(nowNanos)) {
       return;
     }
     MetadataSnapshot nextMark =
         MetadataSnapshot.newBuilder()
             .setAppliedCount(state.getAppliedCount())
             .setHistoryHash(state.getHistoryHash())
+            .addLineage(segment)
             .setDefinition(
                 ClusterDefinition.newBuilder().setHistoryId(state.getDefinition().getHistoryId()))
             .build();
@@ -87,5 +105,9 @@ final class HistoryGuard {
             mark = nextMark;
           }
         });
+  }
+
+  private LineageSegment getMarkedSegment() {
+    return mark.getLineageCount() == 0 ? LineageSegment.getDefaultInstance() : mark.getLineage(0);
   }
 }

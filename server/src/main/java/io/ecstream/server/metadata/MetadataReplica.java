@@ -11,6 +11,7 @@ import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Interval;
+import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.FollowMetadata;
@@ -47,6 +48,7 @@ public final class MetadataReplica {
   private final List<String> controllerIds;
   private final String jobFingerprint;
   private final int fileSinkCount;
+  private final WitnessList fileWitnesses;
   private final JobCatalog jobs;
   private final HistoryGuard historyGuard;
   private final CommitWitness witness;
@@ -78,6 +80,7 @@ public final class MetadataReplica {
     controllerIds = config.getNodeIds(NodeRole.CONTROLLER);
     jobFingerprint = config.job().computeFingerprint();
     fileSinkCount = config.getNodes(NodeRole.SINK).size();
+    fileWitnesses = Witnesses.createInitialList(config);
     jobs = new JobCatalog(config.job(), () -> state);
     historyGuard = new HistoryGuard(historyLog);
     witness = new CommitWitness(controllerIds);
@@ -165,15 +168,13 @@ public final class MetadataReplica {
   public void handleAnnouncement(String controllerId, HistoryPosition position) {
     if (controllerIds.contains(controllerId)) {
       HistoryPosition known = witness.getHighestPosition();
-      if (Histories.POSITION_ORDER.compare(position, known) > 0) {
+      if (!position.getIsFence() && Histories.POSITION_ORDER.compare(position, known) > 0) {
         // The leader applies an entry first, and announces it unasked.
         commandChannel.followLeader(controllerId, position.getTerm() > known.getTerm());
       }
       witness.recordAnnouncement(controllerId, position);
       long witnessEpoch = state.getMembers().getWitnessList().getEpoch();
-      WitnessReport report =
-          witness.createReport(
-              isSessionOpen(), WitnessList.newBuilder().setEpoch(witnessEpoch).build());
+      WitnessReport report = createReport(WitnessList.newBuilder().setEpoch(witnessEpoch).build());
       environment
           .getNetwork()
           .send(controllerId, NodeMessage.newBuilder().setWitnessReport(report).build());
@@ -198,14 +199,16 @@ public final class MetadataReplica {
 
   private void applyEntries(MetadataEntries entries) {
     long skippedCount = state.getAppliedCount() - entries.getAppliedCount();
-    if (skippedCount <= entries.getProposalsCount()) {
-      long historyHash = entries.getHistoryHash();
-      for (int index = 0; index < skippedCount; index++) {
-        historyHash = Histories.extendHash(historyHash, entries.getProposals(index));
-      }
-      if (historyHash != state.getHistoryHash()) {
-        throw HistoryGuard.createContradiction(state.getAppliedCount());
-      }
+    if (skippedCount > entries.getProposalsCount()) {
+      // A shorter log cannot be verified, so its controller does not count as a contact.
+      return;
+    }
+    long historyHash = entries.getHistoryHash();
+    for (int index = 0; index < skippedCount; index++) {
+      historyHash = Histories.extendHash(historyHash, entries.getProposals(index));
+    }
+    if (historyHash != state.getHistoryHash()) {
+      throw HistoryGuard.createContradiction(state.getAppliedCount());
     }
     lastContactNanos = environment.getNanoTime();
     for (long index = skippedCount; index < entries.getProposalsCount(); index++) {
@@ -217,9 +220,10 @@ public final class MetadataReplica {
   public void handleSnapshot(MetadataSnapshot snapshot) {
     long minimumCount = hasSnapshot ? state.getAppliedCount() + 1 : historyGuard.getRecordedCount();
     if (snapshot.getAppliedCount() >= minimumCount) {
+      HistoryPosition known = getKnownPosition();
       state = MetadataState.fromSnapshot(snapshot);
       verifyConfig();
-      historyGuard.verifyHistory(state);
+      historyGuard.verifyHistory(state, known);
       hasSnapshot = true;
       lastContactNanos = environment.getNanoTime();
     }
@@ -230,9 +234,18 @@ public final class MetadataReplica {
       followControllers(nowNanos);
     }
     if (hasSnapshot) {
-      commandChannel.poll(state, nowNanos);
       historyGuard.recordProgress(state, nowNanos);
+      commandChannel.poll(state, nowNanos);
     }
+  }
+
+  /** Returns the end of the history to which this node's data belongs. */
+  private HistoryPosition getKnownPosition() {
+    return hasSnapshot ? state.getPosition() : historyGuard.getMarkedPosition();
+  }
+
+  private WitnessReport createReport(WitnessList witnesses) {
+    return witness.createReport(isSessionOpen(), witnesses, getKnownPosition());
   }
 
   private void verifyConfig() {
@@ -254,12 +267,13 @@ public final class MetadataReplica {
 
   private void followControllers(long nowNanos) {
     long appliedCount = hasSnapshot ? state.getAppliedCount() : historyGuard.getRecordedCount();
+    WitnessList witnesses = state.getMembers().getWitnessList();
     FollowMetadata.Builder request =
         FollowMetadata.newBuilder()
             .setAppliedCount(appliedCount)
             .setNeedsSnapshot(!hasSnapshot)
             .setWitnessReport(
-                witness.createReport(isSessionOpen(), state.getMembers().getWitnessList()));
+                createReport(witnesses.getWitnessesCount() > 0 ? witnesses : fileWitnesses));
     for (String controllerId : selectControllers(appliedCount)) {
       request.setReceivedRepeatCount(repeatCountsByController.getOrDefault(controllerId, 0L));
       environment

@@ -29,7 +29,7 @@ import java.util.function.ToLongFunction;
  */
 public final class MetadataState {
   /** The version of the stored proposals and snapshots. */
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   /** The outcome of each command of a proposal; none if it opened a session or was a duplicate. */
   public record AppliedProposal(

@@ -31,4 +31,7 @@ public interface Network {
 
   /** Like {@link #replaceDialedPeers}, for the nodes whose connections this one accepts. */
   default void replaceAcceptedPeers(Set<String> peerIds) {}
+
+  /** While true, this node also accepts the cluster's nodes that are not its accepted peers. */
+  default void setAcceptsAnyPeer(boolean acceptsAnyPeer) {}
 }

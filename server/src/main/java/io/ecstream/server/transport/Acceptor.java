@@ -30,6 +30,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
   private final Map<ConnectionKey, Connection> connections = new ConcurrentHashMap<>();
   private final HandshakeFailures handshakeFailures = new HandshakeFailures();
   private volatile Set<String> peerIds;
+  private volatile boolean acceptsAnyPeer;
 
   Acceptor(ClusterConfig config, NodeRole localRole, PipelineBuilder pipelineBuilder) {
     this.localRole = localRole;
@@ -44,9 +45,23 @@ final class Acceptor extends ChannelInitializer<Channel> {
   /** Accepts only {@code newPeerIds}, and closes the connections of other nodes. Thread-safe. */
   void replacePeers(Set<String> newPeerIds) {
     peerIds = Set.copyOf(newPeerIds);
+    closeRefusedConnections();
+  }
+
+  /** Thread-safe. */
+  void setAcceptsAnyPeer(boolean acceptsAnyPeer) {
+    this.acceptsAnyPeer = acceptsAnyPeer;
+    closeRefusedConnections();
+  }
+
+  private boolean isAccepted(String peerId) {
+    return acceptsAnyPeer || peerIds.contains(peerId);
+  }
+
+  private void closeRefusedConnections() {
     connections.forEach(
         (key, connection) -> {
-          if (!newPeerIds.contains(key.peerId())) {
+          if (!isAccepted(key.peerId())) {
             connection.channel().close();
           }
         });
@@ -89,7 +104,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
   private void acceptPeer(Channel channel, Handshake handshake) throws HandshakeException {
     String peerId = handshake.getSenderId();
     // A processor serves any node of the cluster, so a new source needs no restart of the fleet.
-    if (localRole != NodeRole.PROCESSOR && !peerIds.contains(peerId)) {
+    if (localRole != NodeRole.PROCESSOR && !isAccepted(peerId)) {
       throw new HandshakeException(
           "node '%s' is no member of the cluster with a role that may connect to this node"
               .formatted(peerId));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * before they verify and make the same checks, so both can report a mismatch.
  */
 final class HandshakeHandler extends ChannelInboundHandlerAdapter {
-  static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
   static final int MAX_HANDSHAKE_BYTES = 1024;
 
   /** Takes over a connection whose peer belongs to this cluster and is authenticated. */

@@ -78,6 +78,11 @@ public final class NettyNetwork implements Network {
     acceptor.replacePeers(peerIds);
   }
 
+  @Override
+  public void setAcceptsAnyPeer(boolean acceptsAnyPeer) {
+    acceptor.setAcceptsAnyPeer(acceptsAnyPeer);
+  }
+
   private void removePeer(String peerId) {
     DialedPeer removedPeer = dialedPeers.remove(peerId);
     if (removedPeer != null) {

@@ -10,6 +10,8 @@ import io.ecstream.server.wire.WitnessList;
 import io.ecstream.server.wire.WitnessReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionRuleTest {
   private static final long LATER_NANOS = AdmissionRule.INACTIVITY_TIMEOUT_NANOS + 1;
@@ -21,6 +23,7 @@ class AdmissionRuleTest {
 
   @Test
   void admitsAtFirstStartOnceAllControllersAreEmpty() {
+    recordRestartedWitnesses();
     recordStatus("self", EMPTY, 0);
     recordStatus("first", EMPTY, 0);
     assertThat(rule.getFloor()).isEmpty();
@@ -32,6 +35,7 @@ class AdmissionRuleTest {
 
   @Test
   void takesTheHighestTermAndTheMostUpToDateLog() {
+    recordRestartedWitnesses();
     recordStatus("self", EMPTY, 0);
     recordStatus("first", createStatus(7, 3, 90), 0);
     recordStatus("second", createStatus(4, 4, 80), 0);
@@ -42,6 +46,7 @@ class AdmissionRuleTest {
 
   @Test
   void catchesUpWithTheFirstFloorWhileTheLeaderAdvances() {
+    recordRestartedWitnesses();
     recordStatus("self", EMPTY, 0);
     recordStatus("first", createStatus(4, 4, 80), 0);
     recordStatus("second", createStatus(4, 4, 80), 0);
@@ -123,6 +128,7 @@ class AdmissionRuleTest {
 
   @Test
   void lowersTheFloorWhenTheOnlyLogAtItIsGone() {
+    recordRestartedWitnesses();
     reportMajority(0);
     recordStatus("second", createStatus(4, 4, 85), 0);
     assertThat(rule.getFloor()).contains(new AdmissionFloor(4, new LogPosition(4, 85)));
@@ -164,6 +170,56 @@ class AdmissionRuleTest {
     reportMajority(LATER_NANOS);
 
     assertThat(rule.getFloor()).isEmpty();
+  }
+
+  @Test
+  void admitsThreeStartingControllersOnlyWithReportsOfWitnesses() {
+    reportMajority(LATER_NANOS);
+    recordStatus("second", createStatus(4, 4, 80), LATER_NANOS);
+
+    assertThat(rule.getFloor()).isEmpty();
+    assertThat(rule.describeWait()).contains("waits for sources and sinks");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, true", "8, false"})
+  void needsNoWitnessBesideTwoAdmittedPeersUnlessItsTermIsForeign(
+      long peerTerm, boolean isAdmitted) {
+    RaftStatus peer = createStatus(peerTerm, 4, 80).toBuilder().setIsAdmitted(true).build();
+    recordStatus("self", createStatus(9, 9, 81), LATER_NANOS);
+    recordStatus("first", peer, LATER_NANOS);
+    recordStatus("second", peer, LATER_NANOS);
+
+    assertThat(rule.isCaughtUp()).isEqualTo(isAdmitted);
+  }
+
+  /** The best log has the mark of the source, of term 5, and lacks that of the sink. */
+  @ParameterizedTest
+  @CsvSource({"4, 0, true", "4, 1, true", "4, 2, false", "5, 0, false", "6, 1, false"})
+  void ignoresAMissingMarkOnlyIfItIsFromADiscardedHistory(
+      long sinkTerm, int holderCount, boolean isAdmitted) {
+    recordMark("source", 5);
+    recordMark("sink", sinkTerm);
+    recordStatus("self", createStatus(9, 9, 80).toBuilder().addMissingMarkIds("sink").build(), 0);
+    for (int index = 0; index < 2; index++) {
+      RaftStatus.Builder status = createStatus(8, 8, 80).toBuilder();
+      if (index >= holderCount) {
+        status.addMissingMarkIds("sink");
+      }
+      recordStatus(List.of("first", "second").get(index), status.build(), 0);
+    }
+
+    assertThat(rule.isCaughtUp()).isEqualTo(isAdmitted);
+  }
+
+  private void recordMark(String witnessId, long term) {
+    HistoryPosition.Builder mark = HistoryPosition.newBuilder().setTerm(term).setEntryCount(50);
+    rule.recordWitness(witnessId, WitnessReport.newBuilder().setHistoryMark(mark).build(), 0);
+  }
+
+  private void recordRestartedWitnesses() {
+    recordMark("source", 0);
+    recordMark("sink", 0);
   }
 
   private static WitnessList createList(long epoch, String... witnessIds) {

@@ -6,11 +6,13 @@ import static io.ecstream.server.consensus.ControllerGroup.WITNESS_IDS;
 import static io.ecstream.server.consensus.ControllerGroup.listFollowerIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.server.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three-controller groups in which controllers return with empty or old disks. */
@@ -89,10 +91,69 @@ class AdmissionTest {
   }
 
   @Test
-  void recoversFromASingleIntactDisk() {
+  void recoversFromASingleIntactDiskOnlyWithRunningWitnesses() {
     group.stopAll();
     group.eraseDisk("controller-0");
     group.eraseDisk("controller-1");
+
+    group.startAll();
+
+    assertNoLeader(List.of(), List.of());
+    group.reportUntilElection(WITNESS_IDS);
+    group.waitForConvergence();
+  }
+
+  /** Without new terms, 0 elections give both histories the same positions. */
+  @ParameterizedTest
+  @CsvSource({"0, 3", "4, 3", "4, 120"})
+  void replacesACopyFromBeforeARestore(int electionCount, int discardedCount) {
+    group.stopAll();
+    CONTROLLER_IDS.forEach(group::backUpDisk);
+    int backupCount = group.getCommittedEntries().size();
+    group.startAll();
+    for (int index = 0; index < electionCount; index++) {
+      group.stopController(group.waitForLeader());
+      group.commitEntries(1);
+      group.startAll();
+      group.waitForConvergence();
+    }
+    group.commitEntries(discardedCount);
+    group.waitForConvergence();
+    group.stopAll();
+    SimulatedDisk discardedDisk = group.getDisk("controller-2");
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    CONTROLLER_IDS.forEach(group::restoreDisk);
+    group.network.restartWitnesses();
+    group.truncateCommittedEntries(backupCount);
+    group.startAll();
+    group.commitEntries(10);
+    group.waitForConvergence();
+    group.stopAll();
+
+    group.replaceDisk("controller-2", discardedDisk);
+    group.startAll();
+
+    group.waitForConvergence();
+  }
+
+  @Test
+  void keepsNewCommitsIfAFenceIsLostAndTheClockIsSetBack() {
+    group.backUpDisk("controller-0");
+    int announcedCount = group.getCommittedEntries().size();
+    group.stopAll();
+    group.startController("controller-0");
+    group.startController("controller-2");
+    group.getController("controller-0").process.setWallClockErrorMillis(3_600_000);
+    group.reportUntilElection(WITNESS_IDS);
+    group.commitEntries(3);
+    group.stopAll();
+    group.restoreDisk("controller-0");
+    group.truncateCommittedEntries(announcedCount);
+    group.startController("controller-0");
+    group.startController("controller-1");
+    group.reportUntilElection(WITNESS_IDS);
+    group.commitEntries(3);
+    group.stopAll();
 
     group.startAll();
 

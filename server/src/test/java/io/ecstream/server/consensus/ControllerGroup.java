@@ -70,8 +70,8 @@ final class ControllerGroup {
 
   void startController(String nodeId) {
     running.put(nodeId, new TestController(this, nodeId));
-    WITNESS_IDS.forEach(
-        id -> getController(nodeId).recordWitness(id, WitnessReport.getDefaultInstance()));
+    WitnessReport report = WitnessReport.newBuilder().setFenceTerm(network.getFenceTerm()).build();
+    WITNESS_IDS.forEach(id -> getController(nodeId).recordWitness(id, report));
   }
 
   void stopController(String nodeId) {
@@ -144,7 +144,11 @@ final class ControllerGroup {
             .setEntryCount(history.size())
             .setHistoryHash(RecordedEntries.computeHash(history));
     WitnessReport report =
-        WitnessReport.newBuilder().setPosition(position).setIsComplete(true).build();
+        WitnessReport.newBuilder()
+            .setPosition(position)
+            .setIsComplete(true)
+            .setFenceTerm(network.getFenceTerm())
+            .build();
     for (TestController controller : running.values()) {
       witnessIds.forEach(id -> controller.recordWitness(id, report));
     }
@@ -157,6 +161,10 @@ final class ControllerGroup {
 
   void eraseDisk(String nodeId) {
     disks.put(nodeId, new SimulatedDisk(random, DISK_BYTES));
+  }
+
+  void replaceDisk(String nodeId, SimulatedDisk disk) {
+    disks.put(nodeId, disk);
   }
 
   void backUpDisk(String nodeId) {

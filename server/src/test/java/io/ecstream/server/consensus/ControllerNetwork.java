@@ -3,6 +3,7 @@ package io.ecstream.server.consensus;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.WitnessReport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,12 +26,22 @@ final class ControllerNetwork {
   private final RandomGenerator random;
   private final Map<String, TestController> running;
   private final Map<List<String>, Link> links = new HashMap<>();
+  private long fenceTerm;
 
   ControllerNetwork(
       Scheduler scheduler, RandomGenerator random, Map<String, TestController> running) {
     this.scheduler = scheduler;
     this.random = random;
     this.running = running;
+  }
+
+  /** Returns the highest fence that a controller has announced to a witness. */
+  long getFenceTerm() {
+    return fenceTerm;
+  }
+
+  void restartWitnesses() {
+    fenceTerm = 0;
   }
 
   void setLink(String senderId, String receiverId, Link link) {
@@ -53,6 +64,12 @@ final class ControllerNetwork {
     return new Network() {
       @Override
       public boolean send(String receiverId, NodeMessage message) {
+        if (message.hasCommitAnnouncement()) {
+          fenceTerm = Math.max(fenceTerm, message.getCommitAnnouncement().getTerm());
+          WitnessReport report = WitnessReport.newBuilder().setFenceTerm(fenceTerm).build();
+          running.values().forEach(controller -> controller.recordWitness(receiverId, report));
+          return true;
+        }
         Link link = links.getOrDefault(List.of(senderId, receiverId), Link.HEALTHY);
         if (isConnected(receiverId) && random.nextDouble() >= link.lossRatio()) {
           scheduler.schedule(

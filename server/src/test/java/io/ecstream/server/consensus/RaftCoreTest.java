@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,7 +20,8 @@ class RaftCoreTest {
   private final RaftLog log = new RaftLog();
   private final Map<String, RaftMessage> lastMessagesByPeer = new HashMap<>();
   private final RaftCore core =
-      new RaftCore("b", List.of("a", "c"), log, this::recordMessage, _ -> true, 0);
+      new RaftCore(
+          "b", List.of("a", "c"), log, this::recordMessage, _ -> true, _ -> Optional.empty(), 0);
   private long nowNanos;
 
   @Test

@@ -2,10 +2,11 @@ package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Histories;
+import io.ecstream.server.wire.HistoryPosition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /** A state machine whose state is the list of its entries, each one line of text. */
 final class RecordedEntries implements Consensus.StateMachine {
@@ -24,8 +25,19 @@ final class RecordedEntries implements Consensus.StateMachine {
   }
 
   @Override
-  public OptionalLong findHistoryHash(long entryCount) {
-    return OptionalLong.of(computeHash(entries.subList(0, (int) entryCount)));
+  public long getHistoryHash() {
+    return computeHash(entries);
+  }
+
+  @Override
+  public boolean containsPosition(HistoryPosition position) {
+    return computeHash(entries.subList(0, (int) position.getEntryCount()))
+        == position.getHistoryHash();
+  }
+
+  @Override
+  public Optional<ByteString> createFirstEntry(long term) {
+    return Optional.empty();
   }
 
   @Override

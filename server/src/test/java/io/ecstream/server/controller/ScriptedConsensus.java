@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ScriptedConsensus implements Consensus {
   final List<ByteString> submittedEntries = new ArrayList<>();
   final Map<String, Long> witnessedCounts = new HashMap<>();
+  String leaderId = "";
   boolean isLeader;
   boolean isDiskSlow;
   boolean isInQuorum = true;
@@ -36,6 +37,16 @@ final class ScriptedConsensus implements Consensus {
   @Override
   public boolean isInQuorum() {
     return isInQuorum;
+  }
+
+  @Override
+  public boolean isWaitingForWitnesses() {
+    return false;
+  }
+
+  @Override
+  public String getLeaderId() {
+    return leaderId;
   }
 
   @Override

@@ -19,11 +19,14 @@ import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.Proposal;
+import io.ecstream.server.wire.StartSegment;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataReplicaTest {
   private static final ByteString FIRST =
@@ -62,6 +65,26 @@ class MetadataReplicaTest {
         .hasMessageContaining("contradicts");
   }
 
+  /** The snapshot is later than the mark, so no message has the mark's own hash. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsOnlyASnapshotThatContinuesItsHistory(boolean isRestarted) {
+    scheduler.runFor(Duration.ofSeconds(2));
+    replica.handleEntries(
+        "controller-0",
+        createPositionAfter(FIRST).toBuilder().addProposals(createSegmentStart(1)).build());
+    scheduler.runFor(Duration.ofMillis(200));
+    MetadataSnapshot continuation = createSnapshot(FIRST, createSegmentStart(1), OTHER);
+    MetadataSnapshot restored = createSnapshot(FIRST, createSegmentStart(2), OTHER, OTHER);
+    MetadataReplica tested = isRestarted ? startReplica(new Scheduler()) : replica;
+
+    assertThatThrownBy(() -> tested.handleSnapshot(restored)).hasMessageContaining("contradicts");
+
+    MetadataReplica restarted = startReplica(new Scheduler());
+    restarted.handleSnapshot(continuation);
+    assertThat(restarted.getState().getAppliedCount()).isEqualTo(3);
+  }
+
   @Test
   void asksOneControllerInTurnWhileEntriesArriveAndAllOnceTheyStop() {
     List<String> controllerIds = List.of("controller-0", "controller-1", "controller-2");
@@ -97,6 +120,19 @@ class MetadataReplicaTest {
           .filteredOn(NodeMessage::hasFollowMetadata)
           .hasSize(1);
     }
+  }
+
+  private static ByteString createSegmentStart(long token) {
+    return Proposal.newBuilder()
+        .setStartSegment(StartSegment.newBuilder().setToken(token))
+        .build()
+        .toByteString();
+  }
+
+  private static MetadataSnapshot createSnapshot(ByteString... proposals) {
+    MetadataState state = new MetadataState();
+    List.of(proposals).forEach(state::applyProposal);
+    return state.toSnapshot();
   }
 
   private static MetadataEntries createPositionAfter(ByteString proposal) {

@@ -7,6 +7,7 @@ import io.ecstream.server.consensus.RaftConsensus;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.Disk;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
@@ -15,7 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -109,8 +110,18 @@ final class ReleasedEntries {
     }
 
     @Override
-    public OptionalLong findHistoryHash(long entryCount) {
-      return target.findHistoryHash(entryCount);
+    public long getHistoryHash() {
+      return target.getHistoryHash();
+    }
+
+    @Override
+    public boolean containsPosition(HistoryPosition position) {
+      return target.containsPosition(position);
+    }
+
+    @Override
+    public Optional<ByteString> createFirstEntry(long term) {
+      return target.createFirstEntry(term);
     }
   }
 }

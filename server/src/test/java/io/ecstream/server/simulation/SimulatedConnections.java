@@ -17,6 +17,7 @@ final class SimulatedConnections implements Network {
   private final Network endpoint;
   private Set<String> dialedIds = Set.of();
   private Set<String> acceptedIds;
+  private boolean acceptsAnyPeer;
 
   SimulatedConnections(SimulatedCluster cluster, NodeConfig node, ClusterConfig fileConfig) {
     this.cluster = cluster;
@@ -50,6 +51,11 @@ final class SimulatedConnections implements Network {
     acceptedIds = peerIds;
   }
 
+  @Override
+  public void setAcceptsAnyPeer(boolean acceptsAnyPeer) {
+    this.acceptsAnyPeer = acceptsAnyPeer;
+  }
+
   /** Leaves it to the endpoint whether the peer runs. */
   private boolean hasConnection(String peerId) {
     SimulatedConnections peer = cluster.findConnections(peerId);
@@ -63,7 +69,9 @@ final class SimulatedConnections implements Network {
 
   private boolean isDialing(SimulatedConnections peer) {
     return dialedIds.contains(peer.node.id())
-        && (peer.node.role() == NodeRole.PROCESSOR || peer.acceptedIds.contains(node.id()));
+        && (peer.node.role() == NodeRole.PROCESSOR
+            || peer.acceptsAnyPeer
+            || peer.acceptedIds.contains(node.id()));
   }
 
   private static Set<String> collectIds(List<NodeConfig> nodes) {

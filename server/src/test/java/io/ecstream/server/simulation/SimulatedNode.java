@@ -106,7 +106,11 @@ final class SimulatedNode {
     if (disk.isDirectoryDeleted()) {
       replaceDisk(new SimulatedDisk(cluster.random, DISK_BYTES));
     }
-    ClusterConfig fileConfig = cluster.pickFile(config);
+    start(cluster.pickFile(config));
+  }
+
+  /** Starts a process of a stopped node with {@code fileConfig} as its cluster.yaml. */
+  void start(ClusterConfig fileConfig) {
     connections = new SimulatedConnections(cluster, config, fileConfig);
     SimulatedProcess process =
         new SimulatedProcess(config.id(), cluster.scheduler, cluster.random, connections, disk);

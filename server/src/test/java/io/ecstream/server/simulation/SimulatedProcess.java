@@ -71,7 +71,7 @@ public final class SimulatedProcess implements Environment {
     schedulePass();
   }
 
-  void setWallClockErrorMillis(long errorMillis) {
+  public void setWallClockErrorMillis(long errorMillis) {
     wallClockErrorMillis = errorMillis;
   }
 

@@ -1,0 +1,152 @@
+package io.ecstream.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.config.NodeRole;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Controllers start with missing or old disks while events are acknowledged. The simulation fails
+ * if two different histories are released.
+ */
+final class ControllerHistoryTest {
+  private final ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
+  private final List<SimulatedNode> controllers = run.cluster.getNodes(NodeRole.CONTROLLER);
+  private final List<SimulatedNode> witnesses =
+      run.cluster.getNodes(NodeRole.SOURCE, NodeRole.SINK);
+  private final Map<SimulatedNode, SimulatedDisk> currentDisks = new HashMap<>();
+
+  /** With a lag of 100 ms, the history marks are older than the end of the short log. */
+  @ParameterizedTest
+  @CsvSource({"true, 100", "true, 3000", "false, 3000"})
+  void admitsNoShortLogAfterAPowerLoss(boolean areDisksEmpty, long lagMillis) {
+    SimulatedDisk oldDisk = controllers.getLast().getDisk().copySyncedContent();
+    controllers.getLast().crash();
+    run.runForMillis(lagMillis);
+    controllers.forEach(SimulatedNode::crash);
+    witnesses.forEach(SimulatedNode::crash);
+    for (SimulatedNode controller : controllers.subList(0, 2)) {
+      currentDisks.put(controller, controller.getDisk());
+      controller.replaceDisk(areDisksEmpty ? createEmptyDisk() : oldDisk.copySyncedContent());
+    }
+
+    controllers.forEach(SimulatedNode::start);
+    run.runForMillis(3000);
+    witnesses.forEach(SimulatedNode::start);
+    run.runForMillis(3000);
+
+    assertThat(controllers).noneMatch(ControllerHistoryTest::isHealthy);
+    mountCurrentDisk(controllers.get(0));
+    mountCurrentDisk(controllers.get(1));
+    verifyProgress();
+  }
+
+  @Test
+  void admitsNoShortLogWhileRunningWitnessesAreDelayed() {
+    controllers.getLast().crash();
+    run.runForMillis(500);
+    for (SimulatedNode controller : controllers.subList(0, 2)) {
+      currentDisks.put(controller, controller.getDisk());
+      run.destroyNode(controller);
+    }
+    setPaused(witnesses, true);
+
+    controllers.forEach(SimulatedNode::start);
+    run.runForMillis(3000);
+    assertThat(controllers).noneMatch(ControllerHistoryTest::isHealthy);
+    setPaused(witnesses, false);
+    run.runForMillis(3000);
+
+    assertThat(controllers).noneMatch(ControllerHistoryTest::isHealthy);
+    mountCurrentDisk(controllers.getFirst());
+    verifyProgress();
+  }
+
+  @Test
+  void resumesFromOneCompleteLogWithRunningWitnesses() {
+    setPaused(witnesses, true);
+    run.runForMillis(200);
+    controllers.subList(0, 2).forEach(run::destroyNode);
+    setPaused(witnesses, false);
+
+    controllers.forEach(SimulatedNode::restart);
+
+    verifyProgress();
+  }
+
+  @Test
+  void resumesAfterAPowerLossWithOneEmptyDiskAndOneSinkDown() {
+    witnesses.forEach(SimulatedNode::crash);
+    controllers.forEach(SimulatedNode::crash);
+    run.destroyNode(controllers.getFirst());
+
+    controllers.forEach(SimulatedNode::start);
+    witnesses.subList(0, witnesses.size() - 1).forEach(SimulatedNode::start);
+
+    verifyProgress();
+  }
+
+  @Test
+  void currentControllersAreHealthyBeforeTheWitnessesStart() {
+    witnesses.forEach(SimulatedNode::crash);
+    run.runForMillis(200);
+
+    controllers.forEach(SimulatedNode::restart);
+    run.runForMillis(2000);
+
+    assertThat(controllers).allMatch(ControllerHistoryTest::isHealthy);
+  }
+
+  @Test
+  void acceptsWitnessesThatNeitherItsFileNorItsLogNames() {
+    SimulatedNode controller = controllers.getFirst();
+    run.destroyNode(controller);
+    controllers.getLast().crash();
+
+    controller.start(
+        run.cluster.config.withNodes(
+            Stream.concat(
+                    controllers.stream().map(node -> node.config),
+                    Stream.of(
+                        Scenario.createNode(NodeRole.SOURCE, 8, 1),
+                        Scenario.createNode(NodeRole.SOURCE, 9, 1),
+                        Scenario.createNode(NodeRole.SINK, 8, 1),
+                        Scenario.createNode(NodeRole.SINK, 9, 1)))
+                .toList()));
+
+    run.waitUntil("a healthy controller", () -> isHealthy(controller));
+  }
+
+  private void mountCurrentDisk(SimulatedNode controller) {
+    controller.crash();
+    controller.replaceDisk(Objects.requireNonNull(currentDisks.get(controller)));
+    controller.start();
+  }
+
+  private void verifyProgress() {
+    long nextOffset = run.getOrder().getNextOffset();
+    run.waitUntil("a new result", () -> run.subscriber.getDurableOffset() > nextOffset);
+    run.waitUntil(
+        "healthy controllers",
+        () -> controllers.stream().allMatch(ControllerHistoryTest::isHealthy));
+  }
+
+  private SimulatedDisk createEmptyDisk() {
+    return new SimulatedDisk(run.cluster.random, SimulatedNode.DISK_BYTES);
+  }
+
+  private static void setPaused(List<SimulatedNode> nodes, boolean isPaused) {
+    nodes.forEach(node -> node.findInstance().orElseThrow().process().setPaused(isPaused));
+  }
+
+  private static boolean isHealthy(SimulatedNode node) {
+    return node.findInstance().orElseThrow().role().isHealthy();
+  }
+}
