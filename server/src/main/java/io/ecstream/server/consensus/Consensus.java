@@ -51,6 +51,9 @@ public interface Consensus {
   /** Returns the Raft term of the last log entry that the state machine includes. */
   long getAppliedTerm();
 
+  /** Returns whether {@code entry} is in the log after the commit index. */
+  boolean isUncommitted(ByteString entry);
+
   /** Tries to commit {@code entry}. There is no outcome: the proposer repeats a lost entry. */
   void submit(ByteString entry);
 

@@ -70,9 +70,14 @@ final class Follower {
     return Math.max(commitIndex, Math.min(append.getCommitIndex(), matchIndex));
   }
 
+  /** Returns the index up to which the disk has the leader's log. */
+  long getSyncedIndex() {
+    return Math.min(matchIndex, log.getSyncedIndex());
+  }
+
   RaftAppendReply createReply() {
     RaftAppendReply.Builder reply =
-        RaftAppendReply.newBuilder().setSyncedIndex(Math.min(matchIndex, log.getSyncedIndex()));
+        RaftAppendReply.newBuilder().setSyncedIndex(getSyncedIndex());
     return (rejection == null ? reply : reply.setRejection(rejection)).build();
   }
 }

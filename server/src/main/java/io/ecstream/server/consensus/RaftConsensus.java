@@ -103,6 +103,12 @@ public class RaftConsensus implements Consensus {
   }
 
   @Override
+  public boolean isUncommitted(ByteString entry) {
+    return log.readEntriesAfter(core.getCommitIndex(), Long.MAX_VALUE).stream()
+        .anyMatch(uncommitted -> uncommitted.getContent().equals(entry));
+  }
+
+  @Override
   public void submit(ByteString entry) {
     if (entry.size() > MAX_ENTRY_BYTES) {
       LOGGER.error(

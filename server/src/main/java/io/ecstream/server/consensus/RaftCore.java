@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import static io.ecstream.server.runtime.Timeouts.REPLICATION_STALL_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LEADER_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_LEADER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PING_INTERVAL_NANOS;
@@ -50,6 +51,9 @@ final class RaftCore {
   private boolean hasDiverged;
   private long commitIndex;
   private long contactEndNanos;
+
+  /** The last time at which a follower's commit index advanced or included its synced entries. */
+  private long commitProgressNanos;
 
   /** {@code sender} returns false if it has dropped the message. */
   RaftCore(
@@ -170,13 +174,18 @@ final class RaftCore {
     if (isCandidate && log.isVoteSynced()) {
       countVote(nodeId, nowNanos);
     }
-    // The timeout of an election starts after its syncs, so that slow disks can elect too.
-    if (leader != null || (!log.isVoteSynced() && !log.getVotedId().isEmpty())) {
+    // The timeout of an election starts after its syncs, so that slow disks can elect too. Two
+    // peers that ask for another election need no vote from this disk, which may be hung.
+    boolean isVoting = !log.isVoteSynced() && !log.getVotedId().isEmpty();
+    if (leader != null || (isVoting && !haveBothPeersPreVoted(nowNanos))) {
       timer.restartAt(nowNanos, nowNanos);
     }
     if (leader != null) {
       commitIndex = leader.poll(commitIndex, nowNanos);
       return;
+    }
+    if (follower == null || follower.getSyncedIndex() <= commitIndex) {
+      commitProgressNanos = nowNanos;
     }
     if (shouldStand(nowNanos)) {
       startElection(log.getTerm() + 1, nowNanos);
@@ -204,6 +213,7 @@ final class RaftCore {
     if (follower == null) {
       isCandidate = false;
       follower = new Follower(log, peer);
+      commitProgressNanos = nowNanos;
       timer.restartAt(nowNanos, nowNanos);
     }
     if (follower.hasDivergedFrom(append, commitIndex)) {
@@ -212,7 +222,11 @@ final class RaftCore {
     }
     recordContact(peer);
     timer.restartAt(peer.getConfirmedNanos(), nowNanos);
+    long previousCommitIndex = commitIndex;
     commitIndex = follower.handleAppend(append, commitIndex);
+    if (commitIndex > previousCommitIndex) {
+      commitProgressNanos = nowNanos;
+    }
   }
 
   private void recordContact(Peer peer) {
@@ -230,9 +244,19 @@ final class RaftCore {
     }
   }
 
+  /** A leader that answers but commits nothing has a hung disk and lacks the other follower. */
   private boolean isLeaderSuspected(long nowNanos) {
+    long stallTimeoutNanos = REPLICATION_STALL_TIMEOUT_NANOS + timer.getTimeoutNanos(nowNanos);
     return timer.isExpired(nowNanos)
-        || (follower != null && !isConnected.test(follower.getLeader().getId()));
+        || (follower != null
+            && (!isConnected.test(follower.getLeader().getId())
+                || nowNanos - commitProgressNanos > stallTimeoutNanos));
+  }
+
+  private boolean haveBothPeersPreVoted(long nowNanos) {
+    long earliestNanos = nowNanos - timer.getTimeoutNanos(nowNanos);
+    return peers.stream()
+        .allMatch(peer -> peer.getRecentMessage(log.getTerm(), earliestNanos).hasPreVote());
   }
 
   /**

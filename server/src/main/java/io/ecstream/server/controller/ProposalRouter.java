@@ -41,7 +41,10 @@ final class ProposalRouter {
     if (!peerIds.contains(senderId)) {
       heldProposalsBySender.put(senderId, new HeldProposal(propose.getProposal(), nowNanos));
       NodeMessage forwarded = NodeMessage.newBuilder().setPropose(propose).build();
-      peerIds.forEach(peerId -> network.send(peerId, forwarded));
+      String leaderId = consensus.getLeaderId();
+      peerIds.stream()
+          .filter(peerId -> leaderId.isEmpty() || peerId.equals(leaderId))
+          .forEach(peerId -> network.send(peerId, forwarded));
     }
   }
 
@@ -64,7 +67,7 @@ final class ProposalRouter {
         && nowNanos - submitNanos.firstEntry().getValue() >= PROPOSAL_DEDUPLICATION_TIMEOUT_NANOS) {
       submitNanos.pollFirstEntry();
     }
-    if (submitNanos.putIfAbsent(proposal, nowNanos) == null) {
+    if (!consensus.isUncommitted(proposal) && submitNanos.putIfAbsent(proposal, nowNanos) == null) {
       consensus.submit(proposal);
     }
   }

@@ -40,6 +40,17 @@ final class CommandChannel {
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final int COMMAND_OVERHEAD_BYTES = 512;
 
+  /**
+   * Delays the retries of a proposal in proportion to its size, so that they cannot saturate the
+   * links on which its first copy is queued. That is 4 MB/s, and doubles with each retry.
+   */
+  private static final long RETRY_DELAY_NANOS_PER_BYTE = 250;
+
+  private static final int MAX_RETRY_DOUBLING_COUNT = 2;
+
+  /** The size up to which a proposal is repeated at the fixed intervals. */
+  private static final int SMALL_PROPOSAL_BYTES = 16 << 10;
+
   private record PendingCommand(Command command, Consumer<Outcome> completion) {
     int getChargedBytes() {
       return command.getSerializedSize() + COMMAND_OVERHEAD_BYTES;
@@ -58,6 +69,7 @@ final class CommandChannel {
   private List<PendingCommand> inFlightCommands = List.of();
   private ByteString inFlightProposal = ByteString.EMPTY;
   private long inFlightSequence;
+  private int retryCount;
   private long queuedBytes;
   private long incarnation;
 
@@ -140,12 +152,21 @@ final class CommandChannel {
     if (!inFlightCommands.isEmpty()) {
       if (retryInterval.tryRestart(nowNanos)) {
         sendProposal(inFlightProposal, controllerIds);
+        retryCount = Math.min(retryCount + 1, MAX_RETRY_DOUBLING_COUNT);
+        postponeRetry(inFlightProposal, nowNanos);
       }
     } else if (!queue.isEmpty()) {
       proposeQueuedCommands(session.getNextSequence());
-      retryInterval.restart(
+      retryCount = 0;
+      postponeRetry(
+          inFlightProposal,
           nowNanos + FIRST_PROPOSAL_RETRY_DELAY_NANOS - PROPOSAL_RETRY_INTERVAL_NANOS);
     }
+  }
+
+  private void postponeRetry(ByteString proposal, long startNanos) {
+    long excessBytes = Math.max(0, proposal.size() - SMALL_PROPOSAL_BYTES);
+    retryInterval.restart(startNanos + ((excessBytes * RETRY_DELAY_NANOS_PER_BYTE) << retryCount));
   }
 
   private void openSession(SessionState session, long nowNanos) {
@@ -161,7 +182,9 @@ final class CommandChannel {
               .setToken(token)
               .setDefinition(definition)
               .addAllMembers(fileMembers);
-      sendProposal(createProposal().setOpenSession(request).build().toByteString(), controllerIds);
+      ByteString proposal = createProposal().setOpenSession(request).build().toByteString();
+      sendProposal(proposal, controllerIds);
+      postponeRetry(proposal, nowNanos);
     }
   }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FailoverTest {
   private static final int SEED_COUNT = 20;
   private static final long MAX_GAP_MILLIS = 60;
+  private static final long HANG_NANOS = Duration.ofHours(1).toNanos();
   private static final Link SLOW_LINK = Link.ofDelay(Duration.ofMillis(150));
 
   enum Fault {
@@ -101,6 +102,44 @@ class FailoverTest {
     group.scheduler.runFor(Duration.ofMillis(1100));
     assertThat(group.findLeaderId()).isPresent();
     group.waitForConvergence();
+  }
+
+  @Test
+  void replacesALeaderWithAHungDiskThatReachesOnlyOneFollower() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      ControllerGroup group = startGroup(seed, Link.HEALTHY);
+      String leaderId = group.waitForLeader();
+      List<String> followerIds = listFollowerIds(leaderId);
+      group.getController(leaderId).process.setDiskDelayNanos(HANG_NANOS);
+      group.network.setLink(leaderId, followerIds.get(seed % 2), Link.BLOCKED);
+      group.network.setLink(followerIds.get(seed % 2), leaderId, Link.BLOCKED);
+
+      assertThat(measureLongestGapMillis(group, followerIds, 2000))
+          .as("seed %d", seed)
+          .isLessThan(500);
+    }
+  }
+
+  /** The hung controller has the longest log in memory, so only it can be elected. */
+  @Test
+  void electsAControllerWithAHungDiskAfterItsPeersRestartInTurn() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      ControllerGroup group = startGroup(seed, Link.HEALTHY);
+      String leaderId = group.waitForLeader();
+      TestController leader = group.getController(leaderId);
+      leader.process.setDiskDelayNanos(HANG_NANOS);
+      listFollowerIds(leaderId).forEach(group::stopController);
+      leader.submitEntry("uncommitted");
+
+      group.startController(listFollowerIds(leaderId).getFirst());
+      for (int round = 0; round < 100; round++) {
+        group.reportHistory(ControllerGroup.WITNESS_IDS, group.getCommittedEntries(), 1);
+        group.scheduler.runFor(Duration.ofMillis(20));
+      }
+      group.startAll();
+
+      group.commitEntries(1);
+    }
   }
 
   /** The timeouts have recovered from the first election when it returns. */

@@ -223,6 +223,28 @@ class ControllerRoleTest {
   }
 
   @Test
+  void forwardsAProposalOnlyToAKnownLeader() {
+    consensus.leaderId = "controller-2";
+
+    role.handleMessage(SOURCE_ID, createPropose());
+
+    assertThat(network.takeMessages("controller-1")).isEmpty();
+    assertThat(network.takeMessages("controller-2")).containsExactly(createPropose());
+  }
+
+  @Test
+  void submitsNoRepeatOfAnUncommittedProposal() {
+    consensus.isLeader = true;
+    consensus.isCommitStalled = true;
+    for (int attempt = 0; attempt < 10; attempt++) {
+      role.handleMessage(SOURCE_ID, createPropose());
+      scheduler.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(consensus.submittedEntries).hasSize(1);
+  }
+
+  @Test
   void ignoresAProcessor() {
     consensus.isLeader = true;
     role.handleMessage("processor-0", createPropose());

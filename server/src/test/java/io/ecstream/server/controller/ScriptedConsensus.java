@@ -16,6 +16,7 @@ final class ScriptedConsensus implements Consensus {
   final Map<String, Long> witnessedCounts = new HashMap<>();
   String leaderId = "";
   boolean isLeader;
+  boolean isCommitStalled;
   boolean isDiskSlow;
   boolean isInQuorum = true;
   private @Nullable StateMachine stateMachine;
@@ -57,6 +58,11 @@ final class ScriptedConsensus implements Consensus {
   @Override
   public long getAppliedTerm() {
     return 0;
+  }
+
+  @Override
+  public boolean isUncommitted(ByteString entry) {
+    return isCommitStalled && submittedEntries.contains(entry);
   }
 
   @Override

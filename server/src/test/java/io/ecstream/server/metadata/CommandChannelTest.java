@@ -73,6 +73,23 @@ class CommandChannelTest {
   }
 
   @Test
+  void repeatsALargeProposalAtAFractionOfTheLinkRate() {
+    commitNextProposal();
+    channel.submitCommand(
+        Command.newBuilder()
+            .setCommitPosition(
+                CommitPositionRequest.newBuilder().setSubscription("x".repeat(1 << 20)))
+            .build(),
+        _ -> {});
+
+    for (long millis = 0; millis < 10_000; millis++) {
+      channel.poll(state, millis * 1_000_000);
+    }
+
+    assertThat(network.takeMessages(CONTROLLER_ID)).hasSizeBetween(3, 15);
+  }
+
+  @Test
   void rejectsACommandThatConsensusWouldDrop() {
     List<Outcome> outcomes = new ArrayList<>();
 
