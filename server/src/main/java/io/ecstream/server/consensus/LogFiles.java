@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import io.ecstream.files.FileLostException;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.FatalNodeException;
@@ -93,7 +94,16 @@ final class LogFiles {
     long nextPosition = endPosition + Disk.roundUpToBlock(bytes.size());
     long paddingBytes =
         nextPosition > disk.getFileBytes(fileName) ? Math.min(nextPosition, PADDING.size()) : 0;
-    disk.write(fileName, endPosition, List.of(bytes, PADDING.substring(0, (int) paddingBytes)));
+    try {
+      disk.write(fileName, endPosition, List.of(bytes, PADDING.substring(0, (int) paddingBytes)));
+    } catch (FileLostException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new IOException(
+          "%s; %s needs %d MiB"
+              .formatted(e, fileName, Math.ceilDiv(nextPosition + paddingBytes, 1 << 20)),
+          e);
+    }
     disk.syncFile(fileName);
     generation = nextGeneration;
     endPosition = nextPosition;

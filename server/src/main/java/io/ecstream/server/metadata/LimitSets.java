@@ -20,6 +20,7 @@ final class LimitSets {
   private static final int MAX_SUBSCRIPTIONS = 1024;
   private static final long MAX_IMPORT_BYTES = 8 << 20;
   private static final int MAX_CHANGE_RECEIPTS = 1024;
+  private static final int MAX_REFUSED_CHANGES = 65_536;
   private static final int MAX_RECENT_TOKENS = 4096;
   private static final long MAX_JOB_BYTES = 8 << 20;
   private static final long MAX_HISTORY_BYTES = 2 << 20;
@@ -61,6 +62,7 @@ final class LimitSets {
         .setMaxBacklogBytesAtImport(maxBacklogBytes)
         .setMaxRowRanges(MAX_ROW_RANGES)
         .setMaxChangeReceipts(MAX_CHANGE_RECEIPTS)
+        .setMaxRefusedChanges(MAX_REFUSED_CHANGES)
         .setMaxRecentTokens(MAX_RECENT_TOKENS)
         .setMaxJobBytes(MAX_JOB_BYTES)
         .setMaxHistoryBytes(MAX_HISTORY_BYTES)

@@ -21,7 +21,6 @@ final class ModelChanges {
   /** Applies to a proposal without max_change_receipts. Part of the stored format. */
   private static final int MIN_RECEIPT_COUNT = 16;
 
-  private static final int REFUSED_TOKEN_COUNT = 1024;
   private static final Outcome STALE_VALIDATION =
       new Outcome.Failed(
           Status.UNAVAILABLE.withDescription("the job changed during the call; repeat the call"));
@@ -33,19 +32,18 @@ final class ModelChanges {
   private final BatchOrder order;
   private final JobTable jobs;
   private final List<ChangeReceipt> receipts;
-
-  /** Keeps a delayed attempt from applying a change that its client has reported as refused. */
-  private final List<Long> refusedTokens;
+  private final RefusedChanges refusals;
 
   ModelChanges(MetadataSnapshot snapshot, BatchOrder order, JobTable jobs) {
     this.order = order;
     this.jobs = jobs;
     receipts = new ArrayList<>(snapshot.getChangeReceiptsList());
-    refusedTokens = new ArrayList<>(snapshot.getRefusedChangeTokensList());
+    refusals = new RefusedChanges(snapshot);
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
-    snapshot.addAllChangeReceipts(receipts).addAllRefusedChangeTokens(refusedTokens);
+    snapshot.addAllChangeReceipts(receipts);
+    refusals.writeSnapshot(snapshot);
   }
 
   /** Returns the response of the earlier change with {@code token}, if it was ordered. */
@@ -70,7 +68,7 @@ final class ModelChanges {
   /** Returns {@link Outcome#APPLIED} for an invalid change that no attempt will order. */
   Outcome changeModel(ChangeModel command, long backlogBytes, MetadataLimits limits) {
     long token = command.getToken();
-    if (refusedTokens.contains(token)) {
+    if (refusals.containsToken(token)) {
       return command.getIsInvalid()
           ? Outcome.APPLIED
           : createRefusal("an earlier attempt with this token was refused");
@@ -86,8 +84,11 @@ final class ModelChanges {
         && command.getMinBatch() < receipts.getFirst().getResponse().getBatch()) {
       return LATE_ATTEMPT;
     }
+    if (refusals.mayHaveEvicted(command)) {
+      return LATE_ATTEMPT;
+    }
     if (command.getIsInvalid()) {
-      appendEvictingOldest(refusedTokens, token, REFUSED_TOKEN_COUNT);
+      refusals.recordRefusal(token, order.getNextBatch(), limits);
       return Outcome.APPLIED;
     }
     if (command.getValidatedJobEpoch() != jobs.getLatestEpoch()) {
@@ -98,7 +99,7 @@ final class ModelChanges {
             .map(ModelChanges::createRefusal)
             .or(() -> appendJob(command, limits));
     if (refusal.isPresent()) {
-      appendEvictingOldest(refusedTokens, token, REFUSED_TOKEN_COUNT);
+      refusals.recordRefusal(token, order.getNextBatch(), limits);
       return refusal.get();
     }
     boolean wasFrozen = order.isFrozen();
@@ -109,10 +110,10 @@ final class ModelChanges {
             .setFirstOffset(batch.getFirstOffset())
             .setWasFrozen(wasFrozen)
             .build();
-    appendEvictingOldest(
-        receipts,
-        ChangeReceipt.newBuilder().setToken(token).setResponse(response).build(),
-        maxReceiptCount);
+    receipts.add(ChangeReceipt.newBuilder().setToken(token).setResponse(response).build());
+    if (receipts.size() > maxReceiptCount) {
+      receipts.removeFirst();
+    }
     return new Outcome.Answered(response);
   }
 
@@ -148,12 +149,5 @@ final class ModelChanges {
     return LimitSets.createRefusal(
         "nothing was changed: %s; check that the processors, both sinks and the subscribers are running, then repeat the change"
             .formatted(reason));
-  }
-
-  private static <T> void appendEvictingOldest(List<T> elements, T element, int maxCount) {
-    elements.add(element);
-    if (elements.size() > maxCount) {
-      elements.removeFirst();
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.server.consensus;
 
+import io.ecstream.testing.ExpectedFailure;
 import static io.ecstream.server.consensus.ControllerGroup.CONTROLLER_IDS;
 import static io.ecstream.server.consensus.ControllerGroup.SNAPSHOT_INTERVAL;
 import static io.ecstream.server.consensus.ControllerGroup.WITNESS_IDS;
@@ -213,6 +214,17 @@ class AdmissionTest {
     group.stopAll();
 
     group.startAll();
+
+    group.waitForConvergence();
+  }
+
+  @Test
+  @ExpectedFailure("restarted witnesses cannot show that two logs have every commit")
+  void resumesWithTwoControllersAfterAPowerLoss() {
+    group.stopAll();
+
+    group.startController("controller-0");
+    group.startController("controller-1");
 
     group.waitForConvergence();
   }

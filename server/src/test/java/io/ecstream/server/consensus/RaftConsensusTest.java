@@ -1,5 +1,8 @@
 package io.ecstream.server.consensus;
 
+import io.ecstream.server.wire.RaftLogRecord;
+import io.ecstream.server.wire.RaftSnapshot;
+import com.google.protobuf.ByteString;
 import static io.ecstream.server.consensus.ControllerGroup.CONTROLLER_IDS;
 import static io.ecstream.server.consensus.ControllerGroup.SNAPSHOT_INTERVAL;
 import static io.ecstream.server.consensus.ControllerGroup.listFollowerIds;
@@ -139,6 +142,18 @@ class RaftConsensusTest {
     group.startAll();
 
     group.waitForConvergence();
+  }
+
+  @Test
+  void namesTheRequiredSpaceWhenAWriteFails() {
+    SimulatedDisk disk = new SimulatedDisk(group.random, 1 << 20);
+    RaftLogRecord.Builder record =
+        RaftLogRecord.newBuilder()
+            .setSnapshot(RaftSnapshot.newBuilder().setState(ByteString.copyFrom(new byte[12 << 20])));
+
+    assertThatThrownBy(() -> new LogFiles(disk, "cluster").writeRecord(record, 1))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("needs 14 MiB");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.ecstream.server.metadata;
 
+import io.ecstream.testing.ExpectedFailure;
 import static io.ecstream.server.metadata.MetadataDriver.assertFailure;
 import static io.ecstream.server.metadata.MetadataDriver.createRange;
 import static io.ecstream.server.metadata.MetadataDriver.getResponse;
@@ -110,6 +111,42 @@ class DelayedCommandTest {
   }
 
   @Test
+  void refusedChangeIsNotOrderedAfterTheEvictionOfItsToken() {
+    LongStream.rangeClosed(1, 1025).forEach(token -> changeModel(token, true));
+    assertThat(changeModel(2000, false)).isInstanceOf(Outcome.Answered.class);
+    driver.applyCommand(createChange(2001, true, 1));
+    driver.restoreFromSnapshot();
+
+    assertFailure(changeModel(1, false), Status.Code.FAILED_PRECONDITION, "too many");
+    assertThat(driver.applyCommand(createChange(2002, false, 1)))
+        .isInstanceOf(Outcome.Answered.class);
+  }
+
+  @Test
+  @ExpectedFailure("a call without min_batch gets the position at its arrival")
+  void changeWithoutMinBatchIsNotOrderedAgainAfterTheEvictionOfItsReceipt() {
+    LongStream.rangeClosed(1, 1025)
+        .forEach(token -> driver.applyCommand(createChange(token, false, token - 1)));
+
+    driver.applyCommand(createChange(1, false, driver.state.getOrder().getNextBatch()));
+
+    assertThat(driver.state.getOrder().getNextBatch()).isEqualTo(1025);
+  }
+
+  @Test
+  @ExpectedFailure("OpenProducer has no precondition, and 4,096 tokens are kept")
+  void openingDoesNotRestoreADeletedProducerIdAfterTheEvictionOfItsToken() {
+    openProducer(createOpenRequest(7));
+    driver.deleteProducer("producer", true);
+    LongStream.rangeClosed(8, 4103)
+        .forEach(token -> openProducer(createOpenRequest(token).setProducerId("other")));
+
+    openProducer(createOpenRequest(7));
+
+    assertThat(driver.getRegistry().containsId("producer")).isFalse();
+  }
+
+  @Test
   void changeThatWasOrderedIsNeverReportedAsInvalid() {
     Outcome ordered = changeModel(1, false);
     assertThat(changeModel(1, true)).isInstanceOf(Outcome.Answered.class).isEqualTo(ordered);
@@ -185,14 +222,17 @@ class DelayedCommandTest {
   }
 
   private Outcome changeModel(long token, boolean isInvalid) {
-    return driver.applyCommand(
-        Command.newBuilder()
-            .setChangeModel(
-                ChangeModel.newBuilder()
-                    .setToken(token)
-                    .setIsInvalid(isInvalid)
-                    .setChange(
-                        OrderedBatch.newBuilder().setChangeKind(ChangeKind.CHANGE_KIND_FREEZE))));
+    return driver.applyCommand(createChange(token, isInvalid, 0));
+  }
+
+  private static Command.Builder createChange(long token, boolean isInvalid, long minBatch) {
+    return Command.newBuilder()
+        .setChangeModel(
+            ChangeModel.newBuilder()
+                .setToken(token)
+                .setMinBatch(minBatch)
+                .setIsInvalid(isInvalid)
+                .setChange(OrderedBatch.newBuilder().setChangeKind(ChangeKind.CHANGE_KIND_FREEZE)));
   }
 
   private static OpenProducerRequest.Builder createOpenRequest(long ownerToken) {
