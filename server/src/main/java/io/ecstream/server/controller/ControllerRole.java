@@ -122,6 +122,11 @@ public final class ControllerRole implements Role {
     return (consensus.isInQuorum() || consensus.isWaitingForWitnesses()) && !consensus.isDiskSlow();
   }
 
+  /** Returns the ids of the sources and sinks that the applied log has removed. */
+  public List<String> listRemovedIds() {
+    return state.getMembers().getMembership().getRemovedIdsList();
+  }
+
   private void recordWitness(String nodeId, WitnessReport report) {
     followers.recordWitnessList(report.getWitnessList());
     releaseRule.recordReport(nodeId, report);
