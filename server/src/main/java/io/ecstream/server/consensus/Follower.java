@@ -76,8 +76,7 @@ final class Follower {
   }
 
   RaftAppendReply createReply() {
-    RaftAppendReply.Builder reply =
-        RaftAppendReply.newBuilder().setSyncedIndex(getSyncedIndex());
+    RaftAppendReply.Builder reply = RaftAppendReply.newBuilder().setSyncedIndex(getSyncedIndex());
     return (rejection == null ? reply : reply.setRejection(rejection)).build();
   }
 }

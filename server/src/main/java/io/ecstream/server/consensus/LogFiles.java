@@ -1,7 +1,7 @@
 package io.ecstream.server.consensus;
 
-import io.ecstream.files.FileLostException;
 import com.google.protobuf.ByteString;
+import io.ecstream.files.FileLostException;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Protobufs;

@@ -1,10 +1,10 @@
 package io.ecstream.server.consensus;
 
-import static io.ecstream.server.runtime.Timeouts.REPLICATION_STALL_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.LEADER_HEARTBEAT_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.MIN_LEADER_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PING_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.QUORUM_TIMEOUT_NANOS;
+import static io.ecstream.server.runtime.Timeouts.REPLICATION_STALL_TIMEOUT_NANOS;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;

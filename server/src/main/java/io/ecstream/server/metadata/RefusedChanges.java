@@ -8,8 +8,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Keeps a delayed attempt from applying a change that its client has reported as refused. An attempt
- * is recognized by its token or, once that is evicted, by its min_batch.
+ * Keeps a delayed attempt from applying a change that its client has reported as refused. An
+ * attempt is recognized by its token or, once that is evicted, by its min_batch.
  */
 final class RefusedChanges {
   /** Part of the stored format. */

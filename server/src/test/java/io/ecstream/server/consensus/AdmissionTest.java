@@ -1,6 +1,5 @@
 package io.ecstream.server.consensus;
 
-import io.ecstream.testing.ExpectedFailure;
 import static io.ecstream.server.consensus.ControllerGroup.CONTROLLER_IDS;
 import static io.ecstream.server.consensus.ControllerGroup.SNAPSHOT_INTERVAL;
 import static io.ecstream.server.consensus.ControllerGroup.WITNESS_IDS;
@@ -8,6 +7,7 @@ import static io.ecstream.server.consensus.ControllerGroup.listFollowerIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.server.simulation.SimulatedDisk;
+import io.ecstream.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

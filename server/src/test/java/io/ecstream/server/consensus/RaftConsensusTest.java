@@ -1,18 +1,18 @@
 package io.ecstream.server.consensus;
 
-import io.ecstream.server.wire.RaftLogRecord;
-import io.ecstream.server.wire.RaftSnapshot;
-import com.google.protobuf.ByteString;
 import static io.ecstream.server.consensus.ControllerGroup.CONTROLLER_IDS;
 import static io.ecstream.server.consensus.ControllerGroup.SNAPSHOT_INTERVAL;
 import static io.ecstream.server.consensus.ControllerGroup.listFollowerIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.server.consensus.ControllerNetwork.Link;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.storage.Disk;
+import io.ecstream.server.wire.RaftLogRecord;
+import io.ecstream.server.wire.RaftSnapshot;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -149,7 +149,8 @@ class RaftConsensusTest {
     SimulatedDisk disk = new SimulatedDisk(group.random, 1 << 20);
     RaftLogRecord.Builder record =
         RaftLogRecord.newBuilder()
-            .setSnapshot(RaftSnapshot.newBuilder().setState(ByteString.copyFrom(new byte[12 << 20])));
+            .setSnapshot(
+                RaftSnapshot.newBuilder().setState(ByteString.copyFrom(new byte[12 << 20])));
 
     assertThatThrownBy(() -> new LogFiles(disk, "cluster").writeRecord(record, 1))
         .isInstanceOf(IOException.class)

@@ -1,6 +1,5 @@
 package io.ecstream.server.metadata;
 
-import io.ecstream.testing.ExpectedFailure;
 import static io.ecstream.server.metadata.MetadataDriver.assertFailure;
 import static io.ecstream.server.metadata.MetadataDriver.createRange;
 import static io.ecstream.server.metadata.MetadataDriver.getResponse;
@@ -18,6 +17,7 @@ import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.testing.ExpectedFailure;
 import io.grpc.Status;
 import java.util.List;
 import java.util.stream.LongStream;
