@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** The public gRPC server of a source or sink. Services run on its I/O threads. */
 final class ApiServer {
   private static final int MAX_INBOUND_MESSAGE_BYTES = 8 << 20;
+  private static final int PARTIAL_MESSAGE_BUDGET_BYTES =
+      Math.max(MAX_INBOUND_MESSAGE_BYTES, ApiLimits.BUDGET_BYTES);
   private static final int MAX_CALLS_PER_CONNECTION = 1024;
   private static final int MIN_READ_BYTES = 2 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
@@ -73,6 +75,7 @@ final class ApiServer {
                 new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
             .directExecutor()
             .addStreamTracerFactory(new ApiTrafficMetrics(registry))
+            .addStreamTracerFactory(new PartialMessageLimiter(PARTIAL_MESSAGE_BUDGET_BYTES))
             .addTransportFilter(connectionTracker)
             .intercept(connectionTracker)
             .intercept(new CallLimiter(ApiLimits.BUDGET_BYTES))
