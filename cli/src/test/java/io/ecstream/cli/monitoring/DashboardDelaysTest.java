@@ -70,11 +70,42 @@ class DashboardDelaysTest extends DashboardFixture {
         state -> {
           state.failedIds = OTHER_IDS;
           state.pauseMs = 3000;
+          state.isRecovering = true;
         });
     assertNoOutage("sink-0 is slow", "stalled for 3.0 s");
 
     showLateResults(state -> state.slowIds = OTHER_IDS);
     assertNoOutage("sink-0 is slow", "network link");
+  }
+
+  @Test
+  void namesOnlyTheSourceWhoseStallMadeItsStageSlow() {
+    showLateResults(
+        state -> {
+          state.slowIds = Set.of("controller-1");
+          state.stages =
+              List.of(new Stage("commit", "source-0", 2200), new Stage("pause", "source-0", 2190));
+        });
+    browser.waitForText("#output", "slow stage is commit", "source-0 stalled for 2.2 s");
+    assertThat(browser.readTexts("#output").getFirst()).doesNotContain("controller-1");
+  }
+
+  @Test
+  void anEarlierStallOfTheSinkHidesNoFailure() {
+    showLateResults(
+        state -> {
+          state.pauseMs = 300;
+          state.failedIds = Set.of("processor-0");
+        });
+    browser.waitForText("#output", "sink-0 is slow");
+    browser.waitForText("#tolerance", "processor-0 on host-1 is down");
+
+    showLateResults(
+        state -> {
+          state.pauseMs = 300;
+          state.failedIds = Set.of("processor-0", "processor-1", "processor-2");
+        });
+    browser.waitForText("#output[data-severity=error]", "Results have stopped");
   }
 
   @Test

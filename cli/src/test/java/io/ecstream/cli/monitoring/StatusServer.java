@@ -42,6 +42,7 @@ final class StatusServer implements AutoCloseable {
     long uptimeMs = 60_000;
     boolean isStarting;
     double pauseMs;
+    boolean isRecovering;
     List<Stage> stages = List.of();
     Set<String> slowIds = Set.of();
     String sourceFailure = "";
@@ -167,7 +168,8 @@ final class StatusServer implements AutoCloseable {
         1,
         List.of(current.subscription),
         List.of(sample),
-        new Delays(10_000, current.isStarting, current.pauseMs, current.stages),
+        new Delays(
+            10_000, current.isStarting, current.pauseMs, current.isRecovering, current.stages),
         new ModelState(false, 0, false, null));
   }
 

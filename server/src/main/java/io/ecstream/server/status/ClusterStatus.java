@@ -47,8 +47,14 @@ public record ClusterStatus(
    *
    * @param isStarting this sink has not had the time to hear from the other nodes
    * @param pauseMs the longest time between two polls of this sink's role thread
+   * @param isRecovering this sink has not had the time to hear from the other nodes since a pause
    */
-  public record Delays(long periodMs, boolean isStarting, double pauseMs, List<Stage> stages) {}
+  public record Delays(
+      long periodMs,
+      boolean isStarting,
+      double pauseMs,
+      boolean isRecovering,
+      List<Stage> stages) {}
 
   /** The fields are those of the message {@code StageTime}. */
   public record Stage(String name, String nodeId, double maxMs) {}

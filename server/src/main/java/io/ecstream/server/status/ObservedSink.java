@@ -21,6 +21,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.distribution.TimeWindowMax;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +33,11 @@ public final class ObservedSink implements Role {
 
   /** Half of the latency target: the nodes are pinged while their delay lasts. */
   private static final long LATE_AGE_MS = 100;
+
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The time to reopen the connections that timed out in a pause, and to hear from each node. */
+  private static final long RECOVERY_NANOS = 2 * Timeouts.LIVENESS_TIMEOUT_NANOS;
 
   private final Environment environment;
   private final ClusterConfig config;
@@ -56,6 +62,7 @@ public final class ObservedSink implements Role {
   /** The latest time at which the session was not open. */
   private long sessionStartNanos;
 
+  private long pauseEndNanos;
   private long lastPollNanos;
   private long resultOffset;
   private long countedOffset;
@@ -73,6 +80,7 @@ public final class ObservedSink implements Role {
     nodes.replaceNodes(config.nodes(), startNanos);
     sink.getView().addListener(current -> nodes.replaceNodes(current.nodes(), lastPollNanos));
     sessionStartNanos = startNanos;
+    pauseEndNanos = startNanos - RECOVERY_NANOS;
     pairs = new PairProgress(registry);
     maxPauseMs = LatencyTimers.createRecentMax(registry);
     quality = new ModelQuality(config.job().loss(), 0, startNanos);
@@ -118,11 +126,17 @@ public final class ObservedSink implements Role {
     } else if (!isStarting(lastPollNanos)) {
       maxPauseMs.record((nowNanos - lastPollNanos) / 1e6);
     }
+    if (nowNanos - lastPollNanos > MIN_PAUSE_NANOS) {
+      pauseEndNanos = nowNanos;
+    }
     lastPollNanos = nowNanos;
     recordProgress(nowNanos);
     quality.poll(nowNanos);
+    // A ping of a starting sink would measure the time to connect.
     nodes.poll(
-        Math.max(status.pendingAgeMs(), resultLatency.getPendingAgeMs(nowNanos)) > LATE_AGE_MS,
+        !isStarting(nowNanos)
+            && Math.max(status.pendingAgeMs(), resultLatency.getPendingAgeMs(nowNanos))
+                > LATE_AGE_MS,
         nowNanos);
     boolean hasChange = changes.scanOrder(sink.getMetadata().getOrder());
     if (hasChange || statusInterval.tryRestart(nowNanos)) {
@@ -268,6 +282,7 @@ public final class ObservedSink implements Role {
         LatencyTimers.RECENT_PERIOD_SECONDS * 1000L,
         isStarting(nowNanos),
         maxPauseMs.poll(),
+        nowNanos - pauseEndNanos < RECOVERY_NANOS,
         Stream.concat(sourceReports.streamStageTimes(nowNanos), ownTimes.stream())
             .map(
                 time ->

@@ -15,6 +15,7 @@ import io.ecstream.server.wire.SourceReport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.TimeWindowMax;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,7 @@ public final class ObservedSource implements Role, SourceListener {
   private final Counter labelCounter;
   private final Counter refusedCounter;
   private final Timer commitTimer;
+  private final TimeWindowMax maxPauseNanos;
   private final CounterIncreases increases = new CounterIncreases();
   private final Interval reportInterval = Interval.ofMillis(250);
   private final Interval sampleInterval = Interval.ofMillis(1000);
@@ -61,6 +63,7 @@ public final class ObservedSource implements Role, SourceListener {
         LatencyTimers.registerTimer(
             registry, "ecstream.source.commit.latency", "From acceptance to acknowledgement");
     lastPollNanos = environment.getNanoTime();
+    maxPauseNanos = LatencyTimers.createRecentMax(registry);
     sampleNanos = lastPollNanos;
     report.setStartNanos(lastPollNanos);
     source.setListener(this);
@@ -74,7 +77,9 @@ public final class ObservedSource implements Role, SourceListener {
   @Override
   public long poll() {
     long delayNanos = source.poll();
-    lastPollNanos = environment.getNanoTime();
+    long nowNanos = environment.getNanoTime();
+    maxPauseNanos.record((double) (nowNanos - lastPollNanos));
+    lastPollNanos = nowNanos;
     if (reportInterval.tryRestart(lastPollNanos)) {
       if (sampleInterval.tryRestart(lastPollNanos)) {
         updateRatesAndFeatures(lastPollNanos);
@@ -155,11 +160,14 @@ public final class ObservedSource implements Role, SourceListener {
         .setUncommittedAgeNanos(waitNanos)
         .clearStageTimes()
         .addAllStageTimes(
-            StageTimes.listTimes(
-                environment.getMeterRegistry(),
+            StageTimes.attributePause(
+                StageTimes.listTimes(
+                    environment.getMeterRegistry(),
+                    environment.getNodeId(),
+                    isOldestSynced ? "commit" : "store",
+                    runStartNanos.isEmpty() ? 0 : nowNanos - runStartNanos.element()),
                 environment.getNodeId(),
-                isOldestSynced ? "commit" : "store",
-                runStartNanos.isEmpty() ? 0 : nowNanos - runStartNanos.element()));
+                (long) maxPauseNanos.poll()));
     NodeMessage message = NodeMessage.newBuilder().setSourceReport(report).build();
     source
         .getReplica()

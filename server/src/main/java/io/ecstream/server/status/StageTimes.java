@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Reads the recent maximum of each timer of a node's {@link StageTimers}. */
 final class StageTimes {
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private StageTimes() {}
 
   /**
@@ -28,6 +30,21 @@ final class StageTimes {
     times.add(createTime(stage, nodeId, waitNanos));
     times.removeIf(time -> time.getMaxNanos() == 0);
     return times;
+  }
+
+  /**
+   * Adds the stage {@code pause} if this node stalled for {@code pauseNanos}, and omits the
+   * holders' sync times that consist mostly of that stall.
+   */
+  static List<StageTime> attributePause(List<StageTime> times, String nodeId, long pauseNanos) {
+    if (pauseNanos <= MIN_PAUSE_NANOS) {
+      return times;
+    }
+    List<StageTime> keptTimes = new ArrayList<>(times);
+    keptTimes.removeIf(
+        time -> time.getStage().equals("sync") && time.getMaxNanos() <= 2 * pauseNanos);
+    keptTimes.add(createTime("pause", nodeId, pauseNanos));
+    return keptTimes;
   }
 
   private static StageTime createTime(String stage, String nodeId, long maxNanos) {

@@ -73,7 +73,10 @@ export function describeSlowStage(status) {
     ];
   }
   const { work, roles } = STAGES[time.name];
-  const causes = [
+  // A source's own stall is part of every time that it measured.
+  const pause = status.delays.stages
+    .find(({ name, node_id: nodeId, max_ms: maxMs }) => name === "pause" && nodeId === time.node_id && maxMs >= time.max_ms / 2);
+  const causes = pause !== undefined ? [`${pause.node_id} stalled for ${formatDuration(pause.max_ms)}`] : [
     ...(time.name === "store" ? describeSlowHolders(status) : []),
     ...listDelayingNodes(status, roles).map(describeDelay),
   ];
@@ -83,7 +86,12 @@ export function describeSlowStage(status) {
   ];
 }
 
-/** Returns why this sink's view of the cluster is unreliable, or null. */
+const hasStalled = ({ pause_ms: pauseMs, stages }) => pauseMs > Math.max(LATENCY_TARGET_MS, ...stages.map((time) => time.max_ms / 2));
+
+/** Returns whether this sink's last stall is long enough ago for its view of the nodes to be current. */
+export const hasRecovered = ({ delays }) => !delays.is_starting && !delays.is_recovering && hasStalled(delays);
+
+/** Returns why this sink is starting, slow or cut off, or null. */
 export function diagnoseSink(status) {
   const { sink_id: sinkId, delays } = status;
   const advice = "Open another sink for the state of the cluster";
@@ -93,11 +101,11 @@ export function diagnoseSink(status) {
       ? createFinding("error", `${sinkId} cannot finish starting`, `It waits for the controllers: ${controllers}`, advice)
       : createFinding("neutral", `${sinkId} is starting`, "It is connecting to the other nodes", advice);
   }
-  if (delays.pause_ms > Math.max(LATENCY_TARGET_MS, ...delays.stages.map((time) => time.max_ms / 2))) {
+  const otherNodes = status.nodes.filter((node) => node.id !== sinkId);
+  if (hasStalled(delays) && (delays.is_recovering || !otherNodes.every(isFailed))) {
     return createFinding("warning", `${sinkId} is slow`,
       `Its main thread stalled for ${formatDuration(delays.pause_ms)}, which delayed its results`, advice);
   }
-  const otherNodes = status.nodes.filter((node) => node.id !== sinkId);
   if (otherNodes.every(isFailed)) {
     return createFinding("error", `${sinkId} reaches no other node`, "It is cut off, or they have all stopped", advice);
   }

@@ -1,6 +1,6 @@
 // Derives the header's findings from /status.
 
-import { describeSlowStage, diagnoseSink, LATENCY_TARGET_MS } from "./delays.js";
+import { describeSlowStage, diagnoseSink, hasRecovered, LATENCY_TARGET_MS } from "./delays.js";
 import { createFinding, describeFailures, describeSources, isFailed, MAX_LISTED_COUNT, selectRole, selectSinks } from "./findings.js";
 import { formatDuration, formatList, formatPercent, formatQuantity, formatRate } from "./formats.js";
 import { diagnoseModel } from "./model.js";
@@ -151,8 +151,9 @@ function diagnoseTolerance(status) {
 export function diagnoseCluster(status) {
   const model = diagnoseModel(status);
   const sink = diagnoseSink(status);
-  if (sink === null) {
-    return { input: diagnoseInput(status), output: diagnoseOutput(status), tolerance: diagnoseTolerance(status), model };
+  if (sink === null || (sink.severity === "warning" && hasRecovered(status))) {
+    const output = diagnoseOutput(status);
+    return { input: diagnoseInput(status), output: output.severity === "error" ? output : sink ?? output, tolerance: diagnoseTolerance(status), model };
   }
   // Such a sink misses messages, so it takes running nodes for failed ones.
   const describeUnknown = (title) => createFinding("neutral", title, `${status.sink_id} lacks current reports`);

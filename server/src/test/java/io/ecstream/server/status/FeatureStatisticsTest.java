@@ -6,12 +6,25 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.server.wire.FeatureFigures;
+import io.ecstream.testing.ExpectedFailure;
 import java.nio.DoubleBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FeatureStatisticsTest {
+  @Test
+  @ExpectedFailure("drift is measured from the job's offset, not from earlier values")
+  void aStationaryFeatureWithoutAnOffsetHasNoDrift() {
+    FeatureStatistics statistics =
+        new FeatureStatistics(Job.withDefaults(List.of(new Feature("a", 0, 1))));
+    statistics.addRows(
+        DoubleBuffer.wrap(
+            IntStream.range(0, 10_000).mapToDouble(index -> 4 + index % 3).toArray()));
+
+    assertThat(statistics.createSummary().features().getFirst().getDrift()).isBetween(-1.0, 1.0);
+  }
+
   @Test
   void reportsDriftAndTheSharesOfClippedAndMissingValues() {
     FeatureStatistics statistics =

@@ -11,6 +11,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StageTimesTest {
@@ -34,5 +35,20 @@ class StageTimesTest {
     assertThat(StageTimes.listTimes(registry, "source-0", "commit", 0)).isEmpty();
     assertThat(registry.scrape())
         .contains("ecstream_stage_seconds_bucket{stage=\"store\",le=\"0.5\"} 1");
+  }
+
+  @Test
+  void aPauseReplacesTheSyncTimesThatItExplains() {
+    PrometheusMeterRegistry registry =
+        new PrometheusMeterRegistry(
+            PrometheusConfig.DEFAULT, new PrometheusRegistry(), new MockClock());
+    StageTimers.registerSyncTimer(registry, "source-1").record(Duration.ofMillis(1010));
+    StageTimers.registerSyncTimer(registry, "sink-1").record(Duration.ofSeconds(5));
+    List<StageTime> times = StageTimes.listTimes(registry, "source-0", "store", 0);
+
+    assertThat(StageTimes.attributePause(times, "source-0", 5_000_000)).isEqualTo(times);
+    assertThat(StageTimes.attributePause(times, "source-0", 1_000_000_000))
+        .extracting(StageTime::getStage, StageTime::getNodeId)
+        .containsExactly(tuple("sync", "sink-1"), tuple("pause", "source-0"));
   }
 }
