@@ -8,6 +8,7 @@ import io.ecstream.config.ConfigException;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.Identity;
 import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.server.monitoring.AccessPolicy;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Queries the HTTP endpoints of a cluster's nodes, with mutual TLS if the cluster uses it. */
 public final class MonitoringClient {
   private static final int TIMEOUT_MS = 3000;
+  private static final int HTTP_MISDIRECTED_REQUEST = 421;
 
   private final ClusterConfig config;
   private @Nullable SSLSocketFactory tlsSocketFactory;
@@ -54,17 +56,24 @@ public final class MonitoringClient {
     connection.setConnectTimeout(TIMEOUT_MS);
     connection.setReadTimeout(TIMEOUT_MS);
     connection.setRequestProperty("Connection", "close");
+    connection.setRequestProperty(
+        AccessPolicy.TARGET_HEADER, AccessPolicy.formatTarget(config.clusterId(), node.id()));
     return connection;
   }
 
-  /** Returns {@code RUNNING}, {@code UNHEALTHY} or {@code UNREACHABLE}. */
+  /**
+   * Returns {@code RUNNING}, {@code UNHEALTHY} or {@code UNREACHABLE}, which includes an answer by
+   * another node.
+   */
   NodeState queryHealth(NodeConfig node) {
     try {
       HttpURLConnection connection = openConnection(node, "/health");
       try {
-        return connection.getResponseCode() == HttpURLConnection.HTTP_OK
-            ? NodeState.RUNNING
-            : NodeState.UNHEALTHY;
+        return switch (connection.getResponseCode()) {
+          case HttpURLConnection.HTTP_OK -> NodeState.RUNNING;
+          case HTTP_MISDIRECTED_REQUEST -> NodeState.UNREACHABLE;
+          default -> NodeState.UNHEALTHY;
+        };
       } finally {
         connection.disconnect();
       }

@@ -27,6 +27,7 @@ public final class MonitoringServer {
       EventLoopGroup group,
       String address,
       @Nullable SslContext tls,
+      AccessPolicy policy,
       Map<String, Endpoint> endpoints) {
     EventLoops.bindListener(
         group,
@@ -43,7 +44,7 @@ public final class MonitoringServer {
                     new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
                     new HttpServerCodec(),
                     new HttpServerKeepAliveHandler(),
-                    new RequestHandler(endpoints));
+                    new RequestHandler(endpoints, policy));
           }
         });
   }

@@ -28,8 +28,8 @@ import java.util.concurrent.TimeUnit;
  * Routes the requests of one HTTP connection. A request that arrives while the previous response is
  * unsent closes the connection, which keeps responses in order and their memory bounded.
  *
- * <p>A TLS client without a certificate is anonymous. It gets one response, which reveals at most
- * whether the node is healthy.
+ * <p>A TLS client without a certificate, or with that of a removed node, is anonymous. It gets one
+ * response, which reveals at most whether the node is healthy.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
@@ -39,9 +39,11 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   private static final int ANONYMOUS_TIMEOUT_SECONDS = 10;
 
   private final Map<String, Endpoint> endpoints;
+  private final AccessPolicy policy;
   private boolean isResponsePending;
 
-  RequestHandler(Map<String, Endpoint> endpoints) {
+  RequestHandler(Map<String, Endpoint> endpoints, AccessPolicy policy) {
+    this.policy = policy;
     this.endpoints = endpoints;
   }
 
@@ -77,9 +79,10 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     context.close();
   }
 
-  private static boolean isAnonymous(ChannelHandlerContext context) {
+  private boolean isAnonymous(ChannelHandlerContext context) {
     SslHandler tls = context.pipeline().get(SslHandler.class);
-    return tls != null && Identity.fromSession(tls.engine().getSession()).isEmpty();
+    return tls != null
+        && Identity.fromSession(tls.engine().getSession()).filter(policy::admitsIdentity).isEmpty();
   }
 
   private Future<Response> routeRequest(
@@ -89,7 +92,16 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
       return eventLoop.newSucceededFuture(
           Response.ofText(
               HttpResponseStatus.FORBIDDEN,
-              "every path except " + HEALTH_PATH + " requires a client certificate"));
+              "every path except "
+                  + HEALTH_PATH
+                  + " requires a client certificate, and not that of a removed node"));
+    }
+    String target = request.headers().get(AccessPolicy.TARGET_HEADER);
+    if (target != null && !target.equals(policy.target())) {
+      return eventLoop.newSucceededFuture(
+          Response.ofText(
+              HttpResponseStatus.MISDIRECTED_REQUEST,
+              "the header " + AccessPolicy.TARGET_HEADER + " names another cluster or node"));
     }
     Endpoint endpoint = endpoints.get(path);
     if (endpoint == null) {

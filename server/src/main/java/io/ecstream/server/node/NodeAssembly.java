@@ -9,6 +9,7 @@ import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.consensus.ControllerDirectory;
 import io.ecstream.server.consensus.RaftConsensus;
 import io.ecstream.server.controller.ControllerRole;
+import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.monitoring.Dashboard;
 import io.ecstream.server.monitoring.Endpoint;
 import io.ecstream.server.processor.ProcessorRole;
@@ -61,14 +62,17 @@ final class NodeAssembly {
     DiskWatcher.startWatching(disk);
     JobUpdateWarmUp.warmUpJobUpdates();
     preparation.join();
-    process.startRole(new ControllerRole(environment, config, consensus));
+    process.startRole(new ControllerRole(environment, config, consensus), List::of, Map.of());
   }
 
   private void startSource(Path configFile) {
     SourceRole source = new SourceRole(environment, config, openStorage());
     startApi(List.of(new IngestService(environment, source)));
     preparation.join();
-    process.startRole(new ObservedSource(environment, source));
+    process.startRole(
+        new ObservedSource(environment, source),
+        () -> listRemovedIds(source.getReplica().getState()),
+        Map.of());
     process.watchProcessors(configFile, source.getView());
   }
 
@@ -76,7 +80,7 @@ final class NodeAssembly {
     ClusterDirectoryWatcher.startIfLaunched(configFile);
     preparation.join();
     ProcessorWarmUp.warmUpMessagePath(config, process.getExecutors());
-    process.startRole(new ProcessorRole(environment));
+    process.startRole(new ProcessorRole(environment), List::of, Map.of());
   }
 
   private void startSink(Path configFile) {
@@ -85,8 +89,12 @@ final class NodeAssembly {
     ObservedSink observedSink = new ObservedSink(environment, config, sink);
     Map<String, Endpoint> endpoints = Dashboard.createEndpoints(observedSink::getStatus);
     preparation.join();
-    process.startRole(observedSink, endpoints);
+    process.startRole(observedSink, () -> listRemovedIds(sink.getMetadata()), endpoints);
     process.watchProcessors(configFile, sink.getView());
+  }
+
+  private static List<String> listRemovedIds(MetadataState state) {
+    return state.getMembers().getMembership().getRemovedIdsList();
   }
 
   private NodeStorage openStorage() {

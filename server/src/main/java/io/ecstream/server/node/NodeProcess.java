@@ -5,6 +5,7 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.membership.ClusterView;
+import io.ecstream.server.monitoring.AccessPolicy;
 import io.ecstream.server.monitoring.Endpoint;
 import io.ecstream.server.monitoring.HealthEndpoint;
 import io.ecstream.server.monitoring.MetricsEndpoint;
@@ -22,7 +23,9 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What every role runs on: threads, network, metrics and the HTTP server. */
@@ -81,13 +84,15 @@ final class NodeProcess {
     return TlsFiles.findFiles(config, node.id());
   }
 
-  /** Connects {@code role} to the other nodes, starts polling it, and reports its health. */
-  void startRole(Role role) {
-    startRole(role, Map.of());
-  }
-
-  /** Like {@link #startRole(Role)}, and serves {@code roleEndpoints}, keyed by path. */
-  void startRole(Role role, Map<String, Endpoint> roleEndpoints) {
+  /**
+   * Connects {@code nodeRole} to the other nodes, starts polling it, and reports its health.
+   *
+   * @param removedIds returns, on the role thread, the nodes that may not use the HTTP port
+   * @param roleEndpoints further HTTP endpoints, keyed by path
+   */
+  void startRole(
+      Role nodeRole, Supplier<List<String>> removedIds, Map<String, Endpoint> roleEndpoints) {
+    RemovalObserver role = new RemovalObserver(nodeRole, removedIds);
     network.start(role::handleMessage);
     executors.role().start(role);
     String httpAddress = node.httpAddress();
@@ -102,7 +107,8 @@ final class NodeProcess {
         .startWatching(processors -> environment.execute(() -> view.replaceProcessors(processors)));
   }
 
-  private void startMonitoring(Role role, String httpAddress, Map<String, Endpoint> roleEndpoints) {
+  private void startMonitoring(
+      RemovalObserver role, String httpAddress, Map<String, Endpoint> roleEndpoints) {
     Map<String, Endpoint> endpoints = new HashMap<>(roleEndpoints);
     endpoints.put("/health", new HealthEndpoint(role, executors.role(), network::findRejection));
     endpoints.put("/metrics", new MetricsEndpoint(registry));
@@ -112,6 +118,7 @@ final class NodeProcess {
         node.role() == NodeRole.PROCESSOR ? transportGroup : EventLoops.createGroup("http", 1),
         httpAddress,
         tlsFiles == null ? null : TlsContexts.createOptionalAuthServerContext(tlsFiles),
+        new AccessPolicy(AccessPolicy.formatTarget(config.clusterId(), node.id()), role::isRemoved),
         endpoints);
   }
 }

@@ -44,6 +44,8 @@ class MonitoringServerTest {
   private volatile boolean isHealthy = true;
   private volatile Optional<String> failure = Optional.empty();
 
+  private volatile List<String> removedIds = List.of();
+
   @TempDir Path directory;
 
   @AfterEach
@@ -123,6 +125,18 @@ class MonitoringServerTest {
   }
 
   @Test
+  void aRemovalEndsTheAccessOfANodeOnItsOpenConnection() throws Exception {
+    startTlsServer();
+    try (HttpClient node = createTlsClient(TlsFiles.locate(directory, "sink-0"));
+        HttpClient operator = createTlsClient(TlsFiles.locate(directory, "client"))) {
+      assertThat(sendGet(node, "https", "/metrics").statusCode()).isEqualTo(200);
+      removedIds = List.of("sink-0", "client");
+      assertThat(sendGet(node, "https", "/metrics").statusCode()).isEqualTo(403);
+      assertThat(sendGet(operator, "https", "/metrics").statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void refusesTheCertificateOfAnotherAuthority(@TempDir Path otherDirectory) throws Exception {
     startTlsServer();
     writeCertificates(otherDirectory);
@@ -166,6 +180,7 @@ class MonitoringServerTest {
         group,
         address,
         tls,
+        new AccessPolicy("test/sink-0", nodeId -> removedIds.contains(nodeId)),
         Map.of(
             "/health", new HealthEndpoint(new IdleRole(), roleExecutor, () -> failure),
             "/metrics", new MetricsEndpoint(registry)));

@@ -1,0 +1,112 @@
+package io.ecstream.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.launcher.LocalCluster;
+import io.ecstream.launcher.MonitoringClient;
+import io.ecstream.launcher.NodeState;
+import io.ecstream.launcher.NodeStatus;
+import io.ecstream.testing.ExpectedFailure;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The HTTP ports of a real cluster with TLS, from which source-0 has been removed. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class HttpAccessTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private Path directory;
+  private ClusterConfig config;
+  private MonitoringClient removedClient;
+
+  @BeforeAll
+  void startClusterAndRemoveSource(@TempDir Path directory) throws Exception {
+    this.directory = directory;
+    Files.writeString(directory.resolve("job.yaml"), "features: [{name: x}]");
+    CommandRunner runner = new CommandRunner(directory);
+    runner.runSuccessfully("cluster start cluster --job job.yaml --processors 1 --code 1+0 --tls");
+    Path tlsDirectory = Objects.requireNonNull(openCluster().getConfig().tlsDirectory());
+    Path copyDirectory = Files.createDirectory(directory.resolve("removed"));
+    TlsFiles files = TlsFiles.locate(tlsDirectory, "source-0");
+    // MonitoringClient prefers the files with this name.
+    TlsFiles copies = TlsFiles.locate(copyDirectory, "client");
+    Files.copy(files.authorityFile(), copies.authorityFile());
+    Files.copy(files.certificateFile(), copies.certificateFile());
+    Files.copy(files.keyFile(), copies.keyFile());
+    runner.runSuccessfully("cluster resize cluster --remove source-0 --sources 2");
+    config = openCluster().getConfig();
+    removedClient =
+        new MonitoringClient(
+            new ClusterConfig(
+                config.clusterId(),
+                config.job(),
+                config.dataPieceCount(),
+                config.parityPieceCount(),
+                config.subscriptions(),
+                config.settings(),
+                copyDirectory,
+                config.nodes(),
+                config.subscriptionOptions()));
+  }
+
+  @AfterAll
+  void stopCluster() throws Exception {
+    openCluster().stop();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source-1", "source-2", "sink-0", "sink-1"})
+  void refusesTheRemovedCertificate(String nodeId) throws IOException {
+    await().atMost(TIMEOUT).until(() -> requestMetrics(removedClient, nodeId) == 403);
+    assertThat(requestMetrics(new MonitoringClient(config), nodeId)).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedFailure("processors do not follow the log, so they know of no removal")
+  void aProcessorRefusesTheRemovedCertificate() throws IOException {
+    assertThat(requestMetrics(removedClient, "processor-0")).isEqualTo(403);
+  }
+
+  @Test
+  void anotherClusterWithTheSameAddressesIsStopped() throws IOException {
+    Path otherDirectory = Files.createDirectory(directory.resolve("other"));
+    Files.createSymbolicLink(
+        otherDirectory.resolve("tls"), Objects.requireNonNull(config.tlsDirectory()));
+    Files.writeString(
+        otherDirectory.resolve("cluster.yaml"),
+        Files.readString(openCluster().getConfigFile()).replace(config.clusterId(), "other"));
+    assertThat(LocalCluster.open(otherDirectory).getStatus())
+        .extracting(NodeStatus::state)
+        .containsOnly(NodeState.STOPPED);
+  }
+
+  private int requestMetrics(MonitoringClient client, String nodeId) throws IOException {
+    NodeConfig node = config.getNode(nodeId);
+    HttpURLConnection connection = client.openConnection(node, "/metrics");
+    connection.setReadTimeout((int) TIMEOUT.toMillis());
+    try {
+      return connection.getResponseCode();
+    } finally {
+      connection.disconnect();
+    }
+  }
+
+  private LocalCluster openCluster() {
+    return LocalCluster.open(directory.resolve("cluster"));
+  }
+}
