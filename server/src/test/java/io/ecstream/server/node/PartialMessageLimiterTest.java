@@ -21,6 +21,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +39,7 @@ class PartialMessageLimiterTest {
   void refusesLargeMessagesOnlyWhileAStalledCallHoldsTheBudget() throws IOException {
     PartialMessageLimiter limiter = new PartialMessageLimiter(BUDGET_BYTES);
     Server server =
-        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .directExecutor()
             .addStreamTracerFactory(limiter)
             .addService(
