@@ -40,7 +40,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: >-
-            No controller leads, so no events are accepted. Start at least two controllers.
+            No controller leads, so no events are accepted. Start all controllers, sources and sinks, and read the controllers' /health.
       - alert: EcstreamOutputStalled
         expr: >-
           min by (job) (ecstream_sink_pending_age_seconds

@@ -19,7 +19,10 @@ class TlsFiles:
 
 @dataclass(frozen=True)
 class ClientConfig:
-    """The `api_address` of every source and sink, as host:port.
+    """The `api_address` of the sources and sinks, as host:port.
+
+    A client learns of the others from any one of them. List all, so that it can open while one is
+    down.
 
     Opening, committing and administrative calls keep retrying for `timeout_seconds`. With a
     `cluster_id`, the nodes of any other cluster reject the calls.
