@@ -26,6 +26,7 @@ public final class EventCsvReader implements Closeable {
   private JobDescription job;
   private EventLayout layout;
   private EventParser parser;
+  private TotalsRowFinder totalsRowFinder;
   private @Nullable RowBlock peekedBlock;
   private @Nullable CsvException readFailure;
 
@@ -47,6 +48,7 @@ public final class EventCsvReader implements Closeable {
     this.isMinusOneLabelKnown = options.minusOneLabel != null;
     this.layout = EventLayout.findColumns(input.getHeader(), job);
     this.parser = new EventParser(input.getHeader(), layout, options, job);
+    this.totalsRowFinder = new TotalsRowFinder(job.getFeaturesCount());
     this.rowBlocks =
         input.splitBlocks(job.getMaxRequestEvents(), layout, parser.getNumberColumns());
   }
@@ -99,6 +101,7 @@ public final class EventCsvReader implements Closeable {
     Preconditions.checkState(blocks == null, "readEvents was called");
     layout = EventLayout.findColumns(getHeader(), newJob);
     parser = new EventParser(getHeader(), layout, options, newJob);
+    totalsRowFinder = new TotalsRowFinder(newJob.getFeaturesCount());
     job = newJob;
   }
 
@@ -147,6 +150,9 @@ public final class EventCsvReader implements Closeable {
       if (block == null) {
         return null;
       }
+      if (layout.eventId() < 0) {
+        block = truncateAtTotalsRow(block);
+      }
       if (block.minusOneLine() > 0 && !isMinusOneLabelKnown) {
         checkSignedLabels(block.minusOneLine());
       }
@@ -190,6 +196,19 @@ public final class EventCsvReader implements Closeable {
   /** Returns the times of the events that {@link #readEvents} returned last. */
   public double[] getEpochSeconds() {
     return epochSeconds;
+  }
+
+  private ParsedBlock truncateAtTotalsRow(ParsedBlock block) {
+    int row = totalsRowFinder.findTotalsRow(block.events(), block.captionLinesByRow().keySet());
+    Long line = block.captionLinesByRow().get(row);
+    return line == null
+        ? block
+        : block.truncateEvents(
+            row,
+            new CsvException(
+                getInputName(),
+                line,
+                "the row has the caption and the values of a row of totals; remove it or, if it is an event, add an id column"));
   }
 
   private EventColumns assignRowIndexes(EventColumns events) {

@@ -3,11 +3,16 @@ package io.ecstream.cli.csv;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.config.fields.FieldValues;
+import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +28,8 @@ final class EventParser {
    * @param unterminatedLine the line of the last event if no line break follows it, or 0
    * @param lastColumnProfile covers the other events, if the last column is used
    * @param unterminatedValue the value on that line in the last column, if it is used and unquoted
+   * @param captionLinesByRow without an id column, the events whose first field is a caption of
+   *     totals
    */
   @SuppressWarnings("ArrayRecordComponent")
   record ParsedBlock(
@@ -32,7 +39,22 @@ final class EventParser {
       long minusOneLine,
       long unterminatedLine,
       LastColumnProfile lastColumnProfile,
-      @Nullable String unterminatedValue) {}
+      @Nullable String unterminatedValue,
+      Map<Integer, Long> captionLinesByRow) {
+
+    /** Returns the events before {@code row}, which is invalid for {@code cause}. */
+    ParsedBlock truncateEvents(int row, CsvException cause) {
+      return new ParsedBlock(
+          Columns.sliceEvents(events, 0, row),
+          Arrays.copyOf(epochSeconds, Math.min(row, epochSeconds.length)),
+          cause,
+          minusOneLine,
+          0,
+          lastColumnProfile,
+          null,
+          Map.of());
+    }
+  }
 
   private final CsvOptions options;
   private final String inputName;
@@ -84,7 +106,8 @@ final class EventParser {
         collector.minusOneLine,
         collector.lastLine == block.getUnterminatedLine() ? collector.lastLine : 0,
         collector.lastColumnProfile,
-        block.endsWithQuote() ? null : collector.unterminatedValue);
+        block.endsWithQuote() ? null : collector.unterminatedValue,
+        collector.captionLinesByRow);
   }
 
   private final class EventCollector {
@@ -92,7 +115,10 @@ final class EventParser {
     private final double[] features = new double[featureParser.getFeatureCount()];
     private final DoubleStream.Builder epochSeconds = DoubleStream.builder();
     private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
+    private final Map<Integer, Long> captionLinesByRow = new HashMap<>();
+    private final Matcher captionMatcher = TotalsRowFinder.CAPTION.matcher("");
     private final long unterminatedLine;
+    private int rowCount;
     private @Nullable String unterminatedValue;
     private long minusOneLine;
     private long lastLine;
@@ -125,6 +151,10 @@ final class EventParser {
         epochSeconds.add(TimeParser.parseEpochSeconds(row, timeColumn));
       }
       events.addEvent(event);
+      if (layout.eventId() < 0 && captionMatcher.reset(row.viewText(0)).matches()) {
+        captionLinesByRow.put(rowCount, row.getLine());
+      }
+      rowCount++;
       lastLine = row.getLine();
       if (lastColumn >= 0 && lastLine == unterminatedLine) {
         unterminatedValue = row.getText(lastColumn);

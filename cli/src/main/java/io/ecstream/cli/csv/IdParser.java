@@ -10,11 +10,6 @@ public final class IdParser {
   /** A spreadsheet's form of an integer of 12 or more digits, which has lost the last ones. */
   private static final Pattern ROUNDED_INTEGER = Pattern.compile("\\d[.,]\\d+E\\+[12]\\d");
 
-  /** The captions that spreadsheets give to a row of totals. SUM can be a three-letter code. */
-  private static final Pattern TOTALS_CAPTION =
-      Pattern.compile(
-          "(?:(?i:(?:grand |sub-?)?totals?|totaal|totale|summe|gesamt(?:ergebnis|summe)?)|[Ss]um):?");
-
   private IdParser() {}
 
   /**
@@ -51,7 +46,7 @@ public final class IdParser {
   /** Like {@link #findTextId}, for a row of an input, which may be a row of totals. */
   public static @Nullable String findInputTextId(CsvRow row, int column) {
     String textId = findTextId(row, column);
-    if (textId != null && TOTALS_CAPTION.matcher(textId.strip()).matches()) {
+    if (textId != null && TotalsRowFinder.CAPTION.matcher(textId.strip()).matches()) {
       throw row.createException(
           column, "marks a row of totals; remove the row, or give the event another id");
     }

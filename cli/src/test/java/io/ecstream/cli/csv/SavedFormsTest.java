@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.JobDescription;
-import io.ecstream.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,11 +98,19 @@ class SavedFormsTest extends CsvReaderFixture {
     assertThat(describeEvents()).isEqualTo(TWO_EVENTS);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 100, 500, 1234})
+  void refusesARowOfTotalsInAFileWithoutIds(int rowCount) {
+    String totalsRow = "Total,%d,%d\n".formatted(rowCount, 2 * rowCount);
+    assertThatThrownBy(() -> readEvents("stream,x,y\n" + "a,1,2\n".repeat(rowCount) + totalsRow))
+        .hasMessageContainingAll("line " + (rowCount + 2), "row of totals");
+    assertThat(describeEvents()).hasSize(rowCount);
+  }
+
   @Test
-  @ExpectedFailure("without an id column, a row of totals is read as an event")
-  void refusesARowOfTotalsInAFileWithoutIds() {
-    assertThatThrownBy(() -> readEvents("stream,x,y\n" + "a,1,2\n".repeat(100) + "Total,100,200\n"))
-        .hasMessageContaining("line 102");
+  void readsAStreamNamedTotal() throws Exception {
+    assertThat(readEvents("stream,x,y\nTotal,1,2\nTotal,1,2\nShell,0,7\nTotal,2,5\nTotal,0,0\n"))
+        .hasSize(5);
   }
 
   @Test
