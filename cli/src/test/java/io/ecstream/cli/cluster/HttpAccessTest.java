@@ -10,7 +10,6 @@ import io.ecstream.launcher.LocalCluster;
 import io.ecstream.launcher.MonitoringClient;
 import io.ecstream.launcher.NodeState;
 import io.ecstream.launcher.NodeStatus;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;
@@ -70,16 +69,11 @@ class HttpAccessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"source-1", "source-2", "sink-0", "sink-1"})
+  @ValueSource(
+      strings = {"source-1", "source-2", "sink-0", "sink-1", "controller-0", "processor-0"})
   void refusesTheRemovedCertificate(String nodeId) throws IOException {
     await().atMost(TIMEOUT).until(() -> requestMetrics(removedClient, nodeId) == 403);
     assertThat(requestMetrics(new MonitoringClient(config), nodeId)).isEqualTo(200);
-  }
-
-  @Test
-  @ExpectedFailure("processors do not follow the log, so they know of no removal")
-  void aProcessorRefusesTheRemovedCertificate() throws IOException {
-    assertThat(requestMetrics(removedClient, "processor-0")).isEqualTo(403);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.ecstream.server.membership;
 
 import static io.ecstream.server.runtime.Timeouts.PROCESSOR_ACTIVATION_DELAY_NANOS;
 import static io.ecstream.server.runtime.Timeouts.PROCESSOR_DISCONNECT_DELAY_NANOS;
+import static io.ecstream.server.runtime.Timeouts.REMOVAL_NOTICE_INTERVAL_NANOS;
 
 import com.google.common.collect.Maps;
 import io.ecstream.config.ClusterConfig;
@@ -13,6 +14,8 @@ import io.ecstream.protocol.v1.Member;
 import io.ecstream.protocol.v1.NodeAddress;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.wire.Membership;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.RemovalNotice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +48,7 @@ public final class ClusterView {
   private List<NodeConfig> activeProcessors;
   private List<NodeConfig> latestProcessors;
   private long reloadNanos;
+  private long removalNoticeNanos;
   private ClusterConfig config;
   private ActiveNodes activeNodes = ActiveNodes.getDefaultInstance();
 
@@ -53,6 +57,7 @@ public final class ClusterView {
     this.fileConfig = fileConfig;
     fileNodesById = Maps.uniqueIndex(fileConfig.nodes(), NodeConfig::id);
     config = fileConfig;
+    removalNoticeNanos = environment.getNanoTime() - REMOVAL_NOTICE_INTERVAL_NANOS;
     activeProcessors = fileConfig.getNodes(NodeRole.PROCESSOR);
     latestProcessors = activeProcessors;
     latestProcessors.forEach(node -> dialedProcessors.put(node.id(), node));
@@ -108,6 +113,16 @@ public final class ClusterView {
         && nowNanos - reloadNanos >= PROCESSOR_DISCONNECT_DELAY_NANOS) {
       dialedProcessors.values().retainAll(Set.copyOf(latestProcessors));
       updateConnections();
+    }
+    if (membership.getRemovedIdsCount() > 0
+        && nowNanos - removalNoticeNanos >= REMOVAL_NOTICE_INTERVAL_NANOS) {
+      removalNoticeNanos = nowNanos;
+      NodeMessage notice =
+          NodeMessage.newBuilder()
+              .setRemovalNotice(
+                  RemovalNotice.newBuilder().addAllRemovedIds(membership.getRemovedIdsList()))
+              .build();
+      dialedProcessors.keySet().forEach(id -> environment.getNetwork().send(id, notice));
     }
   }
 

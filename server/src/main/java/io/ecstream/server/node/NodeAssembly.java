@@ -62,7 +62,8 @@ final class NodeAssembly {
     DiskWatcher.startWatching(disk);
     JobUpdateWarmUp.warmUpJobUpdates();
     preparation.join();
-    process.startRole(new ControllerRole(environment, config, consensus), List::of, Map.of());
+    ControllerRole controller = new ControllerRole(environment, config, consensus);
+    process.startRole(controller, controller::listRemovedIds, Map.of());
   }
 
   private void startSource(Path configFile) {
@@ -80,7 +81,8 @@ final class NodeAssembly {
     ClusterDirectoryWatcher.startIfLaunched(configFile);
     preparation.join();
     ProcessorWarmUp.warmUpMessagePath(config, process.getExecutors());
-    process.startRole(new ProcessorRole(environment), List::of, Map.of());
+    ProcessorRole processor = new ProcessorRole(environment);
+    process.startRole(processor, processor::getRemovedIds, Map.of());
   }
 
   private void startSink(Path configFile) {

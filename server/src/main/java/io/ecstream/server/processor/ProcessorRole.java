@@ -72,6 +72,7 @@ public final class ProcessorRole implements Role {
   private final Environment environment;
   private final LearnerCache learners = new LearnerCache();
   private final LinkedHashMap<Long, WaitingDispatch> dispatches = new LinkedHashMap<>();
+  private final RemovedMembers removedMembers = new RemovedMembers();
   private final Counter pieceCounter;
   private long waitingBytes;
 
@@ -81,9 +82,20 @@ public final class ProcessorRole implements Role {
     pieceCounter = environment.getMeterRegistry().counter("ecstream.processor.pieces");
   }
 
+  /** Returns the removed sources and sinks, whose messages this processor ignores. */
+  public List<String> getRemovedIds() {
+    return removedMembers.getIds();
+  }
+
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
+    if (getRemovedIds().contains(senderId)) {
+      return;
+    }
     switch (message.getKindCase()) {
+      case REMOVAL_NOTICE ->
+          removedMembers.recordReport(
+              message.getRemovalNotice().getRemovedIdsList(), environment.getNanoTime());
       case PIECES -> handlePieces(message.getPieces());
       case MODEL_VERSIONS -> handleModelVersions(message.getModelVersions());
       case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
@@ -94,6 +106,7 @@ public final class ProcessorRole implements Role {
   @Override
   public long poll() {
     evictDispatches();
+    removedMembers.expireReports(environment.getNanoTime());
     return PROCESSOR_POLL_INTERVAL_NANOS;
   }
 

@@ -136,6 +136,12 @@ public final class Timeouts {
   /** The wait for a missing partial gradient, after which the sink trains on the rows itself. */
   public static final long GRADIENT_TIMEOUT_NANOS = MILLISECONDS.toNanos(2);
 
+  /** Sources and sinks repeat the ids of the removed members to the processors at this interval. */
+  public static final long REMOVAL_NOTICE_INTERVAL_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** A processor refuses a removed member for this long after the last notice. */
+  public static final long REMOVAL_NOTICE_TIMEOUT_NANOS = 5 * REMOVAL_NOTICE_INTERVAL_NANOS;
+
   /** A processor keeps a piece without its model, or the reverse, for this long. */
   public static final long PIECE_TIMEOUT_NANOS = MILLISECONDS.toNanos(5000);
 
