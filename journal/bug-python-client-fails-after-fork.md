@@ -3,6 +3,7 @@
 - **Found by:** an independent model tester (clients).
 - **Symptom:** With a client open in the parent, workers died of SIGABRT or blamed the cluster.
 - **Cause:** gRPC does not support a fork while threads are in its calls.
-- **Fix:** Clients in such a process fail at once, and name `spawn` and `forkserver`. `close` waits for the watcher thread, so a fork may follow it.
+- **Fix:** Clients in such a process fail at once, and name `spawn` and `forkserver`. A fork after `close` waits until gRPC's threads have exited.
+- **Failed attempts:** Without that wait, 17 of 100 children hung in `grpc_init`, on the lock of gRPC's asynchronous shutdown. With a retained channel that prevents the shutdown, all 200 children died.
 - **Test:** `test_process_environment.py`, which also shows that the environment's HTTP proxy is ignored.
-- **Cost:** None.
+- **Cost:** A fork within 5 s of a `close` can wait. Without `/proc`, a child of a process that has used a client is always refused.

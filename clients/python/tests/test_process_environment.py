@@ -5,9 +5,11 @@ import socket
 import subprocess
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from fake_node import start_fake_node
+from local_cluster import start_cluster
 from test_first_copy import SinkHandler
 
 PROGRAM_START = """
@@ -24,6 +26,22 @@ if os.fork() == 0:
         print(error, flush=True)
     os._exit(0)
 os.wait()
+"""
+REPEATED_FORK_PROGRAM = """
+import os, signal, sys, ecstream, local_cluster
+config = ecstream.ClientConfig.read_file(sys.argv[1])
+def use_clients():
+    with ecstream.Producer(config, "p") as producer, ecstream.Subscriber(config) as subscriber:
+        producer.send(local_cluster.generate_frame(10, 1))
+        subscriber.commit(subscriber.poll(timeout_seconds=60).next_offset)
+    return producer, subscriber
+for _ in range(20):
+    closed_clients = use_clients()
+    if os.fork() == 0:
+        signal.alarm(60)
+        use_clients()
+        os._exit(0)
+    assert os.wait()[1] == 0
 """
 
 
@@ -44,6 +62,12 @@ def test_a_client_fails_at_once_after_a_fork_with_an_open_client(address: str) -
 
 def test_a_client_opens_after_a_fork_with_a_closed_client(address: str) -> None:
     assert run_program("time.sleep(1); subscriber.close()" + FORK_PROGRAM, address) == "opened\n"
+
+
+def test_a_fork_waits_for_the_shutdown_of_grpc(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--tls") as cluster:
+        command = [sys.executable, "-c", REPEATED_FORK_PROGRAM, str(cluster.config_file)]
+        assert subprocess.call(command, cwd=Path(__file__).parent, timeout=600) == 0
 
 
 def test_a_client_ignores_the_http_proxy(address: str) -> None:

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ecstream._forks import check_process, open_owners
+from ecstream._forks import check_process, open_owners, record_close
 from ecstream.config import ClientConfig
 from ecstream.errors import ClientError, UnknownOutcomeError
 
@@ -201,7 +201,7 @@ class Nodes:
     def close(self) -> None:
         for channel in self._channels.values():
             _close_channel(channel)
-        open_owners.discard(self)
+        record_close(self)
 
     def start_attempt(
         self, index: int, method: str, request: Message, timeout_seconds: float
