@@ -1,5 +1,6 @@
 """A producer's choice between two sources with rate-limited links, in simulated time."""
 
+import itertools
 import math
 from collections import deque
 from unittest.mock import Mock
@@ -32,16 +33,19 @@ class SimulatedSource:
 
 
 class Simulation:
-    """Replaces the session's SourceStreams with two healthy sources."""
+    """Replaces the session's SourceStreams with healthy sources."""
 
-    def __init__(self, monkeypatch: pytest.MonkeyPatch, commit_seconds: float) -> None:
+    def __init__(
+        self, monkeypatch: pytest.MonkeyPatch, commit_seconds: float, source_count: int = 2
+    ) -> None:
         self.time = SimulatedTime()
-        self.sources = [SimulatedSource(), SimulatedSource()]
+        self.sources = [SimulatedSource() for _ in range(source_count)]
         self._commit_seconds = commit_seconds
         monkeypatch.setattr("ecstream._streaming.time", self.time)
         monkeypatch.setattr("ecstream._produce_session.time", self.time)
-        monkeypatch.setattr("random.SystemRandom.sample", lambda *_: [0, 1])
-        addresses = ["source-0", "source-1"]
+        if source_count == 2:
+            monkeypatch.setattr("random.SystemRandom.sample", lambda *_: [0, 1])
+        addresses = [f"source-{index}" for index in range(source_count)]
         streams = Mock(
             addresses=addresses,
             try_send=self._send_request,
@@ -91,7 +95,9 @@ class Simulation:
 
     def _take_responses(self, _: int, timeout_seconds: float) -> list[tuple[int, ProduceResponse]]:
         self.time.seconds += timeout_seconds
-        responses = [(index, ProduceResponse(is_healthy=True)) for index in (0, 1)]
+        responses = [
+            (index, ProduceResponse(is_healthy=True)) for index in range(len(self.sources))
+        ]
         for index, source in enumerate(self.sources):
             while source.commits and source.commits[0][0] <= self.time.seconds:
                 request = source.commits.popleft()[1]
@@ -151,3 +157,45 @@ def test_two_slow_links_cause_repeats_only_at_first(
         repeat_counts.append(simulation.count_repeated_events())
 
     assert repeat_counts[-1] == repeat_counts[49] < 20_000
+
+
+@pytest.mark.xfail(reason="a producer repeats requests until it has measured the other source")
+def test_producer_stays_on_a_source_with_a_high_commit_latency(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    simulation = Simulation(monkeypatch, commit_seconds=0.2)
+    simulation.send_input(end_seconds=30)
+
+    assert simulation.sources[1].event_count == 0
+
+
+@pytest.mark.xfail(reason="a producer repeats requests until it has measured the other source")
+@pytest.mark.parametrize(("event_count_increase", "idle_seconds"), [(0, 0), (1, 0.3)])
+def test_throttled_producer_without_a_backlog_stays_on_its_source(
+    monkeypatch: pytest.MonkeyPatch, event_count_increase: int, idle_seconds: float
+) -> None:
+    simulation = Simulation(monkeypatch, commit_seconds=0.01)
+    simulation.send_events(1000)
+    for source in simulation.sources:
+        source.events_per_second = 5000
+    for index in range(100):
+        simulation.send_events(1000 + index * event_count_increase)
+        simulation.time.seconds += idle_seconds
+
+    assert simulation.sources[1].event_count == 0
+
+
+def test_producers_of_a_stalled_source_spread_over_the_others(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    moves = set()
+    # A random choice omits one of the 12 moves with a probability below 1e-14.
+    for _ in range(400):
+        simulation = Simulation(monkeypatch, commit_seconds=0.01, source_count=4)
+        simulation.send_events(1)
+        stalled_index = [source.event_count for source in simulation.sources].index(1)
+        simulation.sources[stalled_index].events_per_second = 1e-3
+        simulation.send_events(2)
+        moves.add((stalled_index, [source.event_count for source in simulation.sources].index(2)))
+
+    assert moves == set(itertools.permutations(range(4), 2))

@@ -138,7 +138,11 @@ final class LogFiles {
       verifyVersion(fileName, buffer.getInt(start + VERSION_OFFSET));
       // A copy, so that the entries do not retain the whole file.
       ByteString body = ByteString.copyFrom(bytes.substring(end - length, end).toByteArray());
-      records.add(Protobufs.parseMessage(RaftLogRecord.parser(), body));
+      RaftLogRecord record = Protobufs.parseMessage(RaftLogRecord.parser(), body);
+      if (!continuesRecords(records, record)) {
+        break;
+      }
+      records.add(record);
       start = Disk.roundUpToBlock(end);
     }
     if (records.isEmpty()) {
@@ -151,6 +155,17 @@ final class LogFiles {
       throw createForeignLogFailure(disk + "/" + fileName);
     }
     return new Content(buffer.getLong(GENERATION_OFFSET), records);
+  }
+
+  /** The checksum does not cover the position, so it accepts the block of a misdirected write. */
+  private static boolean continuesRecords(List<RaftLogRecord> records, RaftLogRecord next) {
+    if (records.isEmpty()) {
+      return next.hasSnapshot();
+    }
+    RaftLogRecord last = records.getLast();
+    return !next.hasSnapshot()
+        && next.getTerm() >= last.getTerm()
+        && next.getFirstIndex() <= last.getFirstIndex() + last.getEntriesCount();
   }
 
   static FatalNodeException createForeignLogFailure(String path) {

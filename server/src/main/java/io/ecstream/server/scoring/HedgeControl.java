@@ -163,8 +163,11 @@ final class HedgeControl {
   private long computeMinWaitNanos(BatchTask task, long nowNanos) {
     long congestionNanos =
         (long) (MIN_WAIT_ROUND_TRIPS * latency.getLatencyNanos(nowNanos)) - maxDelayNanos;
-    int shift =
-        Math.min(task.getFailedAttemptCount() + 1 - IMMEDIATE_ATTEMPT_COUNT, MAX_MIN_WAIT_SHIFT);
+    // The first hedge can precede the suspicion of failed processors, and so use them again.
+    boolean lacksProcessors =
+        countPossibleReplies(task, task.getAttempt(), nowNanos) < dataPieceCount;
+    int immediateCount = IMMEDIATE_ATTEMPT_COUNT + (lacksProcessors ? 1 : 0);
+    int shift = Math.min(task.getFailedAttemptCount() + 1 - immediateCount, MAX_MIN_WAIT_SHIFT);
     return Math.clamp(
         congestionNanos,
         shift < 0 ? 0 : maxDelayNanos << shift,

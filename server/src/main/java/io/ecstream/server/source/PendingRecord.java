@@ -1,5 +1,7 @@
 package io.ecstream.server.source;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.ecstream.protocol.HedgePolicy;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.StoreRecord;
@@ -20,6 +22,7 @@ final class PendingRecord {
   private final CopyCandidates candidates;
   private final Consumer<RecordReference.Builder> completion;
   private final Map<Integer, Long> sendNanosByNode = new HashMap<>();
+  private final Multiset<Integer> sentNodes = HashMultiset.create();
   private final Set<Integer> syncedNodes = new TreeSet<>();
 
   /** The nodes whose syncs would complete the record, and which have not been hedged. */
@@ -67,8 +70,15 @@ final class PendingRecord {
             || others.stream().anyMatch(other -> candidates.arePartners(node, other)));
   }
 
+  /** Returns those of {@code nodes} to which the record was sent the fewest times. */
+  List<Integer> filterLeastSentNodes(List<Integer> nodes) {
+    int minSendCount = nodes.stream().mapToInt(sentNodes::count).min().orElse(0);
+    return nodes.stream().filter(node -> sentNodes.count(node) == minSendCount).toList();
+  }
+
   void recordSend(int node, long nowNanos) {
     sendNanosByNode.put(node, nowNanos);
+    sentNodes.add(node);
     startAwaiting(node);
   }
 

@@ -133,6 +133,7 @@ final class RecordReplicator {
     long nowNanos = environment.getNanoTime();
     if (!isSynced) {
       policy.recordFailure(node, nowNanos);
+      lastSendNanosByNode.remove(node, sendNanos);
     } else if (id.getIncarnation() == services.getReplica().getIncarnation()) {
       policy.recordProgress(node, nowNanos - sendNanos, nowNanos);
       lastSendNanosByNode.remove(node, sendNanos);
@@ -177,11 +178,15 @@ final class RecordReplicator {
         pending.stopAwaiting(node);
       } else if (ageNanos > HedgePolicy.MARGIN_NANOS) {
         pending.stopAwaiting(node);
-        OptionalInt alternative = selectNode(pending, nowNanos);
-        if (alternative.isPresent()
-            && policy.tryHedge(node, alternative.getAsInt(), ageNanos, 1, nowNanos)) {
+        List<Integer> targets = listTargets(pending, nowNanos);
+        if (!targets.isEmpty()
+            && policy.tryHedge(node, policy.selectPeer(targets, nowNanos), ageNanos, 1, nowNanos)) {
           hedgeCounter.increment();
-          sendCopy(pending, alternative.getAsInt(), nowNanos);
+          // A node whose last outcome was lost seems as slow as a failed one until it is tried.
+          sendCopy(
+              pending,
+              policy.selectPeer(pending.filterLeastSentNodes(targets), nowNanos),
+              nowNanos);
         } else {
           pending.startAwaiting(node);
         }
@@ -195,9 +200,12 @@ final class RecordReplicator {
     }
   }
 
+  private List<Integer> listTargets(PendingRecord pending, long nowNanos) {
+    return candidates.listReachableNodes(node -> pending.canSendTo(node, nowNanos), nowNanos);
+  }
+
   private OptionalInt selectNode(PendingRecord pending, long nowNanos) {
-    List<Integer> nodes =
-        candidates.listReachableNodes(node -> pending.canSendTo(node, nowNanos), nowNanos);
+    List<Integer> nodes = listTargets(pending, nowNanos);
     return nodes.isEmpty()
         ? OptionalInt.empty()
         : OptionalInt.of(policy.selectPeer(nodes, nowNanos));

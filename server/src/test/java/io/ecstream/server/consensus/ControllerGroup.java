@@ -7,6 +7,7 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.simulation.SimulatedDisk;
+import io.ecstream.server.storage.Disk;
 import io.ecstream.server.transport.SocketFixtures;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.WitnessReport;
@@ -69,7 +70,11 @@ final class ControllerGroup {
   }
 
   void startController(String nodeId) {
-    running.put(nodeId, new TestController(this, nodeId));
+    startController(nodeId, getDisk(nodeId));
+  }
+
+  void startController(String nodeId, Disk logDisk) {
+    running.put(nodeId, new TestController(this, nodeId, logDisk));
     WitnessReport report = WitnessReport.newBuilder().setFenceTerm(network.getFenceTerm()).build();
     WITNESS_IDS.forEach(id -> getController(nodeId).recordWitness(id, report));
   }

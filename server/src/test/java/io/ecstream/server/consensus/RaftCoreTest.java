@@ -62,6 +62,18 @@ class RaftCoreTest {
     assertThat(core.getLeaderId()).isEqualTo(expectedLeaderId);
   }
 
+  /** The control for the floor: an empty log alone would elect a log without entries 61 to 80. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "4, 80, false"})
+  void electsAStaleLogOnlyWithoutTheFloor(long floorTerm, long floorIndex, boolean isGranted) {
+    core.setFloor(new AdmissionFloor(floorTerm, new LogPosition(floorTerm, floorIndex)));
+
+    deliverMessage("a", createVoteRequest(8, 4, 60));
+    syncLog();
+
+    assertThat(getLastMessage("a").getIsVoteGranted()).isEqualTo(isGranted);
+  }
+
   @Test
   void doesNotStandWithALogBelowTheFloor() {
     core.setFloor(new AdmissionFloor(7, new LogPosition(4, 80)));

@@ -5,6 +5,7 @@ import static io.ecstream.server.runtime.Timeouts.CONTROLLER_POLL_INTERVAL_NANOS
 import com.google.protobuf.ByteString;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.simulation.SimulatedProcess;
+import io.ecstream.server.storage.Disk;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.WitnessReport;
 import java.util.List;
@@ -15,13 +16,14 @@ final class TestController {
   final RaftConsensus consensus;
   private final RecordedEntries entries = new RecordedEntries();
 
-  TestController(ControllerGroup group, String nodeId) {
+  TestController(ControllerGroup group, String nodeId, Disk logDisk) {
     SimulatedDisk disk = group.getDisk(nodeId);
     process =
         new SimulatedProcess(
             nodeId, group.scheduler, group.random, group.network.getEndpoint(nodeId), disk);
     consensus =
-        new RaftConsensus(process, ControllerGroup.CONFIG, disk, ControllerGroup.SNAPSHOT_INTERVAL);
+        new RaftConsensus(
+            process, ControllerGroup.CONFIG, logDisk, ControllerGroup.SNAPSHOT_INTERVAL);
     consensus.start(entries);
     process.startPolling(
         () -> {

@@ -119,6 +119,11 @@ final class TimeoutsTest {
   void failoverTimeoutsSumToLessThanTheGuarantee() {
     assertThat(HedgePolicy.MAX_FAILURE_TIMEOUT_NANOS + REPLICATION_STALL_TIMEOUT_NANOS)
         .isLessThan(FAILOVER_LIMIT_NANOS);
+    assertThat(
+            Timeouts.SINK_STALL_TIMEOUT_NANOS
+                + Timeouts.SINK_PROGRESS_TIMEOUT_NANOS
+                + HOLDER_BACKOFF_NANOS)
+        .isLessThan(FAILOVER_LIMIT_NANOS);
 
     assertThat(PIECE_TIMEOUT_NANOS).isGreaterThan(FAILOVER_LIMIT_NANOS);
   }

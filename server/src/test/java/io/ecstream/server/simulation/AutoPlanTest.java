@@ -16,36 +16,47 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The seeded scenarios have too few labelled bytes for {@code auto} to leave {@code lookahead}, and
  * no decimal or dictionary columns. This one sends enough {@code freight} rows.
  */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 final class AutoPlanTest {
   private static final Job JOB = SyntheticData.FREIGHT.createJob(40);
   private static final int REQUEST_EVENTS = 250;
   private static final int ROW_COUNT = 5000;
 
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          new SplittableRandom(1),
-          new Scenario(
-              Scenario.Kind.CHAOS,
-              new ClusterConfig(
-                  "simulation",
-                  JOB,
-                  4,
-                  2,
-                  List.of("default"),
-                  Settings.DEFAULTS,
-                  null,
-                  Scenario.createNodes(3, 2, 6)),
-              Scenario.UNREACHED_QUEUE_BYTES));
+  private final int sourceCount;
+  private final SimulatedCluster cluster;
   private final EventColumns rows =
       SyntheticData.FREIGHT.createRows(JOB, 1, ROW_COUNT).toBuilder()
           .setEventIds(ByteString.copyFrom(new byte[ROW_COUNT * Long.BYTES]))
           .build();
-  private final TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.FAILOVER);
+  private final TimingChecker timing;
+
+  AutoPlanTest(int sourceCount) {
+    this.sourceCount = sourceCount;
+    cluster =
+        new SimulatedCluster(
+            new SplittableRandom(1),
+            new Scenario(
+                Scenario.Kind.CHAOS,
+                new ClusterConfig(
+                    "simulation",
+                    JOB,
+                    4,
+                    2,
+                    List.of("default"),
+                    Settings.DEFAULTS,
+                    null,
+                    Scenario.createNodes(sourceCount, 2, 6)),
+                Scenario.UNREACHED_QUEUE_BYTES));
+    timing = new TimingChecker(cluster.scheduler, Scenario.Kind.FAILOVER);
+  }
 
   @Test
   void keepsResultsExactThroughEveryPlanAndTheLossOfAHolderAndASink() {
@@ -60,7 +71,10 @@ final class AutoPlanTest {
 
     List<ModelProducer> producers =
         IntStream.range(0, 8).mapToObj(index -> startProducer("fast-" + index, 4_000_000)).toList();
-    awaitUpdates("sink-0", "lookahead", 5);
+    // Two sources hold every run, so they need no lookahead.
+    if (sourceCount > 2) {
+      awaitUpdates("sink-0", "lookahead", 5);
+    }
     awaitUpdates("sink-0", "handoff", 100);
     cluster.getNode("source-1").crash();
     cluster.getNode("processor-0").crash();

@@ -41,6 +41,9 @@ final class CongestionTest {
     "AUTO, MANIFESTS, 2500000, false",
     "AUTO, MANIFESTS, 1340000, false",
     "AUTO, MANIFESTS, 1500000, false",
+    "AUTO, MANIFESTS, 500000, true",
+    "AUTO, MANIFESTS, 600000, true",
+    "LOOKAHEAD, PIECES, 4000000, true",
     // Carries the load, but only if almost nothing is hedged.
     "LOOKAHEAD, MANIFESTS, 2500000, false",
     "LOOKAHEAD, MANIFESTS, 1340000, true",
@@ -60,7 +63,8 @@ final class CongestionTest {
   }
 
   private static Figures measureLoad(Plan plan, Consumer<SimulatedNetwork> fault) {
-    SimulatedCluster cluster = new SimulatedCluster(new SplittableRandom(1), createScenario(plan));
+    SimulatedCluster cluster =
+        new SimulatedCluster(new SplittableRandom(1), createScenario(plan, 2));
     fault.accept(cluster.network);
     TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
     EventGenerator generator = new EventGenerator(cluster.random, cluster.config.job());
@@ -91,10 +95,10 @@ final class CongestionTest {
   }
 
   static Scenario createScenario() {
-    return createScenario(Plan.AUTO);
+    return createScenario(Plan.AUTO, 2);
   }
 
-  private static Scenario createScenario(Plan plan) {
+  static Scenario createScenario(Plan plan, int sourceCount) {
     Job job =
         new Job(
             IntStream.range(0, FEATURE_COUNT)
@@ -115,7 +119,7 @@ final class CongestionTest {
             new Settings(
                 Settings.DEFAULTS.maxBacklogBytes(), plan, Settings.DEFAULTS.maxHedgeDelay()),
             null,
-            Scenario.createNodes(2, 4, 6));
+            Scenario.createNodes(sourceCount, 4, 6));
     return new Scenario(Scenario.Kind.CHAOS, config, Scenario.UNREACHED_QUEUE_BYTES);
   }
 }

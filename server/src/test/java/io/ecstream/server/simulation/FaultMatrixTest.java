@@ -2,11 +2,15 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.ecstream.config.NodeRole;
+import io.ecstream.core.plan.Plan;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.ResultBatch;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -18,11 +22,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * P8: no result is later than 200 ms through any fault of one source, sink or controller, or
- * through its return.
+ * through its return. P5: r processors of each group cause no gap of 50 ms.
  */
 final class FaultMatrixTest {
   private static final String LEADER = "the leading controller";
   private static final String FOLLOWER = "another controller";
+  private static final String PROCESSORS = "r processors of each group";
   private static final long MAX_LATENCY_MILLIS = 200;
   private static final long MAX_SINK_GAP_MILLIS = 50;
   private static final int PRODUCER_COUNT = 16;
@@ -50,26 +55,38 @@ final class FaultMatrixTest {
   private long checkedOffset;
   private long maxLatencyNanos;
 
+  /** {@code -Dmatrix.seed.count} runs every case with that many seeds. */
   static Stream<Arguments> listCases() {
-    return Stream.of("source-0", "sink-0", LEADER, FOLLOWER)
-        .flatMap(
-            nodeId ->
-                Stream.of(Kind.values())
-                    .flatMap(
-                        kind ->
-                            Stream.of(1, 3)
-                                .map(pairCount -> Arguments.of(nodeId, kind, pairCount, 1))));
+    Stream.Builder<Arguments> cases = Stream.builder();
+    for (long seed = 1; seed <= Long.getLong("matrix.seed.count", 1); seed++) {
+      for (Kind kind : Kind.values()) {
+        for (String nodeId : List.of("source-0", "sink-0", LEADER, FOLLOWER, PROCESSORS)) {
+          if (!nodeId.equals(PROCESSORS) || kind != Kind.SLOW_DISK) {
+            cases.add(Arguments.of(nodeId, kind, 1, 2, false, seed));
+            cases.add(Arguments.of(nodeId, kind, 3, 2, false, seed));
+            cases.add(Arguments.of(nodeId, kind, 1, 4, !nodeId.equals(PROCESSORS), seed + 1));
+          }
+        }
+      }
+    }
+    return cases.build();
   }
 
+  /** With {@code killsProcessors}, r processors of each group fail at the same moment. */
   @ParameterizedTest
   @MethodSource("listCases")
-  void keepsEveryResultWithin200Millis(String nodeId, Kind kind, int pairCount, long seed) {
+  void keepsEveryResultWithin200Millis(
+      String nodeId,
+      Kind kind,
+      int pairCount,
+      int sourceCount,
+      boolean killsProcessors,
+      long seed) {
+    Scenario scenario = CongestionTest.createScenario(Plan.AUTO, sourceCount);
     SimulatedCluster cluster =
         new SimulatedCluster(
             new SplittableRandom(seed),
-            pairCount == 1
-                ? CongestionTest.createScenario()
-                : CongestionTest.createScenario().withSinkPairs(pairCount));
+            pairCount == 1 ? scenario : scenario.withSinkPairs(pairCount));
     TimingChecker timing = new TimingChecker(cluster.scheduler, Scenario.Kind.CHAOS);
     ModelSubscriber subscriber =
         new ModelSubscriber(
@@ -85,26 +102,36 @@ final class FaultMatrixTest {
     maxLatencyNanos = 0;
     timing.startChecking();
 
-    Fault fault = startFault(cluster, findNode(cluster, nodeId), kind);
+    List<Fault> faults = new ArrayList<>();
+    findNodes(cluster, nodeId).forEach(node -> faults.add(startFault(cluster, node, kind)));
+    if (killsProcessors) {
+      findNodes(cluster, PROCESSORS)
+          .forEach(node -> faults.add(startFault(cluster, node, Kind.KILL)));
+    }
     cluster.scheduler.runFor(Duration.ofMillis(kind == Kind.SHORT_PAUSE ? 100 : 2000));
-    fault.repair().run();
+    faults.forEach(fault -> fault.repair().run());
     long endOffset = cluster.history.getExpectedResults().getEndOffset();
     cluster.scheduler.runFor(Duration.ofSeconds(2));
 
     timing.finishChecking();
     assertThat(subscriber.getDurableOffset()).isGreaterThan(endOffset);
     assertThat(maxLatencyNanos / 1_000_000).as("latency").isBetween(1L, MAX_LATENCY_MILLIS);
-    if (nodeId.startsWith("sink")) {
+    if (nodeId.startsWith("sink") || nodeId.equals(PROCESSORS)) {
       assertThat(timing.getLongestGapNanos() / 1_000_000).as("gap").isLessThan(MAX_SINK_GAP_MILLIS);
     }
   }
 
-  private static SimulatedNode findNode(SimulatedCluster cluster, String nodeId) {
+  private static List<SimulatedNode> findNodes(SimulatedCluster cluster, String nodeId) {
     SimulatedNode leader = new ControllerFaults(cluster).findLeader();
     return switch (nodeId) {
-      case LEADER -> leader;
-      case FOLLOWER -> cluster.getNextNode(leader);
-      default -> cluster.getNode(nodeId);
+      case LEADER -> List.of(leader);
+      case FOLLOWER -> List.of(cluster.getNextNode(leader));
+      case PROCESSORS ->
+          Lists.partition(cluster.getNodes(NodeRole.PROCESSOR), cluster.config.getGroupSize())
+              .stream()
+              .flatMap(group -> group.stream().limit(cluster.config.parityPieceCount()))
+              .toList();
+      default -> List.of(cluster.getNode(nodeId));
     };
   }
 
@@ -150,9 +177,11 @@ final class FaultMatrixTest {
     GrayFaults grayFaults = new GrayFaults(cluster);
     Duration stutter = Duration.ofMillis(50);
     long slowBytesPerSecond =
-        node.config.role() == NodeRole.CONTROLLER
-            ? SLOW_CONTROL_LINK_BYTES_PER_SECOND
-            : SLOW_LINK_BYTES_PER_SECOND;
+        switch (node.config.role()) {
+          case CONTROLLER -> SLOW_CONTROL_LINK_BYTES_PER_SECOND;
+          case PROCESSOR -> SLOW_LINK_BYTES_PER_SECOND / 10;
+          case SOURCE, SINK -> SLOW_LINK_BYTES_PER_SECOND;
+        };
     return switch (kind) {
       case KILL -> new NodeFaults(cluster).killNode(node);
       case SHORT_PAUSE, PAUSE -> new NodeFaults(cluster).pauseNode(node);

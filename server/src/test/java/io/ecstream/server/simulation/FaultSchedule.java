@@ -166,6 +166,17 @@ final class FaultSchedule {
     }
   }
 
+  /** One node fails at a time, 0 to 500 ms after the previous one has returned. */
+  void runConsecutiveFailovers() {
+    for (int round = 0; round < 4; round++) {
+      startFault(disableCoreNode());
+      int durationMillis = round % 2 == 0 ? random.nextInt(10, 500) : random.nextInt(1100, 1600);
+      cluster.scheduler.runFor(Duration.ofMillis(durationMillis));
+      repairAllFaults();
+      cluster.scheduler.runFor(Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(500)));
+    }
+  }
+
   private Fault disableCoreNode() {
     return nodeFaults.disableNode(pickCoreNode());
   }

@@ -22,6 +22,7 @@ final class MemberAdministrator implements Administrator {
   private final SimulatedCluster cluster;
   private final List<ChangeMembersRequest> pendingRequests = new ArrayList<>();
   private boolean isStopped;
+  private boolean mayStopProcessors;
 
   MemberAdministrator(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -31,7 +32,8 @@ final class MemberAdministrator implements Administrator {
    * Makes random changes until {@link #stop}. One of the first sources and one of the first pairs
    * stay, so that a client that is cut off for long still knows a member.
    */
-  void startRandomChanges() {
+  void startRandomChanges(boolean mayStopProcessors) {
+    this.mayStopProcessors = mayStopProcessors;
     List<String> keptIds =
         List.of(
             cluster.pickNode(NodeRole.SOURCE).config.id(),
@@ -94,7 +96,7 @@ final class MemberAdministrator implements Administrator {
 
   /** Payload is normally released before its holder can be removed, so this may stop scoring. */
   private void removeNodesAfterBacklog(List<String> nodeIds) {
-    if (cluster.random.nextInt(3) == 0) {
+    if (mayStopProcessors && cluster.random.nextInt(3) == 0) {
       Fault fault = new NodeFaults(cluster).cutPower(cluster.getNodes(NodeRole.PROCESSOR));
       cluster.scheduler.schedule(cluster.random.nextLong(2_500_000_000L), fault.repair());
     }

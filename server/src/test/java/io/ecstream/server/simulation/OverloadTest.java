@@ -7,6 +7,7 @@ import io.ecstream.server.simulation.LoadedCluster.Figures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +55,38 @@ final class OverloadTest {
         .as("the results, which show the saturation")
         .isLessThan(new LoadedCluster(seed).measureInterval(FAULT_DURATION).resultCount() * 7 / 8);
     assertThat(figures.dispatchesPerBatch()).isLessThan(1.2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void workDoesNotMultiplyWhileTheInputOfBothSinksIsNearSaturation(long seed) {
+    LoadedCluster run = new LoadedCluster(seed);
+    for (String sinkId : run.cluster.config.getNodeIds(NodeRole.SINK)) {
+      var _ = run.faults.limitLink((_, receiverId) -> receiverId.equals(sinkId), 1_200_000);
+    }
+
+    Figures figures = run.measureInterval(FAULT_DURATION);
+
+    assertThat(figures.finalLagMillis()).as("%s", figures).isLessThan(200);
+    assertThat(figures.dispatchesPerBatch()).as("%s", figures).isLessThan(1.2);
+  }
+
+  /** Each link carries one copy of the replies, for about half of the load. */
+  @Test
+  void outputUsesTheCapacityOfEachSinksLinkUnderALastingOverload() {
+    LoadedCluster run = new LoadedCluster(1);
+    for (String sinkId : run.cluster.config.getNodeIds(NodeRole.SINK)) {
+      var _ =
+          run.faults.limitLink(
+              (senderId, receiverId) ->
+                  senderId.startsWith("processor") && receiverId.equals(sinkId),
+              500_000);
+    }
+
+    Figures figures = run.measureInterval(Duration.ofSeconds(10));
+
+    assertThat(figures.finalLagMillis()).as("%s", figures).isLessThan(200);
+    assertThat(figures.resultCount()).as("%s", figures).isBetween(50_001L, 100_000L);
   }
 
   /** Each reply goes to both sinks, so these links carry about a half and a quarter of the load. */

@@ -88,7 +88,31 @@ public record Scenario(Kind kind, ClusterConfig config, long maxQueueBytes) {
 
   /** Returns this scenario with {@code pairCount} sink pairs. */
   Scenario withSinkPairs(int pairCount) {
-    List<NodeConfig> nodes = replaceSinks(config.nodes(), pairCount);
+    return withNodes(replaceSinks(config.nodes(), pairCount));
+  }
+
+  /** Returns this scenario with the controller, source and sink of each index on one host. */
+  Scenario withSharedHosts() {
+    return withNodes(config.nodes().stream().map(Scenario::moveToSharedHost).toList());
+  }
+
+  private static NodeConfig moveToSharedHost(NodeConfig node) {
+    if (node.role() == NodeRole.PROCESSOR) {
+      return node;
+    }
+    int port =
+        switch (node.role()) {
+          case SOURCE -> 1;
+          case SINK -> 2;
+          default -> 3;
+        };
+    String address = "host" + node.id().substring(node.id().indexOf('-')) + ":" + port;
+    String apiAddress = node.apiAddress() == null ? null : address + "0";
+    return new NodeConfig(
+        node.id(), node.role(), address, apiAddress, null, node.dataDirectory(), null);
+  }
+
+  private Scenario withNodes(List<NodeConfig> nodes) {
     return new Scenario(
         kind,
         new ClusterConfig(

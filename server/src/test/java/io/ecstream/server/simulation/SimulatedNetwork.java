@@ -66,6 +66,7 @@ public final class SimulatedNetwork {
   private final Map<List<String>, Long> stallEndNanosByLink = new HashMap<>();
   private BiPredicate<String, String> stallingRoute = (_, _) -> false;
   private double stallProbability;
+  private long propagationDelayNanos;
   private Conditions conditions = Conditions.HEALTHY;
 
   public SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
@@ -123,6 +124,11 @@ public final class SimulatedNetwork {
 
   void setConditions(Conditions conditions) {
     this.conditions = conditions;
+  }
+
+  /** Adds {@code delayNanos} to the latency of every message, including those of clients. */
+  void setPropagationDelayNanos(long delayNanos) {
+    propagationDelayNanos = delayNanos;
   }
 
   /** Makes {@code send} return false for the next message of {@code kind}, as a full queue does. */
@@ -184,7 +190,9 @@ public final class SimulatedNetwork {
         drawEvent(conditions.delayProbability())
             ? random.nextLong(conditions.maxExtraDelayNanos())
             : 0;
-    return random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS) + extraNanos;
+    return random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS)
+        + propagationDelayNanos
+        + extraNanos;
   }
 
   /** A delayed message may reach a later process of the receiver than the one it was sent to. */

@@ -37,6 +37,7 @@ final class Simulation {
   private final FaultSchedule faults;
   private final MemberAdministrator members;
   private final List<String> trace = new ArrayList<>();
+  private Runnable faultPhase;
 
   Simulation(long seed) {
     this(seed, Scenario::drawScenario, Workload.Variant.BASIC);
@@ -86,6 +87,29 @@ final class Simulation {
         MIXED_VARIANTS.get(Math.floorMod(seed, MIXED_VARIANTS.size())));
   }
 
+  /** Returns a run under any faults in which controllers, sources and sinks share three hosts. */
+  static Simulation createWithSharedHosts(long seed) {
+    return new Simulation(
+        seed,
+        random -> Scenario.drawScenario(random, Kind.CHAOS).withSharedHosts(),
+        Workload.Variant.BASIC);
+  }
+
+  /** Returns a run whose failovers are less than 500 ms apart. */
+  static Simulation createWithConsecutiveFailovers(long seed) {
+    Simulation simulation = new Simulation(seed, Kind.FAILOVER);
+    simulation.faultPhase = simulation.faults::runConsecutiveFailovers;
+    return simulation;
+  }
+
+  /** Returns a run in which members join and leave without faults, under the time limit of P8. */
+  static Simulation createWithTimedResizing(long seed) {
+    Simulation simulation = new Simulation(seed, Kind.FAILOVER);
+    simulation.faultPhase = () -> simulation.cluster.scheduler.runFor(Duration.ofSeconds(6));
+    simulation.members.startRandomChanges(/* mayStopProcessors= */ false);
+    return simulation;
+  }
+
   /** Returns a run under any faults in which sources and sink pairs join and leave. */
   static Simulation createWithResizing(long seed) {
     Simulation simulation =
@@ -93,7 +117,7 @@ final class Simulation {
             seed,
             random -> Scenario.drawScenario(random, Kind.CHAOS).withSinkPairs(random.nextInt(1, 3)),
             MIXED_VARIANTS.get(Math.floorMod(seed, MIXED_VARIANTS.size())));
-    simulation.members.startRandomChanges();
+    simulation.members.startRandomChanges(/* mayStopProcessors= */ true);
     return simulation;
   }
 
@@ -108,6 +132,7 @@ final class Simulation {
     retention = new RetentionChecker(cluster, workload::getConsumedOffset);
     faults = new FaultSchedule(cluster, workload, retention, trace);
     members = new MemberAdministrator(cluster);
+    faultPhase = () -> faults.runFaults(scenario.kind());
   }
 
   /** Throws an {@link AssertionError} that names the seed if an invariant or a role fails. */
@@ -115,7 +140,7 @@ final class Simulation {
     try {
       startCluster();
       timing.startChecking();
-      faults.runFaults(scenario.kind());
+      faultPhase.run();
       timing.finishChecking();
       awaitConvergence();
     } catch (AssertionError | RuntimeException e) {

@@ -2,6 +2,7 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +15,8 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the simulation. {@code -Dsimulation.seeds=N} or {@code FIRST..LAST} chooses other seeds than
@@ -61,6 +64,36 @@ final class SimulationTest {
   @Test
   void keepsEveryPromiseWhileSourcesAndSinksJoinAndLeave() throws InterruptedException {
     runSeeds("0..59", Simulation::createWithResizing);
+  }
+
+  @Test
+  void keepsEveryPromiseOnSharedHosts() throws InterruptedException {
+    runSeeds("0..39", Simulation::createWithSharedHosts);
+  }
+
+  @Test
+  void keepsEveryPromiseThroughConsecutiveFailovers() throws InterruptedException {
+    runSeeds("0..39", Simulation::createWithConsecutiveFailovers);
+  }
+
+  @Test
+  void keepsTheFailoverLimitWhileSourcesAndSinksJoinAndLeave() throws InterruptedException {
+    runSeeds("0..19", Simulation::createWithTimedResizing);
+  }
+
+  /** The first hedge after a change of the failed processors goes to failed ones. */
+  @ParameterizedTest
+  @ValueSource(longs = {3384, 3415})
+  void outputHasNoPauseIfAHedgeLosesItsProcessors(long seed) {
+    assertThat(new Simulation(seed).run().longestGapNanos()).isLessThan(50_000_000);
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "a fault of processors can pause acknowledgements for over 50 ms",
+      isDeterministic = false)
+  void acknowledgementsHaveNoPauseThroughProcessorFaultsUnderTheCodedPlan() {
+    assertThat(new Simulation(3449).run().longestGapNanos()).isLessThan(50_000_000);
   }
 
   private static void runSeeds(String defaultSeeds, LongFunction<Simulation> createSimulation)

@@ -5,6 +5,7 @@ import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.protocol.EventValidator;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.server.payload.PayloadFormat.Segment;
 import io.ecstream.server.storage.RecordLog;
@@ -116,6 +117,27 @@ final class RunBuilderTest {
     runs.forEach(run -> run.forEach(builder::finishRequest));
     nowNanos += RUN_INTERVAL_NANOS;
     assertThat(takeAllRuns().stream().mapToInt(List::size).sum()).isEqualTo(9);
+  }
+
+  /** Packed stream names are small in the payload, but the results repeat them in full. */
+  @Test
+  void longStreamNamesDoNotOverflowALogRecord() {
+    int resultBytes = 3000 * EventValidator.MAX_STREAM_BYTES;
+    PreparedRequest prepared =
+        new PreparedRequest(
+            ProducerRange.newBuilder().setEventCount(3000).setResultBytes(resultBytes).build(),
+            new Segment(PackedEvents.getDefaultInstance(), 0),
+            null);
+    ProduceCall call = new ProduceCall(new RecordingStream());
+    int requestCount = 2 * RecordLog.MAX_VALUE_BYTES / resultBytes;
+    for (int index = 0; index < requestCount; index++) {
+      builder.addRequest(new PendingRequest(call, prepared, 0, nowNanos, false));
+    }
+
+    List<List<PendingRequest>> runs = takeAllRuns();
+
+    assertThat(runs).allMatch(run -> run.size() * resultBytes < RecordLog.MAX_VALUE_BYTES);
+    assertThat(runs.stream().mapToInt(List::size).sum()).isEqualTo(requestCount);
   }
 
   @Test

@@ -1,0 +1,9 @@
+# Overload and floods with 4 and 8 sources
+
+- **Found by:** the runs on separate machines ([scale.md](scale.md)), and then the simulation with rate-limited links and a round trip of 6 ms.
+- **Symptom:** With saturated links of 4 sources, the output fell from 13,600 events/s under 20 producers to 9,600 under 60 and 3,000 under 120 (P9).
+  With saturated links of the processors and 60 producers, a quiet one's results took 557 ms with 4 sources and 705 ms with 8, against about 110 ms (P7).
+- **Probable cause:** `CreditBalance` does not count uncommitted events. Each source takes all unused credit every 25 ms until its commits return, so the sources overshoot the window,
+  and their copies and hedges take the bandwidth of the pieces. The simulated links are 100 times slower than the real ones and the byte limits are not scaled, so the simulation overstates the fall.
+- **Fix:** None.
+- **Test:** `ScaledOverloadTest`, as expected failures.

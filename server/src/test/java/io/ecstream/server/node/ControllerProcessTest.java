@@ -1,0 +1,207 @@
+package io.ecstream.server.node;
+
+import static io.ecstream.server.transport.LoopbackPorts.allocateAddress;
+import static io.ecstream.server.transport.SocketFixtures.TIMEOUT;
+import static io.ecstream.server.transport.SocketFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ecstream.client.ClientConfig;
+import io.ecstream.client.Event;
+import io.ecstream.client.Producer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Faults of controllers that run as processes, with real files, threads and connections. */
+@Timeout(300)
+class ControllerProcessTest {
+  private static final List<String> CONTROLLER_IDS = List.of("c0", "c1", "c2");
+  private static final List<String> MEMBER_IDS = List.of("source0", "source1", "sink0", "sink1");
+
+  private final Map<String, String> addresses = new HashMap<>();
+  private final Map<String, Process> processes = new HashMap<>();
+  private long acknowledgedCount;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    writeConfig();
+    for (String nodeId : CONTROLLER_IDS) {
+      restartNode(nodeId);
+    }
+    for (String nodeId : MEMBER_IDS) {
+      restartNode(nodeId);
+    }
+    CONTROLLER_IDS.forEach(this::waitUntilHealthy);
+    verifyAndExtendHistory();
+  }
+
+  @AfterEach
+  void killProcesses() {
+    List.copyOf(processes.keySet()).forEach(this::killNode);
+  }
+
+  /** Without sources and sinks nothing is proposed, so no write can reveal the loss. */
+  @Test
+  void anIdleLeaderStopsWhenItsFilesAreRemovedAndIsRefilledAtItsRestart() throws Exception {
+    for (String removedPath : List.of("", "raft")) {
+      MEMBER_IDS.forEach(this::killNode);
+      String leaderId = waitForLeader();
+      Process leader = Objects.requireNonNull(processes.get(leaderId));
+
+      Files.move(
+          directory.resolve(leaderId).resolve(removedPath),
+          directory.resolve("removed" + removedPath));
+
+      assertThat(leader.waitFor(TIMEOUT)).as("%s has stopped", leaderId).isTrue();
+      assertThat(leader.exitValue()).isEqualTo(1);
+      assertThat(Files.readString(directory.resolve(leaderId + ".log")))
+          .contains(directory.resolve(leaderId).toString(), "start this node again");
+      restartNode(leaderId);
+      for (String nodeId : MEMBER_IDS) {
+        restartNode(nodeId);
+      }
+      verifyQuorumWith(leaderId);
+    }
+  }
+
+  @Test
+  void replacesAControllerAtANewAddress() throws Exception {
+    killNode("c2");
+    Files.move(directory.resolve("c2"), directory.resolve("removed"));
+    addresses.put("c2", allocateAddress());
+    writeConfig();
+    verifyAndExtendHistory();
+
+    restartNode("c2");
+    for (String nodeId : List.of("c0", "c1")) {
+      restartNode(nodeId);
+      waitUntilHealthy(nodeId);
+    }
+    for (String nodeId : MEMBER_IDS) {
+      restartNode(nodeId);
+    }
+
+    verifyQuorumWith("c2");
+  }
+
+  /** Commits while {@code nodeId} is one of only two controllers. */
+  private void verifyQuorumWith(String nodeId) throws Exception {
+    CONTROLLER_IDS.forEach(this::waitUntilHealthy);
+    String otherId = nodeId.equals("c0") ? "c1" : "c0";
+    killNode(otherId);
+    verifyAndExtendHistory();
+    restartNode(otherId);
+    CONTROLLER_IDS.forEach(this::waitUntilHealthy);
+  }
+
+  private void verifyAndExtendHistory() throws Exception {
+    ClientConfig config =
+        new ClientConfig(List.of(getAddress("source0-api"), getAddress("source1-api")), List.of());
+    try (Producer producer = Producer.open(config, "producer")) {
+      assertThat(producer.getCommittedSequence()).isEqualTo(acknowledgedCount);
+      for (int index = 0; index < 10; index++) {
+        producer.send(Event.createUnlabelled("stream", acknowledgedCount++, 1)).get();
+      }
+    }
+  }
+
+  private String waitForLeader() {
+    AtomicReference<String> leaderId = new AtomicReference<>();
+    waitUntil(
+        "a controller leads",
+        () -> {
+          CONTROLLER_IDS.stream().filter(this::isLeader).forEach(leaderId::set);
+          return leaderId.get() != null;
+        });
+    return Objects.requireNonNull(leaderId.get());
+  }
+
+  private boolean isLeader(String nodeId) {
+    return fetchPage(nodeId, "/metrics")
+        .lines()
+        .anyMatch(line -> line.matches("ecstream_controller_leader\\b.* 1(\\.0)?"));
+  }
+
+  private void waitUntilHealthy(String nodeId) {
+    waitUntil(nodeId + " is healthy", () -> fetchPage(nodeId, "/health").equals("healthy\n"));
+  }
+
+  private String fetchPage(String nodeId, String path) {
+    try (InputStream body =
+        URI.create("http://" + getAddress(nodeId + "-http") + path).toURL().openStream()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException unavailable) {
+      return "";
+    }
+  }
+
+  private String getAddress(String name) {
+    return addresses.computeIfAbsent(name, _ -> allocateAddress());
+  }
+
+  private void writeConfig() throws IOException {
+    StringBuilder config =
+        new StringBuilder(
+            """
+            format_version: 1
+            cluster_id: test
+            code: {data_pieces: 1, parity_pieces: 0}
+            job: {features: [{name: distance_km}]}
+            nodes:
+            """);
+    for (String id : CONTROLLER_IDS) {
+      config.append(
+          formatNode(id, "controller", "http_address: '" + getAddress(id + "-http") + "'"));
+    }
+    for (String id : MEMBER_IDS) {
+      String role = id.substring(0, id.length() - 1);
+      config.append(formatNode(id, role, "api_address: '" + getAddress(id + "-api") + "'"));
+    }
+    config.append(formatNode("p0", "processor", "group: 0"));
+    Files.writeString(directory.resolve("cluster.yaml"), config);
+  }
+
+  private String formatNode(String nodeId, String role, String roleField) {
+    return "  - {id: %s, role: %s, address: '%s', data_directory: %s, %s}\n"
+        .formatted(nodeId, role, getAddress(nodeId), nodeId, roleField);
+  }
+
+  private void killNode(String nodeId) {
+    Process process = processes.remove(nodeId);
+    if (process != null) {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+
+  private void restartNode(String nodeId) throws IOException {
+    killNode(nodeId);
+    processes.put(
+        nodeId,
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                NodeMain.class.getName(),
+                directory.resolve("cluster.yaml").toString(),
+                nodeId)
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve(nodeId + ".log").toFile())
+            .start());
+  }
+}
