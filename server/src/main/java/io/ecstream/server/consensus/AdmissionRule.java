@@ -248,22 +248,32 @@ final class AdmissionRule {
               "only %s has a log, which may lack commits, and %s are unreachable or have restarted; start the other controllers with their data_directory"
                   .formatted(best.controllerId(), listMissingWitnessIds()));
     }
+    if (!marks.isQuorum(reply.getHistoryMarksMap().keySet(), witnesses)) {
+      return Optional.of(
+          "it waits for sources and sinks to confirm the log; of %s, only %s have reported"
+              .formatted(listWitnessIds(), new TreeSet<>(getReporterIds())));
+    }
     List<String> refutingIds =
         HistoryMarks.listRefutingIds(reply, reports.values().stream().map(Report::reply).toList());
-    if (!refutingIds.isEmpty()) {
-      return Optional.of(
-          streamStatuses()
-                  .anyMatch(
-                      status -> Collections.disjoint(status.getMissingMarkIdsList(), refutingIds))
-              ? describeForeignLog(best)
-              : "no controller has the entries that %s have seen; restore a newer data_directory or, after restoring a backup, restore those nodes too"
-                  .formatted(refutingIds));
-    }
-    return marks.isQuorum(reply.getHistoryMarksMap().keySet(), witnesses)
+    return refutingIds.isEmpty()
         ? Optional.empty()
-        : Optional.of(
-            "it waits for sources and sinks to confirm the log; of %s, only %s have reported"
-                .formatted(listWitnessIds(), new TreeSet<>(getReporterIds())));
+        : Optional.of(describeRefutation(best, refutingIds));
+  }
+
+  /** Names a log to erase only if no witness contradicts the alternative. */
+  private String describeRefutation(Report best, List<String> refutingIds) {
+    for (Report other : reports.values()) {
+      List<String> otherIds = HistoryMarks.listExclusiveIds(other.reply(), best.reply());
+      if (!otherIds.isEmpty()) {
+        List<String> bestIds = HistoryMarks.listExclusiveIds(best.reply(), other.reply());
+        return bestIds.isEmpty()
+            ? describeForeignLog(best)
+            : "%s with %s and %s with %s have different histories; empty the data_directory of those that have a copy from before a restore"
+                .formatted(best.controllerId(), bestIds, other.controllerId(), otherIds);
+      }
+    }
+    return "no controller has the entries that %s have seen; restore a newer data_directory or, after restoring a backup, restore those nodes too"
+        .formatted(refutingIds);
   }
 
   private static String describeForeignLog(Report report) {

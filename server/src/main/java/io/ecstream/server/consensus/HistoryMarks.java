@@ -1,6 +1,5 @@
 package io.ecstream.server.consensus;
 
-import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.StatusQuery;
@@ -46,31 +45,36 @@ final class HistoryMarks {
 
   /**
    * Returns the witnesses whose marks refute the log of {@code best}, which is one of {@code
-   * replies}. A mark that it lacks does not if a restore has discarded that history: the log has a
-   * later mark, and the other two logs do not both have this one.
+   * replies}. Only the clocks order the terms of two histories that continue one backup. So a mark
+   * counts as discarded by a restore only if every log lacks it, and two logs have a later one.
    */
   static List<String> listRefutingIds(StatusQuery best, Collection<StatusQuery> replies) {
-    List<String> missingIds = best.getStatus().getMissingMarkIdsList();
-    Map<String, HistoryPosition> queried = best.getHistoryMarksMap();
-    HistoryPosition latestContained =
-        queried.entrySet().stream()
-            .filter(mark -> !missingIds.contains(mark.getKey()))
-            .map(Map.Entry::getValue)
-            .max(Histories.POSITION_ORDER)
-            .orElse(HistoryPosition.getDefaultInstance());
-    return missingIds.stream()
-        .filter(
-            id ->
-                best.getHistoryMarksOrThrow(id).getTerm() >= latestContained.getTerm()
-                    || countLogsWithMark(id, replies) > 1)
+    return best.getStatus().getMissingMarkIdsList().stream()
+        .filter(id -> !isDiscarded(id, best.getHistoryMarksOrThrow(id).getTerm(), replies))
         .sorted()
         .toList();
   }
 
-  private static long countLogsWithMark(String witnessId, Collection<StatusQuery> replies) {
-    return replies.stream()
-        .filter(reply -> !reply.getStatus().getMissingMarkIdsList().contains(witnessId))
-        .count();
+  /** Returns the witnesses whose marks are in the log of {@code reply} but not {@code other}. */
+  static List<String> listExclusiveIds(StatusQuery reply, StatusQuery other) {
+    return reply.getHistoryMarksMap().keySet().stream()
+        .filter(id -> !lacksMark(reply, id) && lacksMark(other, id))
+        .sorted()
+        .toList();
+  }
+
+  private static boolean isDiscarded(String witnessId, long term, Collection<StatusQuery> replies) {
+    return replies.stream().allMatch(reply -> lacksMark(reply, witnessId))
+        && replies.stream().filter(reply -> hasMarkAfterTerm(reply, term)).count() > 1;
+  }
+
+  private static boolean hasMarkAfterTerm(StatusQuery reply, long term) {
+    return reply.getHistoryMarksMap().entrySet().stream()
+        .anyMatch(mark -> mark.getValue().getTerm() > term && !lacksMark(reply, mark.getKey()));
+  }
+
+  private static boolean lacksMark(StatusQuery reply, String witnessId) {
+    return reply.getStatus().getMissingMarkIdsList().contains(witnessId);
   }
 
   private static boolean isQuorumOfList(WitnessList list, Set<String> reporterIds) {

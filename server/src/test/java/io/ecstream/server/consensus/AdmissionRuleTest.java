@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionRuleTest {
   private static final long LATER_NANOS = AdmissionRule.INACTIVITY_TIMEOUT_NANOS + 1;
@@ -195,7 +196,7 @@ class AdmissionRuleTest {
 
   /** The best log has the mark of the source, of term 5, and lacks that of the sink. */
   @ParameterizedTest
-  @CsvSource({"4, 0, true", "4, 1, true", "4, 2, false", "5, 0, false", "6, 1, false"})
+  @CsvSource({"4, 0, true", "4, 1, false", "4, 2, false", "5, 0, false", "6, 1, false"})
   void ignoresAMissingMarkOnlyIfItIsFromADiscardedHistory(
       long sinkTerm, int holderCount, boolean isAdmitted) {
     recordMark("source", 5);
@@ -210,6 +211,57 @@ class AdmissionRuleTest {
     }
 
     assertThat(rule.isCaughtUp()).isEqualTo(isAdmitted);
+  }
+
+  /** The log of "self" has the higher term, but that may be due to a clock that was ahead. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admitsNeitherOfTwoWitnessedHistories(boolean hasSecondCopy) {
+    recordMark("source", 4);
+    recordMark("sink", 9);
+    RaftStatus copy = createStatus(9, 9, 80).toBuilder().addMissingMarkIds("source").build();
+    recordStatus("self", copy, 0);
+    recordStatus("first", createStatus(4, 4, 80).toBuilder().addMissingMarkIds("sink").build(), 0);
+    recordStatus("second", hasSecondCopy ? copy : createStatusWithoutMarks(), 0);
+
+    assertThat(rule.getFloor()).isEmpty();
+    assertThat(rule.describeWait())
+        .contains("self with [sink] and first with [source] have different histories");
+  }
+
+  @Test
+  void discardsNoMarkForAHistoryThatOnlyOneLogHas() {
+    recordMark("source", 4);
+    recordMark("sink", 9);
+    recordStatus("self", createStatus(9, 9, 80).toBuilder().addMissingMarkIds("source").build(), 0);
+    recordStatus("first", createStatusWithoutMarks(), 0);
+    recordStatus("second", createStatusWithoutMarks(), 0);
+
+    assertThat(rule.getFloor()).isEmpty();
+    assertThat(rule.describeWait()).contains("no controller has the entries that [source]");
+  }
+
+  @Test
+  void namesNoLogAsForeignBeforeAQuorumOfWitnessesReports() {
+    HistoryPosition.Builder mark = HistoryPosition.newBuilder().setTerm(4).setEntryCount(50);
+    AdmissionRule largerRule =
+        new AdmissionRule(
+            "self", List.of("self", "first", "second"), createList(0, "a", "b", "sink"), 0);
+    largerRule.recordWitness("sink", WitnessReport.newBuilder().setHistoryMark(mark).build(), 0);
+    RaftStatus.Builder current =
+        createStatus(9, 9, 80).toBuilder().setHasWitnessedHistory(true).addMissingMarkIds("sink");
+    RaftStatus.Builder copy = createStatus(4, 4, 80).toBuilder().setHasWitnessedHistory(true);
+    largerRule.recordReply("self", largerRule.createQuery().setStatus(current).build(), 0);
+    largerRule.recordReply("first", largerRule.createQuery().setStatus(current).build(), 0);
+    largerRule.recordReply("second", largerRule.createQuery().setStatus(copy).build(), 0);
+
+    assertThat(largerRule.describeWait()).contains("waits for sources and sinks");
+  }
+
+  private static RaftStatus createStatusWithoutMarks() {
+    return createStatus(2, 2, 10).toBuilder()
+        .addAllMissingMarkIds(List.of("source", "sink"))
+        .build();
   }
 
   private void recordMark(String witnessId, long term) {
