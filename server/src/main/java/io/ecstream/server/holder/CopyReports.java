@@ -49,13 +49,8 @@ public final class CopyReports {
     contributors.add(contributor);
   }
 
-  /** Returns the latest report of each member that has sent one, this node included. */
-  public List<CopyReport> listLatestReports() {
-    return entriesByNode.values().stream().map(Entry::report).toList();
-  }
-
   /** Returns the recent reports of the members' current incarnations, by node id. */
-  public Map<String, CopyReport> findCurrentReports(long nowNanos) {
+  Map<String, CopyReport> findCurrentReports(long nowNanos) {
     Map<String, CopyReport> reports = new TreeMap<>();
     entriesByNode.forEach(
         (nodeId, entry) -> {
@@ -74,7 +69,7 @@ public final class CopyReports {
    * Returns false for a peer that, for the liveness timeout, has not followed the controllers or
    * could not store the records that it lacks.
    */
-  boolean isUsableHolder(String nodeId, long nowNanos) {
+  public boolean isUsableHolder(String nodeId, long nowNanos) {
     Long usableNanos = lastUsableNanosByNode.get(nodeId);
     return usableNanos != null && nowNanos - usableNanos < LIVENESS_TIMEOUT_NANOS;
   }

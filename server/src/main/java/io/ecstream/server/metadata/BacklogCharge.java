@@ -5,7 +5,16 @@ public final class BacklogCharge {
   /** Covers the padding and the index entry of a record, so tiny micro-batches are bounded too. */
   private static final int RECORD_OVERHEAD_BYTES = 4096;
 
+  /** Stream length, event id, label and prediction. */
+  public static final int RESULT_BYTES_PER_EVENT = 2 + 8 + 8 + 8;
+
   private BacklogCharge() {}
+
+  /** Returns an upper bound on the micro-batches whose results have {@code chargedBytes} in all. */
+  static long computeMaxBatchCount(long chargedBytes, long eventCount) {
+    long count = (chargedBytes - eventCount * RESULT_BYTES_PER_EVENT) / RECORD_OVERHEAD_BYTES;
+    return Math.max(1, Math.min(count, eventCount));
+  }
 
   public static long computeRecordCharge(long recordBytes) {
     return recordBytes + RECORD_OVERHEAD_BYTES;

@@ -180,6 +180,7 @@ final class CommandChannel {
           OpenSession.newBuilder()
               .setExpectedIncarnation(session.getIncarnation())
               .setToken(token)
+              .setMaxResultIndexBytes(environment.getMaxResultIndexBytes())
               .setDefinition(definition)
               .addAllMembers(fileMembers);
       ByteString proposal = createProposal().setOpenSession(request).build().toByteString();

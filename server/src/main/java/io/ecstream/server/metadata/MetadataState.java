@@ -287,7 +287,7 @@ public final class MetadataState {
       definition = definition.toBuilder().setFormatVersion(version).build();
       sinkPairs.initializePairs(request.getDefinition().getSinkIdsList(), order.getNextOffset());
       new MemberChanges(this).recordStart(nodeId, request.getMembersList());
-      sessions.openSession(nodeId, request.getToken());
+      sessions.openSession(nodeId, request.getToken(), request.getMaxResultIndexBytes());
     }
   }
 

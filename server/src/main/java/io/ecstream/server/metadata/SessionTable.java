@@ -24,15 +24,20 @@ final class SessionTable {
   }
 
   /** Also withdraws the synced offsets, because the node may have lost its disk. */
-  void openSession(String nodeId, long token) {
+  void openSession(String nodeId, long token, long maxResultIndexBytes) {
     long incarnation = getSession(nodeId).getIncarnation() + 1;
     sessions.put(
-        nodeId, SessionState.newBuilder().setIncarnation(incarnation).setToken(token).build());
+        nodeId,
+        SessionState.newBuilder()
+            .setIncarnation(incarnation)
+            .setToken(token)
+            .setMaxResultIndexBytes(maxResultIndexBytes)
+            .build());
   }
 
   /** Ignores every later command of {@code nodeId}, and makes its uncommitted records obsolete. */
   void closeSession(String nodeId) {
-    openSession(nodeId, /* token= */ 0);
+    openSession(nodeId, /* token= */ 0, /* maxResultIndexBytes= */ 0);
   }
 
   /** Returns whether {@code list} is the next one of the current incarnation, and counts it. */

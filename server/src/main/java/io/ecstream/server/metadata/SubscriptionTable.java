@@ -30,6 +30,7 @@ public final class SubscriptionTable {
   private final RecentTokens creationTokens;
   private long retainedOffset;
   private long chargedBytes;
+  private long batchCount;
 
   SubscriptionTable(MetadataSnapshot snapshot) {
     snapshot
@@ -47,10 +48,10 @@ public final class SubscriptionTable {
                     snapshot
                         .getSkipMarksOrDefault(name, SkipMarks.getDefaultInstance())
                         .getEndOffsetsMap()));
-    spans = new ArrayDeque<>(snapshot.getResultSpansList());
+    spans = new ArrayDeque<>();
     creationTokens = new RecentTokens(snapshot.getCreationTokens());
     retainedOffset = snapshot.getRetainedOffset();
-    chargedBytes = spans.stream().mapToLong(ResultSpan::getChargedBytes).sum();
+    snapshot.getResultSpansList().forEach(this::restoreSpan);
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
@@ -121,6 +122,11 @@ public final class SubscriptionTable {
     return creationTokens.getRecordedCount();
   }
 
+  /** Returns the micro-batches, scored or not, whose results count against the backlog bound. */
+  public long getBatchCount() {
+    return batchCount;
+  }
+
   long getChargedBytes() {
     return chargedBytes;
   }
@@ -129,12 +135,20 @@ public final class SubscriptionTable {
   void addResults(int eventCount, long resultBytes, long minSpanBytes) {
     long endOffset = getEndOffset() + eventCount;
     long spanBytes = BacklogCharge.computeRecordCharge(resultBytes);
+    long spanBatchCount = 1;
     chargedBytes += spanBytes;
+    batchCount++;
     if (!spans.isEmpty() && spans.getLast().getChargedBytes() < minSpanBytes) {
-      spanBytes += spans.removeLast().getChargedBytes();
+      ResultSpan last = spans.removeLast();
+      spanBytes += last.getChargedBytes();
+      spanBatchCount += last.getBatchCount();
     }
     spans.addLast(
-        ResultSpan.newBuilder().setEndOffset(endOffset).setChargedBytes(spanBytes).build());
+        ResultSpan.newBuilder()
+            .setEndOffset(endOffset)
+            .setChargedBytes(spanBytes)
+            .setBatchCount(spanBatchCount)
+            .build());
     if (streamActive().findAny().isEmpty()) {
       releaseConsumedResults();
     }
@@ -275,8 +289,21 @@ public final class SubscriptionTable {
     retainedOffset =
         streamActive().mapToLong(SubscriptionState::getPosition).reduce(getEndOffset(), Math::min);
     while (!spans.isEmpty() && spans.getFirst().getEndOffset() <= retainedOffset) {
-      chargedBytes -= spans.removeFirst().getChargedBytes();
+      ResultSpan released = spans.removeFirst();
+      chargedBytes -= released.getChargedBytes();
+      batchCount -= released.getBatchCount();
     }
+  }
+
+  private void restoreSpan(ResultSpan span) {
+    long spanBatchCount =
+        span.getBatchCount() > 0
+            ? span.getBatchCount()
+            : BacklogCharge.computeMaxBatchCount(
+                span.getChargedBytes(), span.getEndOffset() - getEndOffset());
+    spans.addLast(span.toBuilder().setBatchCount(spanBatchCount).build());
+    chargedBytes += span.getChargedBytes();
+    batchCount += spanBatchCount;
   }
 
   private long getEndOffset() {

@@ -5,6 +5,7 @@ import static io.ecstream.server.runtime.Timeouts.RESULT_SYNC_TIMEOUT_NANOS;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.holder.CopyPlacement;
+import io.ecstream.server.holder.CopyReports;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.SinkPairTable;
 import io.ecstream.server.metadata.SyncedOffsets;
@@ -31,13 +32,15 @@ final class BackupPolicy {
 
   private final String sourceId;
   private final NodeLiveness liveness;
+  private final CopyReports reports;
   private long sampledOffset;
   private long sampleNanos;
   private boolean isCopyRequired;
 
-  BackupPolicy(String sourceId, NodeLiveness liveness, long nowNanos) {
+  BackupPolicy(String sourceId, NodeLiveness liveness, CopyReports reports, long nowNanos) {
     this.sourceId = sourceId;
     this.liveness = liveness;
+    this.reports = reports;
     sampleNanos = nowNanos;
   }
 
@@ -46,11 +49,14 @@ final class BackupPolicy {
       MetadataState state, SinkPairState pair, ClusterConfig config, long nowNanos) {
     List<String> sinkIds = pair.getSinkIdsList();
     ToLongFunction<String> getSyncedOffset = id -> state.getSyncedOffset(id, pair.getNumber());
+    // A node that does not follow the controllers may have lost the disk that its offset describes.
     String sinkId =
         sinkIds.stream()
             .filter(id -> !liveness.hasTimedOut(id, nowNanos))
             .filter(id -> config.getNodeIds(NodeRole.SINK).contains(id))
-            .max(Comparator.comparingLong(getSyncedOffset))
+            .max(
+                Comparator.comparing((String id) -> reports.isUsableHolder(id, nowNanos))
+                    .thenComparingLong(getSyncedOffset))
             .orElse(null);
     if (sinkId == null || !pair.hasFirstOffset()) {
       return null;
@@ -69,6 +75,7 @@ final class BackupPolicy {
       long copyCount =
           Stream.concat(sinkIds.stream(), precedingIds.stream())
               .filter(id -> !liveness.hasTimedOut(id, nowNanos))
+              .filter(id -> reports.isUsableHolder(id, nowNanos))
               .filter(id -> getSyncedOffset.applyAsLong(id) >= sampledOffset)
               .count();
       isCopyRequired =

@@ -80,7 +80,10 @@ final class PairBackup {
     fetchHandler = new ResultFetchHandler(environment.getNetwork(), replica, store);
     policy =
         new BackupPolicy(
-            environment.getNodeId(), services.getLiveness(), environment.getNanoTime());
+            environment.getNodeId(),
+            services.getLiveness(),
+            services.getCopyReports(),
+            environment.getNanoTime());
   }
 
   /** Returns the offsets from the first gap to the checkpoint, while results are being copied. */
@@ -88,8 +91,8 @@ final class PairBackup {
     return missingCount;
   }
 
-  void describeCopies(CopyReport.Builder report, long maxIndexBytes) {
-    store.describeCopies(report, sinkPair, maxIndexBytes);
+  void describeCopies(CopyReport.Builder report) {
+    report.putSyncedOffsets(sinkPair, store.getSyncedOffset());
   }
 
   void handleRequest(String senderId, FetchResults request) {

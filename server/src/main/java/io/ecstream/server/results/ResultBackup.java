@@ -90,10 +90,9 @@ public final class ResultBackup {
     }
   }
 
-  /** A source may have to copy the results of every pair. */
   private void describeCopies(CopyReport.Builder report) {
     for (PairBackup backup : backupsByPair.values()) {
-      backup.describeCopies(report, environment.getMaxResultIndexBytes() / backupsByPair.size());
+      backup.describeCopies(report);
     }
   }
 

@@ -6,7 +6,6 @@ import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.RecordLog;
 import io.ecstream.server.storage.RecordLog.StoredRecord;
 import io.ecstream.server.storage.Scrubber;
-import io.ecstream.server.wire.CopyReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -36,7 +35,7 @@ public final class ResultStore {
   private static final int MAX_READ_BYTES = 1 << 20;
 
   /** The heap of a tree node, its key, a ResultEntry and a StoredRecord, also during recovery. */
-  private static final int INDEX_BYTES_PER_BATCH = 256;
+  public static final int INDEX_BYTES_PER_BATCH = 256;
 
   private final RecordLog log;
   private final ResultWriter writer;
@@ -134,18 +133,6 @@ public final class ResultStore {
   public long getCompleteOffset() {
     completeOffset = findGap(completeOffset);
     return completeOffset;
-  }
-
-  /**
-   * Adds this store to {@code report}.
-   *
-   * @param maxIndexBytes the heap that this store's index may use
-   */
-  public void describeCopies(CopyReport.Builder report, int sinkPair, long maxIndexBytes) {
-    report
-        .putSyncedOffsets(sinkPair, getSyncedOffset())
-        .setResultBatchCount(Math.max(report.getResultBatchCount(), entries.size()))
-        .setMaxResultBatchCount(maxIndexBytes / INDEX_BYTES_PER_BATCH);
   }
 
   /** Returns the first retained offset that is not synced here. */

@@ -180,7 +180,7 @@ public final class SinkRole implements Role {
 
   private void describeCopies(CopyReport.Builder report) {
     if (pair.isMember()) {
-      store.describeCopies(report, pair.getNumber(), environment.getMaxResultIndexBytes());
+      report.putSyncedOffsets(pair.getNumber(), store.getSyncedOffset());
     }
   }
 

@@ -15,6 +15,7 @@ import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.PackedEvents;
 import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.payload.BoundedValues;
 import io.ecstream.server.payload.PayloadFormat.Segment;
@@ -23,8 +24,8 @@ import io.ecstream.server.wire.ProducerRange;
 /** The per-event work of accepting a request. Thread-safe, so it runs off the role thread. */
 public final class RequestPreparer {
 
-  /** Stream length, event id, label and prediction. */
-  private static final int RESULT_BYTES_PER_EVENT = 2 + 8 + 8 + 8;
+  /** The tags and block headers by which the packed columns of a few events exceed plain ones. */
+  private static final int MAX_PACKING_OVERHEAD_BYTES = 64;
 
   private static final int MAX_CACHED_VALIDATORS = 64;
 
@@ -139,6 +140,10 @@ public final class RequestPreparer {
         // A sink takes the presence of the packed column to mean that some id is text.
         packed = packed.toBuilder().clearTextIds().build();
       }
+      if (exceedsResultCharge(packed, events)) {
+        packed =
+            EventPacker.packEvents(events).toBuilder().setFeatures(packed.getFeatures()).build();
+      }
     } else {
       validator.validateEvents(events);
       packed = EventPacker.packEvents(events);
@@ -152,8 +157,14 @@ public final class RequestPreparer {
     return new ValidEvents(range, packed);
   }
 
+  /** A sink stores the producer's columns, with any dictionary entries that no row uses. */
+  private static boolean exceedsResultCharge(PackedEvents packed, EventColumns events) {
+    return packed.getSerializedSize() - packed.getFeatures().size()
+        > countResultBytes(events) + MAX_PACKING_OVERHEAD_BYTES;
+  }
+
   private static int countResultBytes(EventColumns events) {
-    return Columns.countEvents(events) * RESULT_BYTES_PER_EVENT
+    return Columns.countEvents(events) * BacklogCharge.RESULT_BYTES_PER_EVENT
         + events.getStreamNames().size()
         + events.getTextIdLengths().size()
         + events.getTextIds().size()

@@ -1,29 +1,32 @@
 package io.ecstream.server.source;
 
-import io.ecstream.server.holder.CopyReports;
-import io.ecstream.server.metadata.BacklogCharge;
+import io.ecstream.protocol.v1.Member;
+import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.SinkPairTable;
+import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Interval;
-import io.ecstream.server.wire.CopyReport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 
 /**
  * Lowers the backlog's bound to what the heaps can index. Each retained micro-batch of results has
- * an index entry on the sinks, and on a source that copies it, whatever its size.
+ * an index entry on the sinks, and on a source that copies it, whatever its size. The count and the
+ * heaps are in the metadata, so the limit holds whichever nodes this source reaches.
  */
 final class ResultIndexLimit {
-  /** The order's limit after the checkpoint. No report counts the micro-batches without results. */
-  private static final long MAX_UNSCORED_BATCH_COUNT = 100_000;
+  /** For the requests that the sources have accepted and not yet committed. */
+  private static final long RESERVED_BATCH_COUNT = 100_000;
 
-  private final CopyReports reports;
+  private final MetadataReplica replica;
   private final Interval updateInterval = Interval.ofMillis(50);
-  private long batchCount;
   private long maxBatchCount = Long.MAX_VALUE;
 
-  ResultIndexLimit(CopyReports reports, MeterRegistry registry) {
-    this.reports = reports;
+  ResultIndexLimit(MetadataReplica replica, MeterRegistry registry) {
+    this.replica = replica;
     Gauge.builder(
-            "ecstream.result.index.usage.ratio", () -> (double) batchCount / (double) maxBatchCount)
+            "ecstream.result.index.usage.ratio",
+            () -> (double) getBatchCount() / (double) maxBatchCount)
         .description("Retained micro-batches, as a fraction of what the smallest heap can index")
         .register(registry);
   }
@@ -34,32 +37,39 @@ final class ResultIndexLimit {
 
   /** Returns the backlog at which micro-batches of the current mean size reach the limit. */
   long computeMaxBacklogBytes(long backlogBytes) {
-    double meanBytes =
-        batchCount == 0 ? Double.POSITIVE_INFINITY : (double) backlogBytes / (double) batchCount;
-    // After a release, batchCount is too high until the next report.
-    return (long)
-        (Math.max(meanBytes, (double) BacklogCharge.computeRecordCharge(0))
-            * (double) maxBatchCount);
+    long batchCount = getBatchCount();
+    return batchCount == 0
+        ? Long.MAX_VALUE
+        : (long) ((double) backlogBytes / (double) batchCount * (double) maxBatchCount);
   }
 
   void poll(long nowNanos) {
-    if (!updateInterval.tryRestart(nowNanos)) {
+    if (!replica.isSessionOpen() || !updateInterval.tryRestart(nowNanos)) {
       return;
     }
-    batchCount =
-        reports.findCurrentReports(nowNanos).values().stream()
-            .mapToLong(CopyReport::getResultBatchCount)
-            .max()
-            .orElse(batchCount);
     // A node that is down counts too, since it copies the results when it returns.
     maxBatchCount =
-        reports.listLatestReports().stream()
-            .mapToLong(CopyReport::getMaxResultBatchCount)
+        replica.getState().getMembers().getMembership().getMembersList().stream()
+            .map(Member::getId)
+            .mapToLong(this::computeCapacity)
             .filter(capacity -> capacity > 0)
-            .map(
-                capacity ->
-                    Math.max(Math.ceilDiv(capacity, 2), capacity - MAX_UNSCORED_BATCH_COUNT))
+            .map(capacity -> Math.max(Math.ceilDiv(capacity, 2), capacity - RESERVED_BATCH_COUNT))
             .min()
             .orElse(Long.MAX_VALUE);
+  }
+
+  private long getBatchCount() {
+    return replica.getState().getSubscriptions().getBatchCount();
+  }
+
+  /** Returns the micro-batches that {@code nodeId} can index, or 0 if its session does not say. */
+  private long computeCapacity(String nodeId) {
+    MetadataState state = replica.getState();
+    SinkPairTable pairs = state.getSinkPairs();
+    // A source may have to copy the results of every pair.
+    int storeCount = pairs.findPairOf(nodeId) == null ? Math.max(1, pairs.listPairs().size()) : 1;
+    return state.getSession(nodeId).getMaxResultIndexBytes()
+        / storeCount
+        / ResultStore.INDEX_BYTES_PER_BATCH;
   }
 }

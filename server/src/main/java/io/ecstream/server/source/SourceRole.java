@@ -61,7 +61,7 @@ public final class SourceRole implements Role {
     int sourceCount = config.getNodeIds(NodeRole.SOURCE).size();
     limiter =
         new BacklogLimiter(shares, maxBacklogBytes, environment.getMaxQueueBytes(), sourceCount);
-    indexLimit = new ResultIndexLimit(services.getCopyReports(), environment.getMeterRegistry());
+    indexLimit = new ResultIndexLimit(replica, environment.getMeterRegistry());
     replicator = new RecordReplicator(environment, config, services);
     resultBackup = new ResultBackup(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());

@@ -40,6 +40,11 @@ final class Segment {
 
   long freedAtNanos;
 
+  /** When the header was last written or verified. */
+  long headerCheckNanos;
+
+  boolean isCheckingHeader;
+
   Segment(String fileName, boolean hasFile) {
     this.fileName = fileName;
     this.hasFile = hasFile;

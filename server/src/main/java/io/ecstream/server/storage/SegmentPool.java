@@ -73,6 +73,7 @@ final class SegmentPool {
       }
       SegmentReader.Content content = SegmentReader.readSegment(disk, fileName);
       Segment segment = new Segment(fileName, /* hasFile= */ true);
+      segment.headerCheckNanos = environment.getNanoTime();
       // The unreadable blocks may hold a record's last copy, which a later start may be able to
       // read.
       segment.referenceCount = content.hasUnreadableBlocks() ? 1 : 0;
@@ -101,6 +102,7 @@ final class SegmentPool {
     segment.state = State.OPEN;
     segment.generation = environment.getRandom().nextLong();
     segment.writePosition = 0;
+    segment.headerCheckNanos = environment.getNanoTime();
     return segment;
   }
 

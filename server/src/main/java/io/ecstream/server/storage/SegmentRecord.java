@@ -41,6 +41,10 @@ final class SegmentRecord implements StoredRecord {
     return segment;
   }
 
+  long getGeneration() {
+    return generation;
+  }
+
   void markReleased() {
     isReleased = true;
   }

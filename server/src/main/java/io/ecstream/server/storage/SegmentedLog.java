@@ -56,6 +56,7 @@ final class SegmentedLog implements RecordLog {
   private final int minConcurrentWriteBytes;
   private final DiskExecutor executor;
   private final SegmentPool pool;
+  private final HeaderRepair headerRepair;
   private final Deque<Append> queuedAppends = new ArrayDeque<>();
   private final Deque<Read> queuedReads = new ArrayDeque<>();
 
@@ -75,6 +76,7 @@ final class SegmentedLog implements RecordLog {
     minConcurrentWriteBytes = Math.min(MIN_CONCURRENT_WRITE_BYTES, layout.segmentBytes() / 8);
     executor = new DiskExecutor(environment, disk, layout.name());
     pool = new SegmentPool(environment, executor, layout);
+    headerRepair = new HeaderRepair(environment, executor, pool, this::trySealSegment);
     recoveredRecords = List.copyOf(pool.recoverRecords(disk));
     backoffEndNanos = environment.getNanoTime();
   }
@@ -112,6 +114,7 @@ final class SegmentedLog implements RecordLog {
     segment.referenceCount++;
     queuedReads.add(new Read(segmentRecord, segment, completion));
     startReads();
+    headerRepair.verifyHeaderIfDue(segment, segmentRecord.getGeneration());
   }
 
   @Override
@@ -164,6 +167,14 @@ final class SegmentedLog implements RecordLog {
       pool.closeSegment(segment, State.SEALED);
     }
     return pool.canOpenSegment() ? Optional.of(pool.openSegment()) : Optional.empty();
+  }
+
+  /** Returns false while a write to {@code segment} is in progress. */
+  private boolean trySealSegment(Segment segment) {
+    if (idleSegments.remove(segment)) {
+      pool.closeSegment(segment, State.SEALED);
+    }
+    return segment.state != State.OPEN;
   }
 
   private void startWrite(Segment segment) {

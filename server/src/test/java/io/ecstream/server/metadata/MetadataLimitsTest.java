@@ -23,10 +23,12 @@ import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.ClusterDefinition;
 import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OpenSession;
 import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.ReportSinkProgress;
+import io.ecstream.server.wire.ResultSpan;
 import java.util.Collections;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -167,6 +169,21 @@ class MetadataLimitsTest {
     }
 
     assertThat(driver.state.toSnapshot().getResultSpansList()).hasSize(10);
+  }
+
+  @Test
+  void countsTheRetainedMicroBatchesOfASnapshotWithoutTheirCount() {
+    createSubscription("idle");
+    driver.openProducer("id", 0);
+    for (int sequence = 0; sequence < 80; sequence++) {
+      driver.commitRanges(createRange("id", 1, sequence, 0).toBuilder().setResultBytes(30).build());
+    }
+    MetadataSnapshot.Builder snapshot = driver.state.toSnapshot().toBuilder();
+    snapshot.getResultSpansBuilderList().forEach(ResultSpan.Builder::clearBatchCount);
+
+    assertThat(driver.state.getSubscriptions().getBatchCount()).isEqualTo(80);
+    assertThat(MetadataState.fromSnapshot(snapshot.build()).getSubscriptions().getBatchCount())
+        .isEqualTo(80);
   }
 
   @Test

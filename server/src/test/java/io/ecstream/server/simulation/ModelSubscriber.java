@@ -30,6 +30,7 @@ final class ModelSubscriber implements SimulatedReceiver.Reader {
 
   private long durableOffset;
   private long committedOffset;
+  private boolean isCommitting = true;
   private boolean isReading = true;
 
   ModelSubscriber(SimulatedCluster cluster, String subscription, Runnable outputListener) {
@@ -45,6 +46,10 @@ final class ModelSubscriber implements SimulatedReceiver.Reader {
     return durableOffset;
   }
 
+  void stopCommitting() {
+    isCommitting = false;
+  }
+
   /** A subscriber that does not read does not commit either. */
   void setReading(boolean isReading) {
     this.isReading = isReading;
@@ -56,6 +61,12 @@ final class ModelSubscriber implements SimulatedReceiver.Reader {
     nextOffset = cluster.random.nextBoolean() ? durableOffset : UNKNOWN_OFFSET;
     receiver.stopReceiving();
     receiver = createReceiver();
+  }
+
+  /** Forgets the results that it has saved but not committed, and reads them again. */
+  void restartAtCommittedOffset() {
+    durableOffset = committedOffset;
+    restart();
   }
 
   @Override
@@ -102,7 +113,7 @@ final class ModelSubscriber implements SimulatedReceiver.Reader {
   private void saveResults() {
     if (isReading) {
       durableOffset = Math.max(durableOffset, nextOffset);
-      if (durableOffset > committedOffset) {
+      if (isCommitting && durableOffset > committedOffset) {
         commitPosition();
       }
     }

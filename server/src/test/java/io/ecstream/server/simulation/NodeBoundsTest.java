@@ -40,12 +40,7 @@ final class NodeBoundsTest {
   void refusesEventsBeforeTheSmallestHeapCannotIndexTheirResults(String nodeId) {
     ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
     int capacityCount = 400;
-    run.cluster
-        .getNode(nodeId)
-        .findInstance()
-        .orElseThrow()
-        .process()
-        .setMaxResultIndexBytes(capacityCount * 256L);
+    restartWithIndexCapacity(run.cluster.getNode(nodeId), capacityCount);
     long startBatch = run.getOrder().getNextBatch();
     run.subscriber.setReading(false);
 
@@ -55,6 +50,24 @@ final class NodeBoundsTest {
     run.subscriber.setReading(true);
     run.finishInput();
     run.consumeAllResults();
+  }
+
+  @Test
+  void aSourceThatReachesNoSinkKeepsTheLimitOfTheirIndex() {
+    ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
+    int capacityCount = 400;
+    var _ =
+        run.cluster.network.addPartition(
+            (senderId, receiverId) ->
+                (senderId.startsWith("source") && receiverId.startsWith("sink"))
+                    || (receiverId.startsWith("source") && senderId.startsWith("sink")));
+    restartWithIndexCapacity(run.cluster.getNode("sink-1"), capacityCount);
+    long startBatch = run.getOrder().getNextBatch();
+    run.subscriber.setReading(false);
+
+    run.runForMillis(15_000);
+
+    assertThat(run.getOrder().getNextBatch() - startBatch).isBetween(100L, (long) capacityCount);
   }
 
   @Test
@@ -177,6 +190,11 @@ final class NodeBoundsTest {
     assertCommitsContinue(cluster);
 
     assertThat(CongestionTest.countBatches(cluster, "hedged")).isEqualTo(hedgedCount);
+  }
+
+  private static void restartWithIndexCapacity(SimulatedNode node, int batchCount) {
+    node.setMaxResultIndexBytes(batchCount * 256L);
+    node.restart();
   }
 
   private static void assertCommitsContinue(SimulatedCluster cluster) {

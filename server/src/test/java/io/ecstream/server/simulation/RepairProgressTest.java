@@ -159,6 +159,47 @@ final class RepairProgressTest {
   }
 
   @Test
+  void scrubRepairsASegmentWithoutItsHeadersAndFirstRecord() throws IOException {
+    ScriptedRun run = retainResults();
+    run.cluster.getNodes(NodeRole.SOURCE).forEach(SimulatedNode::crash);
+    SimulatedNode sink = run.cluster.getNode("sink-1");
+    damageSegments(sink, "result");
+    for (String fileName : sink.getDisk().listFiles()) {
+      if (fileName.startsWith("result")) {
+        sink.getDisk().flipBit(fileName, 0);
+        sink.getDisk().flipBit(fileName, Byte.SIZE * Disk.BLOCK_BYTES / 2);
+      }
+    }
+
+    run.runForMillis(35_000);
+
+    sink.crash();
+    run.destroyNode(run.cluster.getNode("sink-0"));
+    run.cluster.getNodes(NodeRole.SINK).forEach(SimulatedNode::start);
+    run.consumeAllResults();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sink-0", "sink-1"})
+  void copiesTheResultsThatAnEmptySinkWithoutControllersLacks(String sinkId) {
+    ScriptedRun run = retainResults();
+    SimulatedNode sink = run.cluster.getNode(sinkId);
+    run.destroyNode(sink);
+    Runnable heal =
+        run.cluster.network.addPartition(
+            (senderId, receiverId) ->
+                senderId.equals(sinkId) && receiverId.startsWith("controller"));
+    sink.start();
+
+    run.runForMillis(5000);
+
+    run.cluster.getNodes(NodeRole.SINK).forEach(run::destroyNode);
+    heal.run();
+    run.cluster.getAllNodes().forEach(SimulatedNode::start);
+    run.consumeAllResults();
+  }
+
+  @Test
   void repeatsNoFetchOfResultsOnASlowLinkBeforeItsTimeout() {
     ScriptedRun run = retainResults();
     int[] fetchCount = {0};

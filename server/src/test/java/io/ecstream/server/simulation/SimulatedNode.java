@@ -46,6 +46,7 @@ final class SimulatedNode {
 
   private final SimulatedCluster cluster;
   private SimulatedDisk disk;
+  private long maxResultIndexBytes = 1 << 30;
   private @Nullable Instance instance;
   private @Nullable SimulatedConnections connections;
   private UnaryOperator<NodeMessage> messageFilter = UnaryOperator.identity();
@@ -90,6 +91,11 @@ final class SimulatedNode {
     markDamaged();
   }
 
+  /** Takes effect at the next start. */
+  void setMaxResultIndexBytes(long maxResultIndexBytes) {
+    this.maxResultIndexBytes = maxResultIndexBytes;
+  }
+
   void markDamaged() {
     hasUnassessedDamage = true;
   }
@@ -115,6 +121,7 @@ final class SimulatedNode {
     SimulatedProcess process =
         new SimulatedProcess(config.id(), cluster.scheduler, cluster.random, connections, disk);
     process.setMaxQueueBytes(cluster.maxQueueBytes);
+    process.setMaxResultIndexBytes(maxResultIndexBytes);
     process.setFailureHandler(this::handleFailure);
     Role role;
     try {

@@ -61,6 +61,21 @@ class PackedRequestTest {
     assertThat(prepared.range().getResultBytes()).isEqualTo(500 * (3 + 3 + 4 * 8));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"streams", "text_ids"})
+  void dropsUnusedEntriesThatExceedTheCharge(String column) {
+    // The entries have 1 and 65,535 bytes, and every row has the first.
+    PackedEvents events =
+        replaceColumn(column, parseHex("00 02 0010 0100 ffff 73" + "ff".repeat(65_535) + "0000"));
+
+    PreparedRequest prepared = prepareEvents(events);
+
+    PackedEvents stored = prepared.segment().events();
+    assertThat(stored.getSerializedSize()).isLessThan(prepared.range().getResultBytes());
+    assertThat(EventPacker.unpackEvents(stored, 2, Integer.MAX_VALUE))
+        .isEqualTo(EventPacker.unpackEvents(events, 2, Integer.MAX_VALUE));
+  }
+
   @Test
   void dropsATextIdColumnWithoutText() {
     assertThat(prepareEvents(replaceColumn("text_ids", parseHex("00 01 0000 0000"))).segment())

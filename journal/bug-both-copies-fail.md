@@ -1,0 +1,22 @@
+# Both nodes with a copy fail at once
+
+- **Found by:** a model's reading of the journal.
+- **Cause:** An event, and later its result, has two copies.
+
+| Case | State | Test in `DoubleFailureTest` |
+| --- | --- | --- |
+| Results that were read but not committed are lost with one disk | Does not occur. Only a committed position or two synced results release the payload, so the sinks' write delay exposes nothing | `uncommittedResultsSurviveTheCrashOfBothSinksAndTheLossOfOneDisk` |
+| A second disk is lost before the repair ends | Open. Results give `DATA_LOSS`; lost payload stops the output | `resultsSurviveTheLossOfASecondDiskBeforeTheRepair`, expected to fail |
+| A source and a sink with both copies of a run stop together | Open. Output waits until either returns, and nothing is lost | `outputContinuesWithoutTheSourceAndTheSinkThatHoldBothCopies`, expected to fail; `outputResumesWhenEitherHolderReturns` |
+
+## Why two copies cannot cover the open cases
+
+A [repair](bug-repair-ends-with-one-copy.md) takes time, so the two disks can always fail within it.
+
+P8 requires acknowledgements while one of two sources is down or slow, so a sink must hold some copies. Each pair of holders that
+includes a sink is either a source and a sink, which is this case, or two sinks, which would send all payload twice over the links that
+carry the replies. Three copies would cover both cases, for half as much disk and network load again, but would stop the
+acknowledgements with one source and one sink down, which P8 allows. Neither was built.
+
+Without a fault, a sink gets a copy only when the other source has 1 MiB more unconfirmed. Removing that rule would make the last case rarer, but not
+impossible, and would [raise the sources' input](second-copy-placement.md).
