@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +26,21 @@ class ChaosCommandTest {
           "malformed_frames");
 
   @TempDir Path directory;
+
+  @Test
+  @ExpectedFailure(
+      value = "new JVMs compile on the cores of the other nodes",
+      isDeterministic = false)
+  void processorFaultsPauseTheOutputForAtMost50Millis() {
+    assertThat(
+            runSuccessfully(
+                    "chaos",
+                    "--seed=1",
+                    "--directory=" + directory,
+                    "--faults=kill_processors,pause_processors")
+                .output())
+        .contains(" 0 invariants violated");
+  }
 
   @Test
   void clusterKeepsItsGuaranteesAndRecoversFromEachFault() throws IOException {
