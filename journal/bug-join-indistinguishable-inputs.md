@@ -22,4 +22,4 @@ A written label cannot be corrected, because the model's update cannot be withdr
 | A backlog with over 900 records of one id evicts the oldest | An id's entries are one Kafka record, and none is resolved before the barrier. A fix needs one record per entry; that was not attempted |
 
 Kafka 4.4 can also lose a transaction marker of a partition without a leader (KAFKA-20734). The join then wrote events twice and
-stalled, in one run. The export repairs its own transactions; those of Kafka Streams are not repaired, and no test shows the case.
+stalled, in one run. The export repairs its own transactions; those of Kafka Streams are not repaired. Expected failure: `LostMarkerCases.joinsAnEventOnceAlthoughAnAbortMarkerIsLost`.

@@ -15,7 +15,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -24,7 +23,6 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * The compacted topic that stores a group's {@link GroupInputs}. docs/formats.md has its layout.
@@ -172,9 +170,7 @@ public final class GroupInputsTopic {
             .putLong(topic.topicId().getMostSignificantBits())
             .putLong(topic.topicId().getLeastSignificantBits());
     startOffsets.forEach(value::putLong);
-    try (var producer =
-        new KafkaProducer<>(
-            kafka.copyProperties(), new ByteArraySerializer(), new ByteArraySerializer())) {
+    try (var producer = kafka.createProducer()) {
       KafkaClients.awaitResult(
           producer.send(
               new ProducerRecord<>(

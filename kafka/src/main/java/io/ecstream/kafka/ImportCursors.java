@@ -81,6 +81,9 @@ public final class ImportCursors implements AutoCloseable {
   /** Returns the stored origin. The first call stores one, and fences an earlier release. */
   ImportOrigin prepareOrigin(KafkaClients kafka, StartPosition start, ConnectorListener listener)
       throws InterruptedException {
+    // The lookup can read the whole topic. Processes that repeated it would fence each other for
+    // ever.
+    TopicPosition startPosition = null;
     while (true) {
       Optional<ImportOrigin> stored = findOrigin(inspector.fetchState(producerId));
       if (stored.isPresent()) {
@@ -91,7 +94,17 @@ public final class ImportCursors implements AutoCloseable {
         CommittedState state =
             new CommittedState(producerId, producer.getCommittedSequence(), producer.getCursor());
         if (findOrigin(state).isEmpty()) {
-          ImportOrigin origin = createOrigin(kafka, state, start, listener);
+          TopicPosition position = new TopicPosition(topic.getTopicId());
+          if (ImportOrigin.parseCursor(state.cursor()).isEmpty()
+              && position.loadCursor(state.cursor())) {
+            reportIgnoredStart(start, listener);
+          } else {
+            if (startPosition == null) {
+              startPosition = fetchStartPosition(kafka, start);
+            }
+            position = startPosition;
+          }
+          ImportOrigin origin = ImportOrigin.createAt(new SecureRandom().nextLong(), position);
           producer.commitCursor(origin.toCursor());
           return origin;
         }
@@ -124,19 +137,14 @@ public final class ImportCursors implements AutoCloseable {
     return Optional.empty();
   }
 
-  private ImportOrigin createOrigin(
-      KafkaClients kafka, CommittedState state, StartPosition start, ConnectorListener listener)
+  private TopicPosition fetchStartPosition(KafkaClients kafka, StartPosition start)
       throws InterruptedException {
     TopicPosition position = new TopicPosition(topic.getTopicId());
-    if (ImportOrigin.parseCursor(state.cursor()).isEmpty() && position.loadCursor(state.cursor())) {
-      reportIgnoredStart(start, listener);
-    } else {
-      start.fetchOffsets(kafka, topic, topic.fetchPartitionCount()).forEach(position::addPartition);
-      position.addMissingEpochs(
-          KafkaClients.awaitResult(
-              topic.requestEndOffsets(IntStream.range(0, position.getPartitionCount()))));
-    }
-    return ImportOrigin.createAt(new SecureRandom().nextLong(), position);
+    start.fetchOffsets(kafka, topic, topic.fetchPartitionCount()).forEach(position::addPartition);
+    position.addMissingEpochs(
+        KafkaClients.awaitResult(
+            topic.requestEndOffsets(IntStream.range(0, position.getPartitionCount()))));
+    return position;
   }
 
   private void reportIgnoredStart(StartPosition start, ConnectorListener listener) {

@@ -148,8 +148,8 @@ public final class KafkaClients {
     return records;
   }
 
-  /** Returns a producer without transactions, for copies of records that a broker has accepted. */
-  Producer<byte[], byte[]> createProducer() {
+  /** Returns a producer without transactions, which can copy any record that a broker accepted. */
+  public Producer<byte[], byte[]> createProducer() {
     Map<String, Object> settings = copyProperties();
     settings.putIfAbsent(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_COPY_BYTES);
     settings.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);

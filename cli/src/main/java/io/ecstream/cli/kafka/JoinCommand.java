@@ -111,15 +111,16 @@ final class JoinCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (ProducerInspector inspector =
         new ProducerInspector(ClientConfigs.create(configOption.readConfig()))) {
-      PrintWriter errors = spec.commandLine().getErr();
-      runJoin(
-          new JobTracker(
-              inspector, recordOptions::createFormat, text -> errors.println("warning: " + text)));
+      runJoin(inspector);
     }
     return 0;
   }
 
-  private void runJoin(JobTracker jobs) throws IOException, InterruptedException {
+  private void runJoin(ProducerInspector inspector) throws IOException, InterruptedException {
+    PrintWriter errors = spec.commandLine().getErr();
+    JobTracker jobs =
+        new JobTracker(
+            inspector, recordOptions::createFormat, text -> errors.println("warning: " + text));
     JoinOptions options =
         new JoinOptions(
             new JoinOptions.Topics(eventsTopic, resultsTopic, labelsTopic, kafkaOptions.topic),
@@ -142,7 +143,12 @@ final class JoinCommand implements Callable<Integer> {
             spec.commandLine().getOut(),
             spec.commandLine().getErr(),
             MonitoringOption.registerInvalidRecords(registry));
-    try (var _ = monitoringOption.startMonitor(registry, join::fetchProgress)) {
+    ConnectorMonitor.Probe probe =
+        () -> {
+          inspector.fetchLatestJob(); // The join reads no input without this answer.
+          return join.fetchProgress();
+        };
+    try (var _ = monitoringOption.startMonitor(registry, probe)) {
       join.joinLabels(jobs, options, recordOptions.deadLetterTopic, listener);
     }
   }

@@ -1,5 +1,6 @@
 package io.ecstream.cli.kafka;
 
+import static io.ecstream.cli.CommandResult.runCommand;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import io.ecstream.client.Result;
+import io.ecstream.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +91,20 @@ abstract class ExportOwnerCases extends KafkaFixture {
     exportWithoutSubscription();
 
     assertThat(readEventIds()).containsExactly(0L, 1L, 2L, 0L);
+  }
+
+  @Test
+  @ExpectedFailure("without an owner and a heartbeat, a position looks like one of release 0.3.0")
+  void leavesTheDefaultSubscriptionAloneAfterItsHeartbeatsWereDeletedToo() throws Exception {
+    consumeResults("default");
+    runSuccessfully("subscription", "create", cluster.getConfigOption(), "--at-end", getOwnName());
+    produceEvents(2, ByteString.EMPTY);
+    sendResultOfEarlierRelease("default", readResults(1).getFirst());
+    runSuccessfully("subscription", "delete", cluster.getConfigOption(), getOwnName());
+
+    runCommand(listCountingArguments());
+
+    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
   }
 
   private String getOwnName() {

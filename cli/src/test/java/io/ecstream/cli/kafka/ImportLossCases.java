@@ -3,15 +3,20 @@ package io.ecstream.cli.kafka;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.kafka.ImportCursors;
+import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -197,6 +202,33 @@ abstract class ImportLossCases extends KafkaFixture {
 
     assertThat(cluster.countEvents()).isEqualTo(firstOffset + 1);
     assertThat(log).content().contains("deleted and created again");
+  }
+
+  @Test
+  @ExpectedFailure("any broker can answer the request for the topic id, also one with old metadata")
+  void reportsARecreatedTopicAlthoughABrokerHasOldMetadata() throws Exception {
+    sendEvent(0, 0);
+    runSuccessfully(listImportArguments("--until-end"));
+    var oldDescription = admin.describeTopics(List.of(inputTopic));
+    oldDescription.allTopicNames().get();
+    admin.deleteTopics(List.of(inputTopic)).all().get();
+    createTopic(inputTopic);
+    Admin outdatedAdmin =
+        Reflection.newProxy(
+            Admin.class,
+            (_, method, arguments) ->
+                method.getName().equals("describeTopics")
+                    ? oldDescription
+                    : method.invoke(admin, arguments));
+
+    try (var cursors =
+        new ImportCursors(
+            ClientConfigs.create(cluster.getCluster().getConfig()),
+            outdatedAdmin,
+            inputTopic,
+            "kafka-" + inputTopic)) {
+      assertThatThrownBy(cursors::fetchNextOffsets).hasMessageContaining("--producer-id");
+    }
   }
 
   private void createJoinTopics() throws Exception {

@@ -205,6 +205,28 @@ abstract class ImportOptionCases extends KafkaFixture {
         .startsWith("ecstream.error=topic");
   }
 
+  @Test
+  void startsTwoProcessesWhoseLookupsOfATimeOverlap() throws Exception {
+    sendEvent(0, 0);
+    // Each lookup takes 3 s, as it does if it reads many records.
+    Path properties =
+        Files.writeString(
+            directory.resolve("slow-fetch.properties"),
+            "fetch.min.bytes=1000000\nfetch.max.wait.ms=3000");
+    Object[] arguments =
+        listImportArguments("--from=2020-01-01T00:00:00Z", "--kafka-config=" + properties);
+
+    try (var first = MonitoredProcess.startCommand(arguments)) {
+      Thread.sleep(1500);
+      try (var second = MonitoredProcess.startCommand(arguments)) {
+        second.waitForMetric("shards", "4");
+        first.waitForMetric("position_records", "1");
+      }
+    }
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L);
+  }
+
   /** Returns the standard error. */
   private String importFrom(String producerId, String start) {
     return runSuccessfully(

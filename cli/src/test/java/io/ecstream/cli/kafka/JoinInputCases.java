@@ -10,6 +10,7 @@ import io.ecstream.cli.SmallCluster;
 import io.ecstream.config.JobFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +159,14 @@ abstract class JoinInputCases extends JoinFixture {
 
     assertThat(readValues(listPartitions(labelledTopic)).getLast().toString())
         .isEqualTo("{\"parcel\":2,\"x\":0.25,\"y\":0,\"late\":1,\"served_prediction\":0.25}");
+  }
+
+  @Test
+  void writesItsBarriersWithoutTheProducerSettingsOfTheUser() throws Exception {
+    Files.writeString(
+        propertiesFile, "acks=0\ntransactional.id=other\n", StandardOpenOption.APPEND);
+
+    joinEvent(1, 1);
   }
 
   private void updateColumns(String line) throws Exception {

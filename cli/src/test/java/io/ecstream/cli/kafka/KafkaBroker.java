@@ -2,6 +2,7 @@ package io.ecstream.cli.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.server.transport.LoopbackPorts;
 import java.io.IOException;
@@ -33,7 +34,7 @@ record KafkaBroker(JavaProcess process, String address, String controllerAddress
             .formatted(address, controllerAddress));
   }
 
-  /** Starts a further broker of this cluster, with the id 2. */
+  /** Starts a further broker of this cluster, with the id 2. Only it has a host name. */
   KafkaBroker startSecondBroker(Path secondDirectory) throws IOException, InterruptedException {
     String secondAddress = LoopbackPorts.allocateAddress();
     return startNode(
@@ -44,8 +45,9 @@ record KafkaBroker(JavaProcess process, String address, String controllerAddress
         node.id=2
         process.roles=broker
         listeners=PLAINTEXT://%s
+        advertised.listeners=PLAINTEXT://localhost:%d
         """
-            .formatted(secondAddress));
+            .formatted(secondAddress, HostAndPort.fromString(secondAddress).getPort()));
   }
 
   private static KafkaBroker startNode(

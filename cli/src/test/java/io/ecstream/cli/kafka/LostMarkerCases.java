@@ -4,20 +4,32 @@ import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.JavaProcess;
+import io.ecstream.cli.Main;
 import io.ecstream.client.Result;
+import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.format.ResultJson;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -30,7 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Transactions that end while a partition has no leader, so that Kafka omits their marker. */
 @SuppressWarnings("NullAway.Init") // startSecondBroker sets the fields.
-abstract class LostMarkerCases extends KafkaFixture {
+abstract class LostMarkerCases extends JoinFixture {
   private static final List<Long> EVENT_IDS = List.of(0L, 1L, 2L, 3L);
 
   private KafkaBroker secondBroker;
@@ -39,6 +51,7 @@ abstract class LostMarkerCases extends KafkaFixture {
   @BeforeEach
   void startSecondBroker(@TempDir Path secondDirectory) throws Exception {
     createTransactionalProducer().close(); // Creates the transaction log on the first broker.
+    admin.listConsumerGroupOffsets(applicationId).all().get(); // Likewise for the groups' offsets.
     secondBroker = broker.startSecondBroker(secondDirectory);
     waitForBrokerCount(2);
     produceEvents(EVENT_IDS.size(), ByteString.EMPTY);
@@ -89,6 +102,107 @@ abstract class LostMarkerCases extends KafkaFixture {
     runSuccessfully(listTopicArguments(topic, getCountOption()));
 
     assertThat(readIds(topic)).isEqualTo(EVENT_IDS);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "the next abort marker of the transactional id also aborts the committed results")
+  void keepsCommittedResultsIfTheFirstTransactionAfterTheOutageIsAborted() throws Exception {
+    String topic = outputTopic + "0";
+    try (var writer = beginTransaction(topic, "", 1)) {
+      runWithoutSecondBroker(List.of(writer::commitTransaction));
+      writer.beginTransaction();
+      writer.send(new ProducerRecord<>(topic, ResultJson.encodeResult(results.getLast()))).get();
+      writer.abortTransaction();
+    }
+
+    runSuccessfully(listTopicArguments(topic, getCountOption()));
+
+    assertThat(readIds(topic)).isEqualTo(EVENT_IDS);
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "the join does not end the hanging transactions of Kafka Streams",
+      isDeterministic = false)
+  void joinsAnEventOnceAlthoughAnAbortMarkerIsLost() throws Exception {
+    // The kill must precede the commit.
+    Files.writeString(
+        propertiesFile, "commit.interval.ms=3000\ntransaction.timeout.ms=120000\n", APPEND);
+    try (var _ = startJoin();
+        var uncommitted = createConsumer("read_uncommitted")) {
+      waitForCounter("partitions", 1);
+      for (String topic : admin.listTopics().names().get()) {
+        if (topic.startsWith(applicationId)) {
+          moveTopic(topic, 1);
+        }
+      }
+      moveTopic(labelledTopic, 2);
+      sendScoredEvent(0, "kiel", 1, 0.5);
+      sendLabel(0, null, 1, 1);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  uncommitted.endOffsets(listPartitions(labelledTopic)).values().stream()
+                      .anyMatch(offset -> offset > 0));
+    }
+    List<String> transactionalIds =
+        admin.listTransactions().all().get().stream()
+            .map(TransactionListing::transactionalId)
+            .filter(id -> id.startsWith(applicationId))
+            .toList();
+    runWithoutSecondBroker(
+        List.of(() -> Futures.getUnchecked(admin.fenceProducers(transactionalIds).all())));
+
+    try (var join = startJoin()) {
+      waitForCounter("labelled_events", 1);
+      stopJoin(join);
+    }
+
+    // A hanging transaction blocks the read.
+    await().untilAsserted(() -> assertThat(readValues(listPartitions(labelledTopic))).hasSize(1));
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "the probe that permits a heartbeat needs an answer from only one broker",
+      isDeterministic = false)
+  void takesOverTheShardsOfAnImportThatReachesOnlySomeBrokers() throws Exception {
+    moveTopic(inputTopic, 2);
+    Object[] arguments = listImportArguments("--producer-id=" + inputTopic);
+    Path emptyHostsFile = Files.createTempFile(directory, "hosts", "");
+    ProcessBuilder isolatedImport =
+        JavaProcess.createProcessBuilder(
+                List.of("-Xmx1g", "-Djdk.net.hosts.file=" + emptyHostsFile),
+                Main.class.getName(),
+                List.of(arguments))
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile());
+    try (var importer = MonitoredProcess.startCommand(arguments)) {
+      importer.waitForMetric("shards", "8");
+      try (var _ = new JavaProcess(isolatedImport.start())) {
+        importer.waitForMetric("shards", "4");
+        sendEvent(1, 0);
+
+        await()
+            .atMost(Duration.ofSeconds(15))
+            .until(() -> importer.fetchMetric("records_total") == 1);
+      }
+    }
+  }
+
+  private static void moveTopic(String topic, int brokerId) throws Exception {
+    Map<TopicPartition, Optional<NewPartitionReassignment>> reassignments = new HashMap<>();
+    for (var info : KafkaClients.describeTopic(admin, topic).partitions()) {
+      reassignments.put(
+          new TopicPartition(topic, info.partition()),
+          Optional.of(new NewPartitionReassignment(List.of(brokerId))));
+    }
+    admin.alterPartitionReassignments(reassignments).all().get();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> admin.listPartitionReassignments().reassignments().get().isEmpty());
   }
 
   /** Creates {@code topic} on the second broker. Commits one result, and writes two more. */

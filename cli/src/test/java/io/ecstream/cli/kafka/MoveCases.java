@@ -129,8 +129,51 @@ abstract class MoveCases extends KafkaFixture {
     assertThat(newCluster.getPosition("export:" + outputTopic)).isZero();
   }
 
+  @Test
+  void reportsAJoinAsUnhealthyWhoseClusterHasStopped() throws Exception {
+    String labelsTopic = inputTopic + "-labels";
+    String labelledTopic = inputTopic + "-labelled";
+    createTopic(labelsTopic);
+    createTopic(labelledTopic);
+    try (var join =
+        MonitoredProcess.startCommand(
+            selectNewCluster(listJoinArguments(labelsTopic, labelledTopic, inputTopic)))) {
+      join.waitForMetric("healthy", "1");
+
+      newCluster.getCluster().stop();
+
+      join.waitForMetric("healthy", "0");
+      assertThat(join.fetchPath("/health").statusCode()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the results that earlier releases exported do not name their cluster")
+  void reconcilesOnlyAgainstItsOwnClusterAfterAMoveWithAnEarlierRelease() throws Exception {
+    for (long id = 0; id < 2; id++) {
+      sendResultOfEarlierRelease(
+          outputTopic, new Result(id, 0, 0, "stream-0", id, Double.NaN, 0.5));
+    }
+    runSuccessfully("subscription", "create", newCluster.getConfigOption(), "moved");
+    sendResultOfEarlierRelease("moved", new Result(0, 0, 0, "stream-0", 0, Double.NaN, 0.5));
+    try (Producer client = newCluster.openProducer("scans")) {
+      for (long id = 0; id < 2; id++) {
+        client.send(Event.createUnlabelled("stream-0", id, 0, 0)).get();
+      }
+    }
+
+    runSuccessfully(listNewArguments("export", outputTopic, SUBSCRIPTION_OPTION, "--reconcile"));
+
+    assertThat(listEventIds(readValues(listPartitions(outputTopic))))
+        .containsExactly(0L, 1L, 0L, 1L);
+  }
+
   private Object[] listNewArguments(String command, String topic, String... options) {
-    return Stream.of(listArguments(command, topic, options))
+    return selectNewCluster(listArguments(command, topic, options));
+  }
+
+  private Object[] selectNewCluster(Object[] arguments) {
+    return Stream.of(arguments)
         .map(
             argument ->
                 argument.equals(cluster.getConfigOption())

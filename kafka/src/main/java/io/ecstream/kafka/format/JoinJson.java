@@ -115,6 +115,7 @@ public final class JoinJson {
           && parser.getParsingContext().getNestingDepth() == 1
           && isReplacedField(parser.currentName())) {
         parser.nextToken();
+        parser.skipChildren();
       } else if (token.isNumeric()) {
         generator.writeNumber(parser.getText());
       } else {

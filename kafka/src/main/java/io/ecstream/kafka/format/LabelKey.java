@@ -17,15 +17,21 @@ public final class LabelKey {
     }
     String text = ConnectEnvelope.unwrapKey(bytes.toStringUtf8(), bytes.toByteArray());
     boolean isId = text.equals(id) || text.equals('"' + id + '"');
-    return isId || isBinaryId(bytes, id) || text.chars().anyMatch(LabelKey::isBinaryCharacter)
-        ? null
-        : text;
+    return isId || isBinaryId(bytes, id) || isBinaryText(text) ? null : text;
   }
 
   private static boolean isBinaryId(ByteString key, String id) {
     return (key.size() == Integer.BYTES || key.size() == Long.BYTES)
         && (new BigInteger(key.toByteArray()).toString().equals(id)
             || new BigInteger(1, key.toByteArray()).toString().equals(id));
+  }
+
+  /** A control character between other characters can separate the parts of a stream name. */
+  private static boolean isBinaryText(String text) {
+    return !text.isEmpty()
+        && (text.indexOf(0) >= 0
+            || isBinaryCharacter(text.charAt(0))
+            || isBinaryCharacter(text.charAt(text.length() - 1)));
   }
 
   private static boolean isBinaryCharacter(int character) {

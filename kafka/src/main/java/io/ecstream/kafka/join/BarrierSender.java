@@ -10,10 +10,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * Writes the barriers that the processors of this process request. The join commits an input's
@@ -33,9 +31,7 @@ final class BarrierSender implements AutoCloseable {
   BarrierSender(KafkaClients kafka, Admin admin, String applicationId, GroupInputs inputs) {
     this.progress = new GroupProgress(kafka, admin, applicationId, inputs);
     this.repartitionTopic = JoinTopology.getRepartitionTopic(applicationId);
-    this.producer =
-        new KafkaProducer<>(
-            kafka.copyProperties(), new ByteArraySerializer(), new ByteArraySerializer());
+    this.producer = kafka.createProducer();
   }
 
   /** Thread-safe. */

@@ -64,4 +64,30 @@ class JoinFormatTest extends TopologyFixture {
     assertThat(LabelKey.decodeStream(new byte[] {1, '1', '-', 1}, "17")).isNull();
     assertThat(LabelKey.decodeStream(new byte[] {'k', 'i', 'e', 'l'}, "17")).isEqualTo("kiel");
   }
+
+  @Test
+  void omitsAnObjectThatHasAnEarlierNameOfTheLabel() {
+    startJoin(1, false);
+    sendRecord("events", "a", "{'parcel':'p','label':{'carrier':['DHL']},'late':null,'x':1}");
+    sendResult("a", "p", 0.1);
+    sendLabel("p", 1);
+
+    assertThat(readOutput()).containsExactly(formatOutput("a", "p", 1, 1, 0.1));
+  }
+
+  @Test
+  void takesAKeyWithAControlCharacterAsSeparatorForAStream() {
+    startJoin(1, false);
+    String north = "kiel\037north";
+    String south = "kiel\001south";
+    sendEvent(north, "p", 1);
+    sendEvent(south, "p", 2);
+    sendResult("kiel\\u001fnorth", "p", 0.1);
+    sendResult("kiel\\u0001south", "p", 0.2);
+    sendRecord("labels", north, "{'parcel':'p','late':0}");
+    sendRecord("labels", south, "{'parcel':'p','late':1}");
+
+    assertThat(readOutput())
+        .containsExactly(formatOutput(north, "p", 1, 0, 0.1), formatOutput(south, "p", 2, 1, 0.2));
+  }
 }

@@ -90,4 +90,48 @@ class JoinKnownIssueTest extends TopologyFixture {
 
     assertThat(readOutput()).hasSize(eventCount);
   }
+
+  @Test
+  @ExpectedFailure("a result that never arrives looks like results that lag by one use of the id")
+  void pairsResultsAgainAfterEveryIdHadAnUnscoredEvent() {
+    startJoin(1, false);
+    sendEvent("a", "p", 0);
+    for (int x = 1; x <= 3; x++) {
+      advanceClock(3 * WINDOW_SECONDS);
+      sendScoredEvent("a", "p", x);
+      sendLabel("p", 1);
+    }
+
+    assertThat(readOutput()).contains(formatOutput("a", "p", 3, 1, 0.3));
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a result counts as lost one window after a later event of its partition is scored")
+  void givesAResultOfADelayedExportShardToNoLaterEvent() {
+    startJoin(1, false);
+    sendEvent("a", "p", 1);
+    advanceClock(WINDOW_SECONDS + 3);
+    sendScoredEvent("b", "later", 1);
+    sendLabel("later", 1);
+    advanceClock(2 * WINDOW_SECONDS + 3);
+    sendEvent("a", "p", 2);
+    sendLabel("p", 1);
+    sendResult("a", "p", 0.1);
+
+    assertThat(readOutput()).doesNotContain(formatOutput("a", "p", 2, 1, 0.1));
+  }
+
+  @Test
+  @ExpectedFailure("the pairing of a prefix compares the timestamps of events and results")
+  void givesAnUnscoredEventNoPredictionDespiteASlowClockOfTheExport() {
+    startJoin(1, false);
+    sendEvent("a", "p", 1);
+    sendLabel("p", 1);
+    advanceTimestamp(1);
+    sendEvent("a", "p", 2);
+    sendRecord("results", "a", "{'stream':'a','event_id':'p','probability':0.2}", 500);
+
+    assertThat(readOutput()).doesNotContain(formatOutput("a", "p", 1, 1, 0.2));
+  }
 }
