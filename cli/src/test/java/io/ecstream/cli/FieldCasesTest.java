@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.InputFeatures;
+import io.ecstream.cli.csv.JobSelection;
 import io.ecstream.client.Event;
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.config.JobFile;
@@ -124,7 +125,10 @@ class FieldCasesTest {
         EventCsvReader.open(
             file,
             options,
-            header -> InputFeatures.mergeFeatures(InputFeatures.findMatchingJobs(header, jobs)))) {
+            header -> {
+              List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
+              return new JobSelection(InputFeatures.mergeFeatures(matches), matches.getLast());
+            })) {
       EventColumns events = Objects.requireNonNull(reader.readEvents());
       EventView view = new EventView(events);
       ByteBuffer features =

@@ -186,7 +186,7 @@ public final class ConsumeCommand implements Callable<Integer> {
       getErrors().printf("The rotated file has the rows below offset %s.%n", offset);
       subscription = fetchSubscription(config);
     }
-    state.clearRows();
+    recovery.recordCompletion();
     return subscription;
   }
 

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * int64  syncedBytes, the length up to which the row buffer is synced; not in version 1
  * int64  retractedOffset, the end of rows that were removed from the output; not in version 1
  * int64  the overflowPosition of the row buffer; not in version 1
+ * int64  the ringOrigin of the row buffer; not in version 1
  * byte[40] historyToken in ASCII, padded with zeros; not in version 1
  * int32  length of the head, 0 if the output has no rows
  * byte[] the head: the first bytes of the output, which identify a copy of it
@@ -96,7 +97,10 @@ final class OutputState implements Closeable {
     endBytes = fields.getLong();
     syncedBytes = version < 2 ? 0 : fields.getLong();
     retractedOffset = version < 2 ? 0 : fields.getLong();
-    rowBuffer = new RowBuffer(channel, version < 2 ? RowBuffer.NO_OVERFLOW : fields.getLong());
+    rowBuffer =
+        version < 2
+            ? new RowBuffer(channel, RowBuffer.NO_OVERFLOW, 0)
+            : new RowBuffer(channel, fields.getLong(), fields.getLong());
     byte[] token = new byte[version < 2 ? 0 : TOKEN_BYTES];
     fields.get(token);
     historyToken = new String(token, StandardCharsets.US_ASCII).trim();
@@ -228,7 +232,8 @@ final class OutputState implements Closeable {
       OpenFile source, ResultFileLayout layout, long position, boolean hasCopy) throws IOException {
     long length = layout.completeBytes();
     boolean keepsOverflow = hasCopy && rowBuffer.overflowPosition() <= length;
-    RowBuffer buffer = keepsOverflow ? rowBuffer : new RowBuffer(channel, RowBuffer.NO_OVERFLOW);
+    RowBuffer buffer =
+        keepsOverflow ? rowBuffer : rowBuffer.withOverflowPosition(RowBuffer.NO_OVERFLOW);
     ByteBuffer newHead = ByteBuffer.allocate((int) Math.min(length, MAX_HEAD_BYTES));
     if (!tryFill(newHead, source.channel(), 0)) {
       return false;
@@ -260,7 +265,7 @@ final class OutputState implements Closeable {
   /** Keeps the rows of the row buffer and all later ones, until the output is rotated. */
   synchronized void retainRows() throws IOException {
     if (rowBuffer.overflowPosition() == RowBuffer.NO_OVERFLOW) {
-      rowBuffer = new RowBuffer(channel, endBytes);
+      rowBuffer = rowBuffer.withOverflowPosition(endBytes);
       syncFields();
     }
   }
@@ -292,6 +297,20 @@ final class OutputState implements Closeable {
     nextOffset = offset;
     endBytes = length;
     syncedBytes = Math.min(syncedBytes, length);
+    syncFields();
+  }
+
+  /**
+   * Records that the output now has {@code length} bytes and starts with {@code newHead}, and that
+   * its rows are {@code removedBytes} before their recorded positions.
+   */
+  synchronized void recordRestoration(byte[] newHead, long removedBytes, long length)
+      throws IOException {
+    channel.force(false);
+    rowBuffer = rowBuffer.shiftPositions(removedBytes);
+    head = newHead;
+    endBytes = length;
+    syncedBytes = length;
     syncFields();
   }
 
@@ -340,7 +359,8 @@ final class OutputState implements Closeable {
     ByteBuffer fields = ByteBuffer.allocate(FIELDS_BYTES).putInt(FORMAT_VERSION);
     fields.putLong(ownerHash).putLong(bootHash).putLong(inode);
     fields.putLong(committedOffset).putLong(nextOffset).putLong(endBytes);
-    fields.putLong(syncedBytes).putLong(retractedOffset).putLong(rowBuffer.overflowPosition());
+    fields.putLong(syncedBytes).putLong(retractedOffset);
+    fields.putLong(rowBuffer.overflowPosition()).putLong(rowBuffer.ringOrigin());
     fields.put(Arrays.copyOf(historyToken.getBytes(StandardCharsets.US_ASCII), TOKEN_BYTES));
     fields.putInt(head.length).put(head).flip();
     while (fields.hasRemaining()) {

@@ -36,6 +36,7 @@ final class RotationRecovery {
   private final Subscription subscription;
   private final ArchiveFinder archives;
   private final byte[] header;
+  private @Nullable Range restoredRows;
 
   RotationRecovery(OutputState state, Subscription subscription) {
     this.file = state.output;
@@ -60,7 +61,7 @@ final class RotationRecovery {
 
   /**
    * Writes the committed rows that the archive lacks to the output. Returns the offset to commit
-   * before {@link OutputState#clearRows}.
+   * before {@link #recordCompletion}.
    *
    * @throws IOException if rows may have been lost, or would be repeated
    */
@@ -74,6 +75,19 @@ final class RotationRecovery {
         }
       }
     }
+  }
+
+  /** Replaces the state's rows by the restored ones, which the next rotation can already affect. */
+  void recordCompletion() throws IOException {
+    if (restoredRows == null) {
+      state.clearRows();
+      return;
+    }
+    long removedBytes = restoredRows.startBytes() - header.length;
+    state.recordRestoration(
+        openRows(restoredRows).readNBytes(OutputState.MAX_HEAD_BYTES),
+        removedBytes,
+        restoredRows.endBytes() - removedBytes);
   }
 
   private long attemptRecovery() throws IOException, InterruptedException {
@@ -100,6 +114,7 @@ final class RotationRecovery {
       return isEmpty ? Math.max(position, archiveEnd) : position;
     }
     if (missingRows != null && isErased && tryRestoreRows(missingRows)) {
+      restoredRows = missingRows;
       return position;
     }
     // The header is synced first, so a kill or a power loss can remove only uncommitted rows.

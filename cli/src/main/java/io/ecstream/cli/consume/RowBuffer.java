@@ -11,11 +11,24 @@ import java.nio.channels.FileChannel;
  *
  * @param overflowPosition the position from which bytes are appended after the ring buffer, so that
  *     none is overwritten; {@link #NO_OVERFLOW} if all go to the ring buffer
+ * @param ringOrigin the index in the ring buffer of position 0
  */
-record RowBuffer(FileChannel channel, long overflowPosition) {
+record RowBuffer(FileChannel channel, long overflowPosition, long ringOrigin) {
   static final int RING_OFFSET = 4096;
   static final int RING_BYTES = 64 << 20;
   static final long NO_OVERFLOW = Long.MAX_VALUE;
+
+  RowBuffer withOverflowPosition(long position) {
+    return new RowBuffer(channel, position, ringOrigin);
+  }
+
+  /** Returns a view of the same bytes in which every position is lower by {@code byteCount}. */
+  RowBuffer shiftPositions(long byteCount) {
+    return new RowBuffer(
+        channel,
+        overflowPosition == NO_OVERFLOW ? NO_OVERFLOW : overflowPosition - byteCount,
+        getRingIndex(byteCount));
+  }
 
   /** Returns the first position that is kept of an output of {@code endBytes}. */
   long getStartBytes(long endBytes) {
@@ -61,10 +74,14 @@ record RowBuffer(FileChannel channel, long overflowPosition) {
     channel.truncate(RING_OFFSET + RING_BYTES);
   }
 
+  private long getRingIndex(long position) {
+    return (ringOrigin + position) % RING_BYTES;
+  }
+
   private long getFileOffset(long position) {
     return RING_OFFSET
         + (position < overflowPosition
-            ? position % RING_BYTES
+            ? getRingIndex(position)
             : RING_BYTES + position - overflowPosition);
   }
 
@@ -73,7 +90,7 @@ record RowBuffer(FileChannel channel, long overflowPosition) {
     return position < overflowPosition
         ? (int)
             Math.min(
-                length, Math.min(RING_BYTES - position % RING_BYTES, overflowPosition - position))
+                length, Math.min(RING_BYTES - getRingIndex(position), overflowPosition - position))
         : length;
   }
 }

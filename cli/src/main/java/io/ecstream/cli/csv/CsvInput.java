@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An open CSV whose header has been read. docs/files.md lists the accepted forms. */
@@ -82,13 +83,20 @@ public final class CsvInput implements Closeable {
    */
   public <T> BlockPipeline<T> parseBlocks(
       int maxRowCount, EventLayout layout, int[] numberColumns, Function<RowBlock, T> parser) {
-    return new BlockPipeline<>(splitBlocks(maxRowCount, layout, numberColumns), parser);
+    return new BlockPipeline<>(splitBlocks(maxRowCount, layout, numberColumns, _ -> false), parser);
   }
 
-  /** Like {@link #parseBlocks}, but starts no thread and returns the unparsed blocks. */
+  /**
+   * Like {@link #parseBlocks}, but starts no thread and returns the unparsed blocks.
+   *
+   * @param hasCategory tests whether the fields of a line have a category of the job
+   */
   BlockPipeline.BlockSource<RowBlock> splitBlocks(
-      int maxRowCount, EventLayout layout, int[] numberColumns) {
-    EventLineMatcher matcher = new EventLineMatcher(header, layout, numberColumns);
+      int maxRowCount,
+      EventLayout layout,
+      int[] numberColumns,
+      Predicate<List<String>> hasCategory) {
+    EventLineMatcher matcher = new EventLineMatcher(header, layout, numberColumns, hasCategory);
     header.checkSkippedLines(skippedLines, matcher);
     RecordSplitter splitter =
         new RecordSplitter(text, header, layout, matcher, maxRowCount, allowsNul);

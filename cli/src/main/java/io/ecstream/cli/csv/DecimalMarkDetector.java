@@ -53,6 +53,18 @@ final class DecimalMarkDetector {
     NumberParser[] parsers =
         new NumberParser(isCommaDelimited && mark == null ? DecimalMark.POINT : mark, false)
             .repeatForColumns(header);
+    if (isCommaDelimited && mark == null) {
+      // A few rows of a pipe do not show that a column has only integers, so 1.234 stays a
+      // fraction.
+      NumberParser integerParser =
+          isSampleComplete()
+              ? NumberParser.UNKNOWN_MARK
+              : new NumberParser(DecimalMark.POINT, false, true);
+      samples.stream()
+          .filter(
+              sample -> sample.hasShortInteger && !sample.hasFraction && sample.firstMark == null)
+          .forEach(sample -> parsers[sample.column] = integerParser);
+    }
     samples.stream()
         .filter(ColumnSample::suggestsGroupedIntegers)
         .forEach(sample -> parsers[sample.column] = NumberParser.UNKNOWN_MARK);

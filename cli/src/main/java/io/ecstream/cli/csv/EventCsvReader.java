@@ -35,37 +35,41 @@ public final class EventCsvReader implements Closeable {
 
   private @Nullable CsvException failure;
   private long eventCount;
+  private long firstEmptyRowIndex = Long.MAX_VALUE;
   private double[] epochSeconds = {};
   private long unterminatedLine;
   private @Nullable String unterminatedValue;
   private boolean isMinusOneLabelKnown;
 
-  private EventCsvReader(Path file, CsvOptions options, CsvInput input, JobDescription job) {
+  private EventCsvReader(Path file, CsvOptions options, CsvInput input, JobSelection selection) {
     this.file = file;
     this.options = options;
     this.input = input;
-    this.job = job;
+    this.job = selection.parsedJob();
     this.isMinusOneLabelKnown = options.minusOneLabel != null;
     this.layout = EventLayout.findColumns(input.getHeader(), job);
-    this.parser = new EventParser(input.getHeader(), layout, options, job);
+    this.parser = new EventParser(input.getHeader(), layout, options, selection);
     this.totalsRowFinder = new TotalsRowFinder(job.getFeaturesCount());
     this.rowBlocks =
-        input.splitBlocks(job.getMaxRequestEvents(), layout, parser.getNumberColumns());
+        input.splitBlocks(
+            job.getMaxRequestEvents(), layout, parser.getNumberColumns(), parser::hasCategory);
   }
 
   /** Opens {@code file}, which is standard input if it is "-". */
   public static EventCsvReader open(Path file, CsvOptions options, JobDescription job)
       throws IOException {
-    return open(file, options, _ -> job);
+    return open(file, options, _ -> new JobSelection(job, job));
   }
 
   /** Opens {@code file} for the job that {@code selectJob} returns for its header. */
   public static EventCsvReader open(
-      Path file, CsvOptions options, Function<CsvHeader, JobDescription> selectJob)
+      Path file, CsvOptions options, Function<CsvHeader, JobSelection> selectJob)
       throws IOException {
     CsvInput input =
         CsvInput.open(
-            file, options, header -> InputFeatures.listColumnNames(selectJob.apply(header)));
+            file,
+            options,
+            header -> InputFeatures.listColumnNames(selectJob.apply(header).parsedJob()));
     try {
       return new EventCsvReader(file, options, input, selectJob.apply(input.getHeader()));
     } catch (RuntimeException e) {
@@ -96,11 +100,12 @@ public final class EventCsvReader implements Closeable {
     return input.isRegularFile();
   }
 
-  /** Selects the columns of {@code newJob}. Call this before {@link #readEvents}. */
-  public void replaceJob(JobDescription newJob) {
+  /** Selects the columns of {@code selection}. Call this before {@link #readEvents}. */
+  public void replaceJob(JobSelection selection) {
+    JobDescription newJob = selection.parsedJob();
     Preconditions.checkState(blocks == null, "readEvents was called");
     layout = EventLayout.findColumns(getHeader(), newJob);
-    parser = new EventParser(getHeader(), layout, options, newJob);
+    parser = new EventParser(getHeader(), layout, options, selection);
     totalsRowFinder = new TotalsRowFinder(newJob.getFeaturesCount());
     job = newJob;
   }
@@ -164,6 +169,9 @@ public final class EventCsvReader implements Closeable {
         epochSeconds = block.epochSeconds();
         EventColumns events =
             layout.eventId() < 0 ? assignRowIndexes(block.events()) : block.events();
+        if (block.firstEmptyRow() >= 0) {
+          firstEmptyRowIndex = Math.min(firstEmptyRowIndex, eventCount + block.firstEmptyRow());
+        }
         eventCount += Columns.countEvents(events);
         return events;
       }
@@ -182,6 +190,14 @@ public final class EventCsvReader implements Closeable {
   /** Returns whether that row ends in a value that is shorter than all others of its column. */
   public boolean isLastValueTooShort() {
     return unterminatedValue != null && lastColumnProfile.isValueTooShort(unterminatedValue);
+  }
+
+  /**
+   * Returns the index of the first returned event that is a row of empty values, or else {@link
+   * Long#MAX_VALUE}.
+   */
+  public long getFirstEmptyRowIndex() {
+    return firstEmptyRowIndex;
   }
 
   /** At the end of the input, returns whether a process may still append to it. May take 2 s. */

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import io.ecstream.core.model.LabelValues;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -21,8 +22,14 @@ final class EventLineMatcher {
   private final @Nullable LabelValues labelValues;
   private final int minFieldCount;
   private final int[] numberColumns;
+  private final Predicate<List<String>> hasCategory;
 
-  EventLineMatcher(CsvHeader header, EventLayout layout, int[] numberColumns) {
+  EventLineMatcher(
+      CsvHeader header,
+      EventLayout layout,
+      int[] numberColumns,
+      Predicate<List<String>> hasCategory) {
+    this.hasCategory = hasCategory;
     delimiter = String.valueOf(header.delimiter());
     delimiterPattern = Pattern.compile(delimiter, Pattern.LITERAL);
     eventIdColumn = layout.eventId();
@@ -69,12 +76,12 @@ final class EventLineMatcher {
     return fields.size() >= minFieldCount && (labelColumn < 0 || isLabel(fields.get(labelColumn)));
   }
 
-  /** Returns whether there is an id, and the numeric columns have no text and are not all empty. */
+  /** Returns whether there is an id, a number or a category, and no text in a numeric column. */
   private boolean isValidEvent(List<String> fields) {
     return (eventIdColumn < 0 || !fields.get(eventIdColumn).isEmpty())
         && Arrays.stream(numberColumns)
             .noneMatch(column -> column != labelColumn && NumberParser.isText(fields.get(column)))
-        && (numberColumns.length == 0
+        && (hasCategory.test(fields)
             || Arrays.stream(numberColumns).anyMatch(column -> !fields.get(column).isEmpty()));
   }
 

@@ -30,6 +30,7 @@ final class EventParser {
    * @param unterminatedValue the value on that line in the last column, if it is used and unquoted
    * @param captionLinesByRow without an id column, the events whose first field is a caption of
    *     totals
+   * @param firstEmptyRow the first event that is a row of empty values, or -1
    */
   @SuppressWarnings("ArrayRecordComponent")
   record ParsedBlock(
@@ -40,7 +41,8 @@ final class EventParser {
       long unterminatedLine,
       LastColumnProfile lastColumnProfile,
       @Nullable String unterminatedValue,
-      Map<Integer, Long> captionLinesByRow) {
+      Map<Integer, Long> captionLinesByRow,
+      int firstEmptyRow) {
 
     /** Returns the events before {@code row}, which is invalid for {@code cause}. */
     ParsedBlock truncateEvents(int row, CsvException cause) {
@@ -52,7 +54,8 @@ final class EventParser {
           0,
           lastColumnProfile,
           null,
-          Map.of());
+          Map.of(),
+          firstEmptyRow);
     }
   }
 
@@ -67,13 +70,14 @@ final class EventParser {
   /** The index of the header's last column, or -1 if the events do not use it. */
   private final int lastColumn;
 
-  EventParser(CsvHeader header, EventLayout layout, CsvOptions options, JobDescription job) {
+  EventParser(CsvHeader header, EventLayout layout, CsvOptions options, JobSelection selection) {
+    JobDescription job = selection.parsedJob();
     this.options = options;
     inputName = header.inputName();
     validator = new EventValidator(job);
     hasBinaryLabels = job.getLoss() == JobDescription.Loss.LOSS_LOGISTIC;
     this.layout = layout;
-    featureParser = new FeatureParser(header, job);
+    featureParser = new FeatureParser(header, selection);
     timeColumn =
         options.timeColumn == null ? -1 : header.getColumns(List.of(options.timeColumn))[0];
     int lastIndex = header.names().size() - 1;
@@ -89,6 +93,10 @@ final class EventParser {
             IntStream.of(layout.label(), layout.sampleWeight(), layout.servedPrediction()))
         .filter(column -> column >= 0)
         .toArray();
+  }
+
+  boolean hasCategory(List<String> fields) {
+    return featureParser.hasCategory(fields);
   }
 
   ParsedBlock parseBlock(RowBlock block) {
@@ -107,7 +115,8 @@ final class EventParser {
         collector.lastLine == block.getUnterminatedLine() ? collector.lastLine : 0,
         collector.lastColumnProfile,
         block.endsWithQuote() ? null : collector.unterminatedValue,
-        collector.captionLinesByRow);
+        collector.captionLinesByRow,
+        collector.firstEmptyRow);
   }
 
   private final class EventCollector {
@@ -119,6 +128,7 @@ final class EventParser {
     private final Matcher captionMatcher = TotalsRowFinder.CAPTION.matcher("");
     private final long unterminatedLine;
     private int rowCount;
+    private int firstEmptyRow = -1;
     private @Nullable String unterminatedValue;
     private long minusOneLine;
     private long lastLine;
@@ -153,6 +163,9 @@ final class EventParser {
       events.addEvent(event);
       if (layout.eventId() < 0 && captionMatcher.reset(row.viewText(0)).matches()) {
         captionLinesByRow.put(rowCount, row.getLine());
+      }
+      if (layout.eventId() < 0 && firstEmptyRow < 0 && row.isBlank()) {
+        firstEmptyRow = rowCount;
       }
       rowCount++;
       lastLine = row.getLine();

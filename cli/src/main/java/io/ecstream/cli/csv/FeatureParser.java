@@ -4,7 +4,9 @@ import io.ecstream.config.fields.FeatureColumn;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the features of a job from rows. Thread-safe. */
 final class FeatureParser {
@@ -13,22 +15,29 @@ final class FeatureParser {
   private final int featureCount;
 
   /**
-   * Marks the numeric columns of an earlier job that a later one has given categories. They may now
-   * hold text, which is a missing value of the earlier feature.
+   * Marks the numeric columns of an earlier job that a later one has removed or given categories.
+   * They may now hold text, which is a missing value of the earlier feature.
    */
   private final boolean[] acceptsText;
 
+  /** Marks the columns that the sent job lacks. */
+  private final boolean[] isRemoved;
+
   /** In the merged features of several jobs, those of the newest come first. */
-  FeatureParser(CsvHeader header, JobDescription job) {
+  FeatureParser(CsvHeader header, JobSelection selection) {
+    JobDescription job = selection.parsedJob();
+    Set<String> sentNames = Set.copyOf(InputFeatures.listColumnNames(selection.sentJob()));
     List<FeatureColumn> featureColumns = FeatureColumn.listColumns(job);
     columns = featureColumns.toArray(FeatureColumn[]::new);
     headerIndexes = header.getColumns(featureColumns.stream().map(FeatureColumn::getName).toList());
     featureCount = job.getFeaturesCount();
     acceptsText = new boolean[columns.length];
+    isRemoved = new boolean[columns.length];
     boolean[] hasCategories = new boolean[header.names().size()];
     for (int index = 0; index < columns.length; index++) {
       hasCategories[headerIndexes[index]] |= columns[index].isCategorical();
-      acceptsText[index] = hasCategories[headerIndexes[index]];
+      isRemoved[index] = !sentNames.contains(columns[index].getName());
+      acceptsText[index] = hasCategories[headerIndexes[index]] || isRemoved[index];
     }
   }
 
@@ -52,10 +61,28 @@ final class FeatureParser {
       if (!acceptsText[index]) {
         column.encodeNumber(row.getNumber(headerIndexes[index]), features);
       } else if (column.isCategorical()) {
-        column.encodeText(row.getValueText(headerIndexes[index], column::hasCategory), features);
+        column.encodeText(readCategory(row, index), features);
       } else {
         column.encodeNumber(parseNumberAmongText(row, headerIndexes[index]), features);
       }
+    }
+  }
+
+  /** Returns whether one of {@code fields}, which follow the header's order, is a category. */
+  boolean hasCategory(List<String> fields) {
+    return IntStream.range(0, columns.length)
+        .filter(index -> columns[index].isCategorical() && headerIndexes[index] < fields.size())
+        .anyMatch(index -> columns[index].hasCategory(fields.get(headerIndexes[index])));
+  }
+
+  private @Nullable String readCategory(CsvRow row, int index) {
+    try {
+      return row.getValueText(headerIndexes[index], columns[index]::hasCategory);
+    } catch (CsvException e) {
+      if (isRemoved[index]) {
+        return null;
+      }
+      throw e;
     }
   }
 

@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mark the file's decimal mark, or null if it is unknown
  * @param allowsGroupedIntegers whether 1,234 is read as 1234 under the mark '.', and vice versa
+ * @param refusesTrailingZero whether 1.250 is ambiguous even under the mark '.'
  */
-record NumberParser(@Nullable DecimalMark mark, boolean allowsGroupedIntegers) {
+record NumberParser(
+    @Nullable DecimalMark mark, boolean allowsGroupedIntegers, boolean refusesTrailingZero) {
   static final NumberParser UNKNOWN_MARK = new NumberParser(null, false);
+
+  NumberParser(@Nullable DecimalMark mark, boolean allowsGroupedIntegers) {
+    this(mark, allowsGroupedIntegers, false);
+  }
 
   /** Returns whether {@code field} is neither missing nor a number under any decimal mark. */
   static boolean isText(String field) {
@@ -33,6 +39,12 @@ record NumberParser(@Nullable DecimalMark mark, boolean allowsGroupedIntegers) {
   double parseNumber(char[] text, int start, int length) throws InvalidNumberException {
     if (length == 0) {
       return Double.NaN;
+    }
+    if (refusesTrailingZero
+        && length > 4
+        && text[start + length - 4] == '.'
+        && text[start + length - 1] == '0') {
+      return UNKNOWN_MARK.parseNumber(text, start, length);
     }
     double value = parsePlainDecimal(text, start, start + length);
     return Double.isNaN(value) ? parseOtherForm(text, start, length) : value;

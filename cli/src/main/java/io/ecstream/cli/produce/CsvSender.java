@@ -183,8 +183,7 @@ public final class CsvSender {
             change
                 + ". A pipe cannot be read under both, so nothing was sent. Pass --skip-committed once, to send the later rows with the current columns");
       }
-      try (EventCsvReader currentReader =
-          EventCsvReader.open(file, csvOptions, currentLayout.parsedJob)) {
+      try (EventCsvReader currentReader = currentLayout.reopenReader(file, csvOptions)) {
         List<LeadingEvent> currentEvents = currentLayout.peekLeadingEvents(currentReader);
         InputPosition currentPosition = new InputPosition(currentReader, currentLayout);
         try {
@@ -208,10 +207,13 @@ public final class CsvSender {
       InputIndex index, InputMatcher matcher, Candidate candidate)
       throws IOException, InterruptedException {
     CommittedState state = candidate.state();
-    if (!index.hasLeadingEventId(
-        state.producerId(), matcher.readLeadingEvents(candidate.layout()))) {
+    List<LeadingEvent> events = matcher.readLeadingEvents(candidate.layout());
+    // Without an id column, the leading events of all inputs have the id 0.
+    boolean hasIdColumn = matcher.reader().getLayout().eventId() >= 0;
+    if (!(hasIdColumn && index.hasLeadingEventId(state.producerId(), events))
+        && !index.hasLeadingEvent(state.producerId(), events)) {
       throw new IllegalArgumentException(
-          "%1$s has only its path in common with the input of producer '%2$s', whose first rows have another stream or event_id. Nothing was sent. To skip its %3$d committed events anyway, add --producer-id %2$s; to send all of it as new events, pass an unused --producer-id"
+          "%1$s has only its path in common with the input of producer '%2$s', whose first rows are other events. Nothing was sent. To skip its %3$d committed events anyway, add --producer-id %2$s; to send all of it as new events, pass an unused --producer-id"
               .formatted(
                   matcher.reader().getInputName(), state.producerId(), state.committedSequence()));
     }

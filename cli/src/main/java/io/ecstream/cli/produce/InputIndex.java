@@ -74,7 +74,7 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
         : Optional.of(fetchExisting(producerId.toStringUtf8()));
   }
 
-  /** Returns whether {@code producerId} has sent a leading event, or one with its stream and id. */
+  /** Returns whether {@code producerId} has sent the stream and id of a leading event. */
   boolean hasLeadingEventId(String producerId, List<LeadingEvent> leadingEvents)
       throws IOException, InterruptedException {
     for (LeadingEvent event : leadingEvents) {
@@ -82,6 +82,12 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
         return true;
       }
     }
+    return false;
+  }
+
+  /** Returns whether {@code producerId} has sent one of {@code leadingEvents}. */
+  boolean hasLeadingEvent(String producerId, List<LeadingEvent> leadingEvents)
+      throws IOException, InterruptedException {
     return fetchProducers(null, leadingEvents).stream()
         .anyMatch(state -> state.producerId().equals(producerId));
   }

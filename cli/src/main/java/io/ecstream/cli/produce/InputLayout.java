@@ -9,6 +9,7 @@ import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.EventLayout;
 import io.ecstream.cli.csv.IdParser;
 import io.ecstream.cli.csv.InputFeatures;
+import io.ecstream.cli.csv.JobSelection;
 import io.ecstream.cli.produce.AddedFeatureDigest.AddedFeature;
 import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.FeatureMapping;
@@ -83,7 +84,17 @@ final class InputLayout {
 
   static EventCsvReader openReader(Path file, CsvOptions options, List<JobDescription> jobs)
       throws IOException {
-    return EventCsvReader.open(file, options, header -> new InputLayout(header, jobs).parsedJob);
+    return EventCsvReader.open(
+        file, options, header -> new InputLayout(header, jobs).getJobSelection());
+  }
+
+  /** Opens a regular file once more, with these columns. */
+  EventCsvReader reopenReader(Path file, CsvOptions options) throws IOException {
+    return EventCsvReader.open(file, options, _ -> getJobSelection());
+  }
+
+  private JobSelection getJobSelection() {
+    return new JobSelection(parsedJob, sentJob);
   }
 
   /**
@@ -119,7 +130,7 @@ final class InputLayout {
    * without consuming them.
    */
   List<LeadingEvent> peekLeadingEvents(EventCsvReader reader) throws InterruptedException {
-    reader.replaceJob(parsedJob);
+    reader.replaceJob(getJobSelection());
     EventColumns events = reader.peekEvents();
     return events == null
         ? List.of()

@@ -88,7 +88,7 @@ record InputMatcher(
     if (events.size() != 1 || !reader.isRegularFile()) {
       return events;
     }
-    try (EventCsvReader secondReader = EventCsvReader.open(file, options, layout.parsedJob)) {
+    try (EventCsvReader secondReader = layout.reopenReader(file, options)) {
       InputPosition position = new InputPosition(secondReader, layout);
       return position.skipToIndex(LeadingEvent.MAX_COUNT)
           ? List.of(events.getFirst(), Objects.requireNonNull(position.getSecondEvent()))
@@ -105,7 +105,13 @@ record InputMatcher(
     String difference;
     if (!position.skipToIndex(state.committedSequence())) {
       difference = "it has only %d. Nothing was sent".formatted(position.getEventCount());
-    } else if (skipsChangedEvents || position.matchesCursor(cursor)) {
+    } else if (position.matchesCursor(cursor)) {
+      return;
+    } else if (position.hasTakenEmptyRow()) {
+      difference =
+          "they differ, and it has rows of empty values, which earlier releases did not count, so --skip-committed cannot skip by count. Nothing was sent. If an earlier release sent it, delete the empty rows among its first %d other rows. Otherwise write NA into a feature of each empty row, and pass --skip-committed if values were corrected"
+              .formatted(state.committedSequence());
+    } else if (skipsChangedEvents) {
       return;
     } else {
       difference =
@@ -120,7 +126,7 @@ record InputMatcher(
 
   private boolean isPrefixOfFile(Candidate candidate) throws IOException, InterruptedException {
     InputLayout layout = candidate.layout();
-    try (EventCsvReader secondReader = EventCsvReader.open(file, options, layout.parsedJob)) {
+    try (EventCsvReader secondReader = layout.reopenReader(file, options)) {
       InputPosition position = new InputPosition(secondReader, layout);
       return position.skipToIndex(candidate.state().committedSequence())
           && position.matchesCursor(InputCursor.parseCursor(candidate.state()));
@@ -149,7 +155,7 @@ record InputMatcher(
     if (!reader.isRegularFile()) {
       return description;
     }
-    try (EventCsvReader secondReader = EventCsvReader.open(file, options, layout.parsedJob)) {
+    try (EventCsvReader secondReader = layout.reopenReader(file, options)) {
       InputPosition position = new InputPosition(secondReader, layout);
       if (!position.skipToIndex(eventIndex) || position.loadEvents() == 0) {
         return description;

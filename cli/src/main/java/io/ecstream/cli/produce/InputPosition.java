@@ -39,6 +39,11 @@ final class InputPosition {
     return secondEvent;
   }
 
+  /** Returns whether one of the taken events is a row of empty values. */
+  boolean hasTakenEmptyRow() {
+    return reader.getFirstEmptyRowIndex() < getEventCount();
+  }
+
   /** Returns whether a valid or invalid row follows the taken events. */
   boolean hasLaterRows() throws InterruptedException {
     try {

@@ -3,6 +3,7 @@ package io.ecstream.cli.replay;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.FormulaEscaping;
 import io.ecstream.cli.csv.IdParser;
+import io.ecstream.cli.csv.InputFeatures;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
@@ -13,7 +14,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Predicate;
@@ -40,7 +40,7 @@ final class EventFinder {
   /**
    * An event at {@code index} of its input.
    *
-   * @param sentNames the name of each raw value in {@code features}; empty if it was not sent
+   * @param sentNames the name of each raw value in {@code features}
    */
   record Event(
       long index,
@@ -49,19 +49,51 @@ final class EventFinder {
       double sampleWeight,
       double servedPrediction) {}
 
+  /**
+   * The events of an input from {@code startIndex} to before {@code endIndex}, sent under one job.
+   */
+  record Segment(EventCsvReader reader, long startIndex, long endIndex, List<String> featureNames) {
+    Segment(EventCsvReader reader, long startIndex, long endIndex) {
+      this(reader, startIndex, endIndex, InputFeatures.listNames(reader.getJob()));
+    }
+  }
+
   /** One input file, with the events that have been read and not taken. */
   static final class Input {
-    private final EventCsvReader reader;
-    private final NavigableMap<Long, List<String>> sentNamesByEventIndex;
+    private final Queue<Segment> segments;
     private final Map<Key, Queue<Event>> pendingEvents = new HashMap<>();
     private long readCount;
+
+    /** Each segment's reader starts at the input's first event. */
+    private long segmentReadCount;
 
     /** The index after the event that was taken last. A producer's events keep their order. */
     private long nextIndex;
 
-    Input(EventCsvReader reader, NavigableMap<Long, List<String>> sentNamesByEventIndex) {
-      this.reader = reader;
-      this.sentNamesByEventIndex = sentNamesByEventIndex;
+    Input(List<Segment> segments) {
+      this.segments = new ArrayDeque<>(segments);
+    }
+
+    /** Returns the next events, which belong to the first of {@code segments}; null at the end. */
+    private @Nullable EventColumns readBlock() throws InterruptedException {
+      while (!segments.isEmpty()) {
+        Segment segment = segments.element();
+        long blockStart = segmentReadCount;
+        EventColumns events =
+            blockStart < segment.endIndex() ? segment.reader().readEvents() : null;
+        if (events == null) {
+          segments.remove();
+          segmentReadCount = 0;
+          continue;
+        }
+        segmentReadCount += Columns.countEvents(events);
+        long start = Math.max(blockStart, segment.startIndex());
+        long end = Math.min(segmentReadCount, segment.endIndex());
+        if (start < end) {
+          return Columns.sliceEvents(events, (int) (start - blockStart), (int) (end - start));
+        }
+      }
+      return null;
     }
   }
 
@@ -154,7 +186,7 @@ final class EventFinder {
   }
 
   private boolean readEvents(Input input) throws InterruptedException {
-    EventColumns events = input.reader.readEvents();
+    EventColumns events = input.readBlock();
     if (events == null) {
       return false;
     }
@@ -174,7 +206,7 @@ final class EventFinder {
           .add(
               new Event(
                   index,
-                  input.sentNamesByEventIndex.floorEntry(index).getValue(),
+                  input.segments.element().featureNames(),
                   features.slice(row * rowBytes, rowBytes),
                   sampleWeights.hasRemaining() ? sampleWeights.getDouble() : 1,
                   view.getServedPrediction(row)));

@@ -62,7 +62,9 @@ final class ReplayChecker {
     EventFinder.Event event =
         finder.takeEvent(key, candidate -> givesPrediction(candidate, result));
     if (event == null) {
-      throw createMismatch(result, "the result is a duplicate or has no input event (" + key + ")");
+      throw createMismatch(
+          result,
+          "the result is a duplicate or has no input event (" + key + ")" + getEpochAdvice());
     }
     if (hasServedPredictions
         && Double.compare(result.servedPrediction(), event.servedPrediction()) != 0) {
@@ -128,7 +130,7 @@ final class ReplayChecker {
         event.sentNames(), names -> new FeatureMapping(names, learner.getJob().getFeatureNames()));
   }
 
-  private static void checkResult(Result result, long version, double prediction) {
+  private void checkResult(Result result, long version, double prediction) {
     if (result.modelVersion() != version) {
       throw createMismatch(
           result,
@@ -137,8 +139,17 @@ final class ReplayChecker {
     }
     if (Double.compare(result.prediction(), prediction) != 0) {
       throw createMismatch(
-          result, "probability is %s, expected %s".formatted(result.prediction(), prediction));
+          result,
+          "probability is %s, expected %s".formatted(result.prediction(), prediction)
+              + getEpochAdvice());
     }
+  }
+
+  /** Results do not record the job epoch of their producer. */
+  private String getEpochAdvice() {
+    return run.getJobsByEpoch().lastKey() == 0
+        ? ""
+        : "; if a producer started or restarted under an earlier job, pass --input-epoch FILE=EPOCH[,EPOCH@COUNT]";
   }
 
   private static IllegalArgumentException createMismatch(Result result, String reason) {

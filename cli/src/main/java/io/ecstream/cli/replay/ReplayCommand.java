@@ -5,6 +5,7 @@ import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.InputFeatures;
+import io.ecstream.cli.csv.JobSelection;
 import io.ecstream.cli.csv.ResultCsvReader;
 import io.ecstream.client.Result;
 import io.ecstream.config.JobDescriptions;
@@ -12,15 +13,15 @@ import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -90,10 +91,16 @@ public final class ReplayCommand implements Callable<Integer> {
     try {
       List<EventFinder.Input> inputs = new ArrayList<>();
       for (Path file : inputFiles) {
-        NavigableMap<Long, JobDescription> sentJobs = listSentJobs(file, run);
-        EventCsvReader reader = openInput(file, run, sentJobs.values());
-        readers.add(reader);
-        inputs.add(new EventFinder.Input(reader, listSentNames(reader, sentJobs)));
+        NavigableMap<Long, List<Job>> jobsByStartIndex = listSegmentJobs(file, run);
+        List<EventFinder.Segment> segments = new ArrayList<>();
+        for (Map.Entry<Long, List<Job>> entry : jobsByStartIndex.entrySet()) {
+          readers.add(openInput(file, entry.getValue()));
+          long endIndex =
+              Objects.requireNonNullElse(
+                  jobsByStartIndex.higherKey(entry.getKey()), Long.MAX_VALUE);
+          segments.add(new EventFinder.Segment(readers.getLast(), entry.getKey(), endIndex));
+        }
+        inputs.add(new EventFinder.Input(segments));
       }
       checkResults(run, new EventFinder(inputs, hasResultsOfRelease020));
     } finally {
@@ -104,17 +111,26 @@ public final class ReplayCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Returns the jobs of --input-epoch by the index of their first event; none without it. */
-  private NavigableMap<Long, JobDescription> listSentJobs(Path file, ReplayedRun run) {
-    NavigableMap<Long, JobDescription> jobs = new TreeMap<>();
+  /** Returns the jobs that each run of the producer knew, by the index of its first event. */
+  private NavigableMap<Long, List<Job>> listSegmentJobs(Path file, ReplayedRun run) {
     String epochs = inputEpochs.get(file);
-    if (epochs != null) {
-      InputEpochs.parseEpochs(epochs)
-          .forEach(
-              (eventIndex, epoch) ->
-                  jobs.put(eventIndex, JobDescriptions.describeJob(findJob(epoch, run))));
+    if (epochs == null) {
+      return new TreeMap<>(Map.of(0L, List.copyOf(run.getJobsByEpoch().values())));
     }
-    return jobs;
+    NavigableMap<Long, List<Job>> jobsByStartIndex = new TreeMap<>();
+    InputEpochs.parseEpochs(epochs)
+        .forEach(
+            (startIndex, epoch) -> {
+              List<Job> jobs = new ArrayList<>(run.getJobsByEpoch().headMap(epoch).values());
+              jobs.add(findJob(epoch, run));
+              jobsByStartIndex.put(startIndex, jobs);
+            });
+    if (jobsByStartIndex.size() > 1 && !Files.isRegularFile(file)) {
+      throw new IllegalArgumentException(
+          "%s is not a regular file, and --input-epoch %s reads it once per epoch"
+              .formatted(file, epochs));
+    }
+    return jobsByStartIndex;
   }
 
   private Job findJob(long epoch, ReplayedRun run) {
@@ -131,35 +147,25 @@ public final class ReplayCommand implements Callable<Integer> {
     return JobFile.read(jobFile);
   }
 
-  private EventCsvReader openInput(Path file, ReplayedRun run, Collection<JobDescription> sentJobs)
-      throws IOException {
-    List<JobDescription> jobs =
-        sentJobs.isEmpty()
-            ? run.getJobsByEpoch().values().stream().map(JobDescriptions::describeJob).toList()
-            : List.copyOf(sentJobs);
-    // With --model, the input may belong to an earlier job than any that is given.
+  private EventCsvReader openInput(Path file, List<Job> knownJobs) throws IOException {
+    List<JobDescription> jobs = knownJobs.stream().map(JobDescriptions::describeJob).toList();
     return EventCsvReader.open(
         file,
         csvOptions,
-        header ->
-            history.modelFile == null
-                ? InputFeatures.mergeFeatures(InputFeatures.findMatchingJobs(header, jobs))
-                : InputFeatures.retainColumns(header, InputFeatures.mergeFeatures(jobs)));
-  }
-
-  /** Returns the names of the reader's features, with "" for each that a producer did not send. */
-  private static NavigableMap<Long, List<String>> listSentNames(
-      EventCsvReader reader, NavigableMap<Long, JobDescription> sentJobs) {
-    List<String> names = InputFeatures.listNames(reader.getJob());
-    NavigableMap<Long, List<String>> namesByEventIndex = new TreeMap<>(Map.of(0L, names));
-    sentJobs.forEach(
-        (eventIndex, job) -> {
-          Set<String> sentNames = Set.copyOf(InputFeatures.listNames(job));
-          namesByEventIndex.put(
-              eventIndex,
-              names.stream().map(name -> sentNames.contains(name) ? name : "").toList());
+        header -> {
+          List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
+          JobDescription sentJob = matches.getLast();
+          JobDescription parsedJob =
+              inputEpochs.containsKey(file)
+                  ? sentJob
+                  : InputFeatures.mergeFeatures(history.modelFile == null ? matches : jobs);
+          // With --model, the input may belong to an earlier job than any that is given.
+          return new JobSelection(
+              history.modelFile == null
+                  ? parsedJob
+                  : InputFeatures.retainColumns(header, parsedJob),
+              sentJob);
         });
-    return namesByEventIndex;
   }
 
   private void checkResults(ReplayedRun run, EventFinder finder)

@@ -118,7 +118,9 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   private static void writeModel(Path file, String text) throws IOException {
-    if (Files.isRegularFile(file) && !file.toAbsolutePath().startsWith("/dev")) {
+    boolean isDescriptor =
+        file.toAbsolutePath().toString().matches("/dev/std(out|err)|/(dev|proc/[^/]+)/fd/\\d+");
+    if (Files.isRegularFile(file) && !isDescriptor) {
       FileReplacement.replaceText(file, text);
     } else {
       // A pipe, or a descriptor such as /dev/stdout, cannot be replaced.

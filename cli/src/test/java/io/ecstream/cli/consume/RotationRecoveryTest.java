@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.protocol.v1.Subscription;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
@@ -265,6 +266,46 @@ class RotationRecoveryTest extends RotationFixture {
   }
 
   @Test
+  void skipsTheUncommittedRowsOfAFileThatIsRenamedAfterItsRestoration() throws Exception {
+    restoreLastThreeRows();
+    Files.move(file, directory.resolve("results.csv.2"));
+
+    assertThat(completeRotation(3)).isEqualTo(4);
+  }
+
+  @Test
+  void restoresTheRowsOfAFileThatIsTruncatedAfterItsRestoration() throws Exception {
+    restoreLastThreeRows();
+    writeCopy("results.csv.2", joinRows(0) + ROWS.get(1));
+    Files.writeString(file, "");
+
+    assertThat(completeRotation(3)).isEqualTo(3);
+    assertThat(Files.readString(file)).isEqualTo(joinRows(0) + ROWS.get(2) + ROWS.get(3));
+  }
+
+  @Test
+  @ExpectedFailure("the end of a copy in another directory is unknown")
+  void restoresTheRowsThatACopyInAnotherDirectoryLacks() throws Exception {
+    Files.createDirectory(directory.resolve("old"));
+    writeCopy("old/results.csv.1", joinRows(3));
+    writeRows(output -> eraseFile(output, false));
+
+    assertThat(completeRotation(4)).isEqualTo(4);
+    assertThat(Files.readString(file)).isEqualTo(joinRows(0) + ROWS.get(3));
+  }
+
+  @Test
+  @ExpectedFailure("a deletion between two runs cannot be distinguished from a move")
+  void restoresTheRowsOfAFileThatWasDeletedBetweenTwoRuns() throws Exception {
+    writeCopy("results.csv.1", joinRows(3));
+    writeRows(_ -> {});
+    Files.delete(file);
+
+    assertThat(completeRotation(4)).isEqualTo(4);
+    assertThat(Files.readString(file)).isEqualTo(joinRows(0) + ROWS.get(3));
+  }
+
+  @Test
   void restoresTheRowsFromAStateOfFormatVersion1() throws Exception {
     writeRows(_ -> Files.writeString(file, ""));
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(stateFile)).putInt(0, 1);
@@ -275,6 +316,17 @@ class RotationRecoveryTest extends RotationFixture {
 
     assertThat(completeRotation(4)).isEqualTo(4);
     assertThat(Files.readString(file)).isEqualTo(joinRows(0) + ROWS.get(3));
+  }
+
+  /** Ends before the restored file is opened. Its last row is uncommitted. */
+  private void restoreLastThreeRows() throws Exception {
+    writeCopy("results.csv.1", joinRows(1));
+    writeRows(_ -> Files.writeString(file, ""));
+    try (OutputState state = OutputState.open(file)) {
+      RotationRecovery recovery = new RotationRecovery(state, createSubscription(3));
+      assertThat(recovery.completeRotation()).isEqualTo(3);
+      recovery.recordCompletion();
+    }
   }
 
   private void eraseFile(ResultFile output, boolean deletesFile) throws IOException {

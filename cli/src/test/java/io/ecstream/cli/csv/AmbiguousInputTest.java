@@ -142,6 +142,27 @@ class AmbiguousInputTest {
     assertThat(labels).containsExactly(0.0, 1.0);
   }
 
+  @Test
+  void refusesAGroupedIntegerAfterASampleOfIntegers() {
+    assertThatThrownBy(() -> readText(HEADER + "a,1,0,980,3\n".repeat(500) + "a,2,0,1.003,3\n"))
+        .hasMessageContainingAll("line 502", "'1.003' is ambiguous");
+    assertThat(labels).hasSize(500);
+  }
+
+  @Test
+  void refusesATrailingZeroAfterAPipesFirstBlockOfIntegers() {
+    String content = HEADER + "a,1,0,980,3\n".repeat(4) + "a,2,0,1.234,0.250\n" + "a,3,0,1.250,3\n";
+    InputStream originalInput = System.in;
+    System.setIn(new ByteArrayInputStream(content.getBytes(UTF_8)));
+    try {
+      assertThatThrownBy(() -> readFile(Path.of("-")))
+          .hasMessageContainingAll("line 7", "'1.250' is ambiguous");
+    } finally {
+      System.setIn(originalInput);
+    }
+    assertThat(features).endsWith(1.234, 0.25);
+  }
+
   private void readText(String content, String... arguments) throws Exception {
     readFile(Files.writeString(directory.resolve("events.csv"), content), arguments);
   }

@@ -62,6 +62,18 @@ class SavedFormsTest extends CsvReaderFixture {
   }
 
   @Test
+  void distinguishesAMultilineAddressFromAStrayQuoteByTheCategories() throws Exception {
+    job.clearFeatures();
+    addCategory("UA");
+
+    assertThat(readEvents("event_id,y,address\n1,UA,\"Acme Inc\nSpringfield, IL, USA\"\n"))
+        .containsExactly("default|1|NaN|[1.0]");
+    assertThatThrownBy(
+            () -> readEvents("event_id,label,y,remark\nAA,,UA,\"fragile\nAB,,UA,wide\"\n"))
+        .hasMessageContaining("quoted field contains whole rows");
+  }
+
+  @Test
   void readsAMultilineRemarkWhoseLinesEndInDelimiters() throws Exception {
     assertThat(readEvents("event_id,remark,x,y\n77,\"Dear Bob,,\nthanks, regards\",1,2\n78,,3,4\n"))
         .isEqualTo(TWO_EVENTS);

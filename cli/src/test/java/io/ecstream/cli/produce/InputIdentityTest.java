@@ -190,6 +190,42 @@ class InputIdentityTest {
   }
 
   @Test
+  void skipsByNoCountIfOnlyThePathOfAFileWithoutIdsMatches() throws Exception {
+    Path input = Files.writeString(directory.resolve("a.csv"), "x,y\n901,1\n902,1\n");
+    runSuccessfully("produce", config, input);
+
+    Files.writeString(input, "x,y\n903,1\n904,1\n905,1\n");
+    assertThat(runForFailure("produce", config, "--skip-committed", input))
+        .contains("only its path", "--producer-id");
+    assertEventCount(2);
+
+    Files.writeString(input, "x,y\n900,1\n902,1\n905,1\n");
+    runSuccessfully("produce", config, "--skip-committed", input);
+    assertEventCount(3);
+  }
+
+  /** Earlier releases stored the same cursor with and without the empty row. */
+  @Test
+  void skipsByNoCountThatMayExcludeEmptyRows() throws Exception {
+    Path input = Files.writeString(directory.resolve("a.csv"), "x,y\n911,1\n912,1\n913,1\n");
+    runSuccessfully("produce", config, input);
+
+    Files.writeString(input, "x,y\n911,1\n912,1\n,\n913,1\n914,1\n");
+    assertThat(runForFailure("produce", config, "--skip-committed", input))
+        .contains("delete the empty rows");
+    assertEventCount(3);
+
+    Files.writeString(input, "x,y\n911,1\n912,1\n913,1\n,\n914,1\n");
+    runSuccessfully("produce", config, input);
+    runSuccessfully("produce", config, input);
+    assertEventCount(5);
+
+    Files.writeString(input, "x,y\n911,1\n912,1\n913,2\nNA,\n914,1\n915,1\n");
+    runSuccessfully("produce", config, "--skip-committed", input);
+    assertEventCount(6);
+  }
+
+  @Test
   void knowsTheCorrectedFirstEventAfterSkipCommitted() throws Exception {
     runSuccessfully("produce", config, writeInput("a.csv", "first", "1,1", "2,2"));
     runSuccessfully(

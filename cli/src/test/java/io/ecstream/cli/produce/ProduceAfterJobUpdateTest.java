@@ -18,7 +18,6 @@ import io.ecstream.config.JobDescriptions;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -211,12 +210,27 @@ class ProduceAfterJobUpdateTest {
   }
 
   @Test
-  @ExpectedFailure("the columns of removed features are parsed as numbers, for the cursor's hash")
   void ignoresTextInTheColumnOfARemovedFeature() throws Exception {
+    String content = "event_id,p,temperature\n701,710,20.5\n702,711,21.5\n";
     updateJob("features: [{name: p}, {name: temperature}]");
+    runSuccessfully("produce", config, writeFile(content));
     updateJob("features: [{name: p}]");
 
-    runSuccessfully("produce", config, writeFile("event_id,p,temperature\n701,710,offline\n"));
+    runSuccessfully("produce", config, writeFile(content + "703,712,offline\n"));
+    runSuccessfully("produce", config, writeFile(content + "703,712,offline\n704,713,inf\n"));
+    runSuccessfully("produce", config, writeFile("event_id,p,temperature\n705,714,offline\n"));
+    assertThat(listIdsAndLabels()).containsExactly("701:", "702:", "703:", "704:", "705:");
+  }
+
+  @Test
+  void readsTextLabelsFromAColumnThatWasAFeature() throws Exception {
+    updateJob("features: [{name: u}, {name: status}]");
+    updateJob(
+        "{features: [{name: u}], columns: {label: status, negative_label: early, positive_label: late}}");
+
+    runSuccessfully(
+        "produce", config, writeFile("event_id,status,u\n801,late,810\n802,early,811\n"));
+    assertThat(listIdsAndLabels()).containsExactly("801:1", "802:0");
   }
 
   @Test

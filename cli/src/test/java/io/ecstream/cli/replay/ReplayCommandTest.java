@@ -172,6 +172,41 @@ class ReplayCommandTest {
   }
 
   @Test
+  void readsEachRangeOfAnInputWithTheColumnsOfItsEpoch() throws IOException {
+    Path input = writeFile("a.csv", "order,parcel,x\n1,11,1\n2,12,1\n3,13,1\n4,14,1\n5,15,1\n");
+    String job = JOB + "columns: {event_id: order}";
+    String update = "--job-update=2=" + writeFile("second.yaml", job.replace("order", "parcel"));
+    String results =
+        RESULT_HEADER
+            + """
+            0,0,0,default,1,,0.0
+            1,0,0,default,2,,0.0
+            2,1,0,default,3,,0.0
+            3,3,1,default,14,,0.0
+            4,3,1,default,15,,0.0
+            """;
+
+    CommandResult result =
+        runJob(job, results, "--input=" + input, update, "--input-epoch=" + input + "=0,1@3");
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+    assertThat(runJob(job, results, "--input=" + input, update).errors())
+        .contains("mismatch at offset 0", "--input-epoch");
+  }
+
+  @Test
+  void ignoresTextInTheColumnOfARemovedFeature() throws IOException {
+    CommandResult result =
+        runJob(
+            "features: [{name: x}, {name: y}]",
+            RESULT_HEADER + "0,1,1,default,1,,0.5\n",
+            "--input=" + writeFile("a.csv", "event_id,x,y\n1,2,offline\n"),
+            "--job-update=0=" + writeFile("second.yaml", "features: [{name: x}]"));
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+  }
+
+  @Test
   void takesTheJobOfAProducerFromBeforeTheModel() throws IOException {
     Path input = writeFile("a.csv", "event_id,c\n1,B\n");
     Path model =

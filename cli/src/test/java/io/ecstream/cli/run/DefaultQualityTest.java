@@ -4,6 +4,7 @@ import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +83,34 @@ class DefaultQualityTest {
     Path input = writeRows("label,x,time", 30_000, formatRow);
     assertThat(measureRelativeLoss(input, "--job", job, "--label-delay=70d", "--time-column=time"))
         .isLessThan(0.975);
+  }
+
+  @Test
+  @ExpectedFailure("a counter outgrows the scale that job init derives from the first rows")
+  void learnsBesideACounterLongAfterTheFileOfJobInit() throws IOException {
+    IntFunction<String> formatRow =
+        row -> {
+          double x = random.nextGaussian();
+          return drawLabel(0.5 * x - 1) + "," + x + "," + (1000 + 3 * row);
+        };
+    String header = "label,x,odometer";
+    Path job =
+        Files.writeString(
+            directory.resolve("job.yaml"),
+            runSuccessfully("job", "init", writeRows(header, 100, formatRow)).output());
+    assertThat(measureRelativeLoss(writeRows(header, 50_000, formatRow), "--job", job))
+        .isLessThan(1);
+  }
+
+  @Test
+  @ExpectedFailure("with late labels, the intercept follows an oscillating base rate out of phase")
+  void matchesAConstantWithLateLabelsAndAnUninformativeFeature() throws IOException {
+    Path input =
+        writeRows(
+            "label,x",
+            20_000,
+            row -> drawLabel(Math.sin(row * Math.PI / 300) - 1) + "," + random.nextGaussian());
+    assertThat(measureRelativeLoss(input, "--label-delay=150")).isLessThan(1.005);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -144,6 +145,24 @@ class RunCommandTest {
 
     assertThat(Files.readAllLines(results).stream().skip(1).map(line -> line.split(",", -1)[2]))
         .containsExactly("0", "0", "0", "0", "0", "0", "0", "0", "1");
+  }
+
+  @Test
+  void keepsTheOwnerAndTheSiblingsOfTheModelFile() throws IOException {
+    Path model = Files.writeString(directory.resolve("model.json"), "earlier");
+    Path sibling = Files.writeString(directory.resolve("model.json.tmp"), "sibling");
+    // Only root can assign another owner.
+    if (Files.getAttribute(model, "unix:uid").equals(0)) {
+      Files.setAttribute(model, "unix:uid", 65534);
+      Files.setAttribute(model, "unix:gid", 65534);
+    }
+    Map<String, Object> expectedAttributes = Files.readAttributes(model, "unix:uid,gid,mode");
+
+    CommandResult.runSuccessfully("run", writeInput("label,x\n0,1\n1,2\n"), "--model", model);
+
+    assertThat(model).content().contains("weights");
+    assertThat(Files.readAttributes(model, "unix:uid,gid,mode")).isEqualTo(expectedAttributes);
+    assertThat(sibling).hasContent("sibling");
   }
 
   @Test
