@@ -117,6 +117,19 @@ public record Job(
 
   /** Throws {@link IllegalArgumentException} unless {@code next} may replace this job. */
   public void validateSuccessor(Job next) {
+    validateComputationSuccessor(next);
+    columns.validateSuccessor(next.columns);
+    next.getFeatureNames().forEach(Job::validateEncoding);
+    List.of(next.columns.stream(), next.columns.eventId(), next.columns.label())
+        .forEach(Job::validateEncoding);
+    LabelValues values = next.columns.labelValues();
+    if (values != null) {
+      List.of(values.negative(), values.positive()).forEach(Job::validateEncoding);
+    }
+  }
+
+  /** Omits the rules on input columns, which an update by an earlier release may violate. */
+  void validateComputationSuccessor(Job next) {
     if (next.loss != loss) {
       throw new IllegalArgumentException(
           "a job update cannot change the loss, which defines the labels; keep it or start a new cluster");
@@ -130,14 +143,6 @@ public record Job(
       throw new IllegalArgumentException(
           "%d events of %d features exceed the %d bytes of a micro-batch; use fewer features"
               .formatted(getBatchEventLimit(), next.getFeatureCount(), MAX_BATCH_FEATURE_BYTES));
-    }
-    columns.validateSuccessor(next.columns);
-    next.getFeatureNames().forEach(Job::validateEncoding);
-    List.of(next.columns.stream(), next.columns.eventId(), next.columns.label())
-        .forEach(Job::validateEncoding);
-    LabelValues values = next.columns.labelValues();
-    if (values != null) {
-      List.of(values.negative(), values.positive()).forEach(Job::validateEncoding);
     }
   }
 

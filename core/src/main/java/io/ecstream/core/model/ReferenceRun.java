@@ -44,7 +44,7 @@ public final class ReferenceRun {
   /** Replaces the job, and converts the model to it. */
   public synchronized void updateJob(Job job) {
     Job previous = learner.getJob();
-    previous.validateSuccessor(job);
+    previous.validateComputationSuccessor(job);
     learner = new Learner(job);
     restoreModel(model, previous);
   }

@@ -3,6 +3,8 @@ package io.ecstream.core.model;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +25,14 @@ class InputColumnsTest {
   void acceptsAnUpdateThatKeepsEveryClass(String negative, String positive) {
     assertThatCode(() -> STANDARD.validateSuccessor(createColumns(negative, positive)))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aReferenceRunAppliesAnUpdateThatSwappedTheClasses() {
+    Job job = Job.withDefaults(List.of(new Feature("x", 0, 1))).withColumns(STANDARD);
+    Job next = job.withColumns(createColumns("true", "false"));
+    assertThatThrownBy(() -> job.validateSuccessor(next)).hasMessageContaining("other class");
+    assertThatCode(() -> new ReferenceRun(job).updateJob(next)).doesNotThrowAnyException();
   }
 
   private static InputColumns createColumns(String negative, String positive) {
