@@ -58,11 +58,14 @@ public final class ClusterResizer {
 
     try (var _ = ExclusiveFileLock.acquire(directory.getRunDirectory().resolve("resize.lock"))) {
       applyRequest(
-          request.hasOptions() ? request : pending.findRequest().orElse(request), progress);
+          request.hasOptions() ? request : pending.findRequest().orElse(request),
+          !isOnlyForProcessors(request),
+          progress);
     }
   }
 
-  private void applyRequest(ResizeRequest request, Consumer<String> progress)
+  private void applyRequest(
+      ResizeRequest request, boolean includesMembers, Consumer<String> progress)
       throws IOException, InterruptedException {
     LocalCluster cluster = openCluster();
     List<NodeStatus> statuses = cluster.getStatus();
@@ -74,22 +77,25 @@ public final class ClusterResizer {
     MemberResizer memberResizer = null;
     if (!isRunning) {
       requireSameMembers(cluster.getConfig(), request);
-    } else if (!isOnlyForProcessors(request)) {
+    } else if (includesMembers) {
       memberResizer = new MemberResizer(directory, cluster.getConfig(), request, progress);
     }
+    ResizeRequest remainder =
+        request.createRemainder(memberResizer == null ? List.of() : memberResizer.getRemovedIds());
     if (pending
         .findRequest()
-        .filter(earlier -> earlier.hasOptions() && !earlier.equals(request))
+        .filter(
+            earlier ->
+                earlier.hasOptions() && !earlier.equals(request) && !earlier.equals(remainder))
         .isPresent()) {
       progress.accept("note: this request replaces the remaining steps of an interrupted one");
     }
-    pending.saveRequest(request);
     if (memberResizer != null) {
       memberResizer.resizeMembers(statuses);
     }
     Integer processorCount = request.nodeCounts().get(NodeRole.PROCESSOR);
     if (processorCount != null) {
-      writeConfig(openCluster().getConfig(), processorCount);
+      writeConfig(openCluster().getConfig(), processorCount, request.createRemainder(List.of()));
       cluster = openCluster();
       if (cluster.getStatus().stream().anyMatch(status -> status.pid() != null)) {
         cluster.startNodes(cluster.getConfig().getNodeIds(NodeRole.PROCESSOR));
@@ -136,7 +142,8 @@ public final class ClusterResizer {
   }
 
   /** Removes the groups with the highest numbers, or appends groups. */
-  private void writeConfig(ClusterConfig config, int processorCount) throws IOException {
+  private void writeConfig(ClusterConfig config, int processorCount, ResizeRequest remainder)
+      throws IOException {
     List<NodeConfig> processors =
         config.getNodes(NodeRole.PROCESSOR).stream()
             .sorted(Comparator.comparingInt(ClusterResizer::getGroup))
@@ -157,6 +164,7 @@ public final class ClusterResizer {
       if (config.tlsDirectory() != null) {
         CertificateGenerator.writeCertificates(resizedConfig);
       }
+      pending.saveRequest(remainder);
       ClusterConfigFile.write(resizedConfig, directory.getConfigFile());
     }
   }

@@ -37,6 +37,7 @@ final class MemberResizer {
   private static final int MAX_START_ATTEMPT_COUNT = 3;
 
   private final ClusterDirectory directory;
+  private final PendingResize pending;
   private final ResizeRequest request;
   private final Consumer<String> progress;
   private final MemberPlan plan;
@@ -58,6 +59,7 @@ final class MemberResizer {
     this.config = config;
     this.request = request;
     this.progress = progress;
+    pending = new PendingResize(directory);
     isLocal =
         config.nodes().stream().allMatch(node -> node.getHost().equals(LoopbackPlacement.HOST))
             && request.roleHosts().values().stream().allMatch(List::isEmpty);
@@ -75,10 +77,15 @@ final class MemberResizer {
     }
   }
 
+  List<String> getRemovedIds() {
+    return plan.getRemovedIds();
+  }
+
   void resizeMembers(List<NodeStatus> statuses) throws IOException, InterruptedException {
     if (plan.countAddedNodes(NodeRole.SOURCE) + plan.countAddedNodes(NodeRole.SINK) > 0) {
       writeAddedNodes();
     }
+    pending.saveRequest(request.createRemainder(plan.getRemovedIds()));
     try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {
       withdrawFailedPairs(admin, statuses);
       addMembers(admin);
@@ -128,11 +135,12 @@ final class MemberResizer {
     }
   }
 
-  private void writeConfig(ClusterConfig extended) {
+  private void writeConfig(ClusterConfig extended) throws IOException {
     ClusterConfigValidator.validate(extended);
     if (extended.tlsDirectory() != null) {
       CertificateGenerator.writeCertificates(extended);
     }
+    pending.saveRequest(request);
     ClusterConfigFile.write(extended, directory.getConfigFile());
     config = extended;
   }

@@ -9,7 +9,8 @@ import java.util.Optional;
 
 /**
  * The request of a resize that has begun and is not complete. Neither the file nor the log shows
- * the steps that it has not reached, such as the removal that follows an addition.
+ * the steps that it has not reached, such as the removal that follows an addition. A request is
+ * saved only after every check that can refuse it.
  */
 record PendingResize(ClusterDirectory directory) {
   Optional<ResizeRequest> findRequest() throws IOException {

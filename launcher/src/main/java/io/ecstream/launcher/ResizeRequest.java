@@ -21,6 +21,19 @@ public record ResizeRequest(
     return roleHosts.getOrDefault(role, List.of());
   }
 
+  /**
+   * Returns the rest of this request once the file lists its added members. It names the removed
+   * ones, because a count would also remove members that are added to the file later.
+   */
+  ResizeRequest createRemainder(List<String> remainingRemovedIds) {
+    Integer processorCount = nodeCounts.get(NodeRole.PROCESSOR);
+    return new ResizeRequest(
+        processorCount == null ? Map.of() : Map.of(NodeRole.PROCESSOR, processorCount),
+        remainingRemovedIds,
+        Map.of(),
+        HostPlacement.DEFAULT_FIRST_PORT);
+  }
+
   boolean hasOptions() {
     return !nodeCounts.isEmpty() || !removedIds.isEmpty();
   }
