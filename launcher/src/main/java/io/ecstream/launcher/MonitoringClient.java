@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.TargetHeader;
 import io.ecstream.config.certificates.Identity;
 import io.ecstream.config.certificates.TlsFiles;
-import io.ecstream.server.monitoring.AccessPolicy;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -57,7 +57,7 @@ public final class MonitoringClient {
     connection.setReadTimeout(TIMEOUT_MS);
     connection.setRequestProperty("Connection", "close");
     connection.setRequestProperty(
-        AccessPolicy.TARGET_HEADER, AccessPolicy.formatTarget(config.clusterId(), node.id()));
+        TargetHeader.NAME, TargetHeader.formatValue(config.clusterId(), node.id()));
     return connection;
   }
 

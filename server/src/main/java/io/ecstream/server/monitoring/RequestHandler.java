@@ -1,5 +1,6 @@
 package io.ecstream.server.monitoring;
 
+import io.ecstream.config.TargetHeader;
 import io.ecstream.config.certificates.Identity;
 import io.ecstream.server.monitoring.Endpoint.Response;
 import io.netty.buffer.Unpooled;
@@ -96,12 +97,12 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
                   + HEALTH_PATH
                   + " requires a client certificate, and not that of a removed node"));
     }
-    String target = request.headers().get(AccessPolicy.TARGET_HEADER);
+    String target = request.headers().get(TargetHeader.NAME);
     if (target != null && !target.equals(policy.target())) {
       return eventLoop.newSucceededFuture(
           Response.ofText(
               HttpResponseStatus.MISDIRECTED_REQUEST,
-              "the header " + AccessPolicy.TARGET_HEADER + " names another cluster or node"));
+              "the header " + TargetHeader.NAME + " names another cluster or node"));
     }
     Endpoint endpoint = endpoints.get(path);
     if (endpoint == null) {

@@ -3,6 +3,7 @@ package io.ecstream.server.node;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.config.TargetHeader;
 import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.monitoring.AccessPolicy;
@@ -118,7 +119,7 @@ final class NodeProcess {
         node.role() == NodeRole.PROCESSOR ? transportGroup : EventLoops.createGroup("http", 1),
         httpAddress,
         tlsFiles == null ? null : TlsContexts.createOptionalAuthServerContext(tlsFiles),
-        new AccessPolicy(AccessPolicy.formatTarget(config.clusterId(), node.id()), role::isRemoved),
+        new AccessPolicy(TargetHeader.formatValue(config.clusterId(), node.id()), role::isRemoved),
         endpoints);
   }
 }
