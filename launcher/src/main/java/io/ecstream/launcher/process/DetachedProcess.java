@@ -2,6 +2,7 @@ package io.ecstream.launcher.process;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -23,8 +24,16 @@ public record DetachedProcess(long pid, long startTicks) {
       Pattern.compile("([0-9]{1,9}) ([0-9]{1,18}) (\\S+)(?: (\\S+))?\n");
   private static final String BOOT_ID = readBootId();
 
+  /**
+   * The shell and its child each wait for a line, which follows the pid file. So a launcher that is
+   * killed leaves no process without one.
+   */
   private static final String START_SCRIPT =
-      "log=$1; shift; \"$@\" </dev/null >>\"$log\" 2>&1 & echo $!";
+      """
+      log=$1; shift; exec 3<&0
+      { read -r -u 3 && exec "$@" 3<&-; } </dev/null >>"$log" 2>&1 &
+      echo $!; read -r
+      """;
 
   /**
    * Starts {@code command} with its output appended to {@code logFile}, in its own process group,
@@ -52,26 +61,23 @@ public record DetachedProcess(long pid, long startTicks) {
     shellCommand.addAll(command);
     Process shell =
         new ProcessBuilder(shellCommand).redirectError(Redirect.appendTo(logFile.toFile())).start();
-    shell.getOutputStream().close();
     long pid;
     try (BufferedReader output = shell.inputReader()) {
       pid = Long.parseLong(output.readLine());
     } catch (NumberFormatException e) {
       throw new IOException("bash did not start " + command.getFirst() + "; see " + logFile, e);
     }
-    // The shell's exit terminates a job that is stopped, so no signal may precede it.
-    shell.onExit().join();
     DetachedProcess process =
         new DetachedProcess(pid, ProcessStat.read(pid).map(ProcessStat::startTicks).orElse(0L));
-    try {
+    try (OutputStream shellInput = shell.getOutputStream()) {
       Files.writeString(pidFile, "");
       Files.writeString(
           pidFile,
           pid + " " + process.startTicks() + " " + BOOT_ID + " " + readFileId(pidFile) + "\n");
-    } catch (IOException e) {
-      process.sendSignal(Signal.KILL);
-      throw e;
+      shellInput.write(new byte[] {'\n', '\n'});
     }
+    // The shell's exit terminates a job that is stopped, so no signal may precede it.
+    shell.onExit().join();
     return process;
   }
 

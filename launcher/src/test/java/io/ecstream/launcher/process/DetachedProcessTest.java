@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,24 @@ class DetachedProcessTest {
   @Test
   void passesArgumentsUnchangedAndLogsOutput() {
     await().untilAsserted(() -> assertThat(logFile).hasContent("a $b 'c'"));
+  }
+
+  @Test
+  void runsTheCommandOnlyOnceItsPidFileIsWritten() throws Exception {
+    // A write to a FIFO blocks until it has a reader.
+    Path fifo = directory.resolve("b.pid");
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    Path outputFile = directory.resolve("output");
+    FutureTask<DetachedProcess> start =
+        new FutureTask<>(
+            () -> DetachedProcess.start(List.of("touch", outputFile.toString()), logFile, fifo));
+    Thread.ofPlatform().daemon().start(start);
+
+    await().during(Duration.ofSeconds(1)).until(() -> Files.notExists(outputFile));
+    try (var _ = new RandomAccessFile(fifo.toFile(), "rw")) {
+      assertThat(start).succeedsWithin(Duration.ofMinutes(1));
+    }
+    await().until(() -> Files.exists(outputFile));
   }
 
   @Test
