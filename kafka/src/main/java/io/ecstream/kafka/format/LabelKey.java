@@ -26,11 +26,14 @@ public final class LabelKey {
             || new BigInteger(1, key.toByteArray()).toString().equals(id));
   }
 
-  /** A control character between other characters can separate the parts of a stream name. */
+  /**
+   * A control character between other characters can separate the parts of a stream name. A leading
+   * tab or line break is the tag of a Protobuf message's field 1.
+   */
   private static boolean isBinaryText(String text) {
     return !text.isEmpty()
         && (text.indexOf(0) >= 0
-            || isBinaryCharacter(text.charAt(0))
+            || Character.isISOControl(text.charAt(0))
             || isBinaryCharacter(text.charAt(text.length() - 1)));
   }
 

@@ -2,6 +2,7 @@ package io.ecstream.kafka.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.StringValue;
 import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.kafka.format.LabelKey;
 import java.nio.ByteBuffer;
@@ -63,6 +64,15 @@ class JoinFormatTest extends TopologyFixture {
     assertThat(LabelKey.decodeStream(ByteBuffer.allocate(8).putLong(id).array(), "" + id)).isNull();
     assertThat(LabelKey.decodeStream(new byte[] {1, '1', '-', 1}, "17")).isNull();
     assertThat(LabelKey.decodeStream(new byte[] {'k', 'i', 'e', 'l'}, "17")).isEqualTo("kiel");
+  }
+
+  @Test
+  void takesNoProtobufKeyForAStream() {
+    startJoin(1, false);
+    for (String id :
+        List.of("parcel-00001", "1Z99900001", "123e4567-e89b-12d3-a456-426614174000")) {
+      assertThat(LabelKey.decodeStream(StringValue.of(id).toByteArray(), id)).as(id).isNull();
+    }
   }
 
   @Test
