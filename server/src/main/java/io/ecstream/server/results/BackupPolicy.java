@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,19 +45,30 @@ final class BackupPolicy {
     sampleNanos = nowNanos;
   }
 
-  /** Returns the sink whose results this source must copy, or null if there is none. */
+  /**
+   * Returns the sink whose results this source must copy, or null if there is none. {@code
+   * copiedOffset} is the first retained offset that this source has not synced.
+   */
   @Nullable String selectSink(
-      MetadataState state, SinkPairState pair, ClusterConfig config, long nowNanos) {
+      MetadataState state,
+      SinkPairState pair,
+      ClusterConfig config,
+      long copiedOffset,
+      long nowNanos) {
     List<String> sinkIds = pair.getSinkIdsList();
     ToLongFunction<String> getSyncedOffset = id -> state.getSyncedOffset(id, pair.getNumber());
     // A node that does not follow the controllers may have lost the disk that its offset describes.
+    Predicate<String> isUsable = id -> reports.isUsableHolder(id, nowNanos);
     String sinkId =
         sinkIds.stream()
             .filter(id -> !liveness.hasTimedOut(id, nowNanos))
             .filter(id -> config.getNodeIds(NodeRole.SINK).contains(id))
             .max(
-                Comparator.comparing((String id) -> reports.isUsableHolder(id, nowNanos))
-                    .thenComparingLong(getSyncedOffset))
+                Comparator.comparing(
+                        (String id) ->
+                            isUsable.test(id) && getSyncedOffset.applyAsLong(id) > copiedOffset)
+                    .thenComparingLong(getSyncedOffset)
+                    .thenComparing(isUsable::test))
             .orElse(null);
     if (sinkId == null || !pair.hasFirstOffset()) {
       return null;
@@ -75,7 +87,7 @@ final class BackupPolicy {
       long copyCount =
           Stream.concat(sinkIds.stream(), precedingIds.stream())
               .filter(id -> !liveness.hasTimedOut(id, nowNanos))
-              .filter(id -> reports.isUsableHolder(id, nowNanos))
+              .filter(isUsable)
               .filter(id -> getSyncedOffset.applyAsLong(id) >= sampledOffset)
               .count();
       isCopyRequired =

@@ -112,7 +112,11 @@ final class PairBackup {
         SinkPairTable.limitOffset(pair, state.getOrder().getCheckpoint().getNextOffset());
     if (reportInterval.tryRestart(nowNanos)) {
       boolean isWritable = storage.payloadLog().isWritable() && storage.resultLog().isWritable();
-      setSink(isWritable ? policy.selectSink(state, pair, config, nowNanos) : null, nowNanos);
+      setSink(
+          isWritable
+              ? policy.selectSink(state, pair, config, store.getSyncedOffset(), nowNanos)
+              : null,
+          nowNanos);
       reportProgress(state, checkpointOffset);
     }
     if (sinkId != null && nowNanos - nextFetchNanos >= 0 && store.hasCapacity()) {

@@ -53,6 +53,20 @@ final class NodeBoundsTest {
   }
 
   @Test
+  void moreSinkPairsDoNotLowerTheIndexLimit() {
+    ScriptedRun run =
+        new ScriptedRun(1, Scenario.replaceSinks(ScriptedRun.createNodes(2), 3), 20_000_000);
+    int capacityCount = 400;
+    restartWithIndexCapacity(run.cluster.getNode("source-0"), capacityCount);
+    long startBatch = run.getOrder().getNextBatch();
+    run.subscriber.setReading(false);
+
+    run.runForMillis(15_000);
+
+    assertThat(run.getOrder().getNextBatch() - startBatch).isBetween(100L, (long) capacityCount);
+  }
+
+  @Test
   void aSourceThatReachesNoSinkKeepsTheLimitOfTheirIndex() {
     ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
     int capacityCount = 400;

@@ -200,6 +200,28 @@ final class RepairProgressTest {
   }
 
   @Test
+  void copiesTheResultsOfASinkWithoutControllersIfTheOtherSinkIsEmpty() {
+    ScriptedRun run = retainResults();
+    SimulatedNode emptySink = run.cluster.getNode("sink-1");
+    var _ =
+        run.cluster.network.addPartition(
+            (senderId, receiverId) ->
+                receiverId.equals("sink-0") && senderId.matches("controller.*|sink-1"));
+    SimulatedNode intactSink = run.cluster.getNode("sink-0");
+    intactSink.setMessageFilter(
+        message -> message.hasFetchResults() ? NodeMessage.getDefaultInstance() : message);
+    run.destroyNode(emptySink);
+    emptySink.start();
+    run.runForMillis(3000);
+    intactSink.setMessageFilter(message -> message);
+
+    run.runForMillis(10_000);
+
+    run.destroyNode(intactSink);
+    run.consumeAllResults();
+  }
+
+  @Test
   void repeatsNoFetchOfResultsOnASlowLinkBeforeItsTimeout() {
     ScriptedRun run = retainResults();
     int[] fetchCount = {0};
