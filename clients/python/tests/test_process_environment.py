@@ -27,6 +27,17 @@ if os.fork() == 0:
     os._exit(0)
 os.wait()
 """
+COLLECTION_PROGRAM = """
+import gc, threading, grpc
+# This channel delays gRPC's shutdown until the timer expires.
+channels = [grpc.insecure_channel(sys.argv[1])]
+del subscriber
+while ecstream._forks.open_owners:
+    gc.collect()
+    time.sleep(0.01)
+threading.Timer(1, channels.clear).start()
+os.register_at_fork(after_in_child=lambda: print(len(channels), flush=True))
+"""
 REPEATED_FORK_PROGRAM = """
 import os, signal, sys, ecstream, local_cluster
 config = ecstream.ClientConfig.read_file(sys.argv[1])
@@ -68,6 +79,12 @@ def test_a_fork_waits_for_the_shutdown_of_grpc(tmp_path: Path) -> None:
     with start_cluster(tmp_path, "--tls") as cluster:
         command = [sys.executable, "-c", REPEATED_FORK_PROGRAM, str(cluster.config_file)]
         assert subprocess.call(command, cwd=Path(__file__).parent, timeout=600) == 0
+
+
+def test_a_fork_waits_for_the_shutdown_after_a_garbage_collection(address: str) -> None:
+    output = run_program(COLLECTION_PROGRAM + FORK_PROGRAM, address)
+    # The child is refused if objects of the unclosed subscriber still keep gRPC running.
+    assert output.startswith(("0\nopened\n", "0\nthis process was forked"))
 
 
 def test_a_client_ignores_the_http_proxy(address: str) -> None:

@@ -33,10 +33,20 @@ def check_process() -> None:
         )
 
 
+def record_open(owner: object) -> None:
+    open_owners.add(owner)
+    # The garbage collection of unclosed channels also starts gRPC's shutdown.
+    weakref.finalize(owner, _reset_shutdown_deadline)
+
+
 def record_close(owner: object) -> None:
+    _reset_shutdown_deadline()
+    open_owners.discard(owner)
+
+
+def _reset_shutdown_deadline() -> None:
     global _shutdown_deadline
     _shutdown_deadline = time.monotonic() + _SHUTDOWN_TIMEOUT_SECONDS
-    open_owners.discard(owner)
 
 
 def _has_grpc_threads() -> bool:

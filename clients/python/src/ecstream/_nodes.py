@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ecstream._forks import check_process, open_owners, record_close
+from ecstream._forks import check_process, record_close, record_open
 from ecstream.config import ClientConfig
 from ecstream.errors import ClientError, UnknownOutcomeError
 
@@ -102,7 +102,7 @@ class Nodes:
         self._channels: dict[tuple[str, int], grpc.Channel] = {}
         self._first_index = 0
         self.set_nodes(addresses)
-        open_owners.add(self)
+        record_open(self)
 
     def __len__(self) -> int:
         return len(self.addresses)
