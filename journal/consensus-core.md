@@ -39,7 +39,7 @@ These changes were measured only together.
 | Separate machines, pass 0 | Behind a slow link, the former leader stood against vote requests that had waited in its queue, and deposed its successor: gaps of 79 and 92 ms | A request needs a recent echo, and a leader that is deposed while a follower answers stands again at once |
 | Separate machines, pass 2 | A kill 0.9 s after a needless election had a gap of 91 ms, probably because that had raised the timeout | The first election does not double it |
 
-`RaftSimulationTest` passed 10,000 seeds before the last two fixes, and 3,000 after them. The tests find all eleven patches `experiments/planted-bugs/raft-*`: six by seeded faults,
+`RaftSimulationTest` passed 10,000 seeds before the last two fixes, and 3,000 after them. It passed 10,000 again at 6d68273c (`-Draft.seed.count=10000`). The tests find all eleven patches `experiments/planted-bugs/raft-*`: six by seeded faults,
 and five by scripted cases. The whole-cluster simulation now runs this core with old, empty, full and failing controller disks, and checks that all released entries form one history.
 
 ## One machine

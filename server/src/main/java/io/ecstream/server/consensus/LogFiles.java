@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,7 @@ final class LogFiles {
 
   private final Disk disk;
   private final String clusterId;
+  private final Set<String> openFileNames = new TreeSet<>();
   private long generation;
   private long token;
   private long endPosition;
@@ -62,6 +65,7 @@ final class LogFiles {
     Content newest = new Content(0, List.of());
     for (String fileName : FILE_NAMES) {
       if (disk.listFiles().contains(fileName)) {
+        openFileNames.add(fileName);
         // The next generation overwrites the other file.
         disk.syncFile(fileName);
         Content content = readFile(fileName);
@@ -73,11 +77,23 @@ final class LogFiles {
   }
 
   /**
-   * Writes and syncs {@code record}. It must have a snapshot after a recovery or a failure.
+   * Writes and syncs {@code record}. It must have a snapshot after a recovery or a failure. The
+   * deletion of the file is an ordinary failure, because that snapshot creates a file again.
    *
    * @param randomToken used if the record starts a generation
    */
   void writeRecord(RaftLogRecord.Builder record, long randomToken) throws IOException {
+    try {
+      writeAndSync(record, randomToken);
+    } catch (FileLostException e) {
+      if (listDeletedFiles().isEmpty()) {
+        throw e;
+      }
+      throw new IOException(e);
+    }
+  }
+
+  private void writeAndSync(RaftLogRecord.Builder record, long randomToken) throws IOException {
     boolean isFirst = record.hasSnapshot();
     long nextGeneration = isFirst ? generation + 1 : generation;
     String fileName = FILE_NAMES.get((int) (nextGeneration % 2));
@@ -85,9 +101,11 @@ final class LogFiles {
       record.setClusterId(clusterId);
       token = randomToken;
       endPosition = 0;
+      closeDeletedFiles();
       if (!disk.listFiles().contains(fileName)) {
         disk.createFile(fileName);
       }
+      openFileNames.add(fileName);
       disk.syncDirectory();
     }
     ByteString bytes = encodeRecord(record.build().toByteString(), nextGeneration);
@@ -107,6 +125,19 @@ final class LogFiles {
     disk.syncFile(fileName);
     generation = nextGeneration;
     endPosition = nextPosition;
+  }
+
+  private List<String> listDeletedFiles() throws IOException {
+    List<String> existingNames = disk.listFiles();
+    return openFileNames.stream().filter(name -> !existingNames.contains(name)).toList();
+  }
+
+  private void closeDeletedFiles() throws IOException {
+    for (String fileName : listDeletedFiles()) {
+      LOGGER.warn("{} in {} was deleted; writing the Raft log again", fileName, disk);
+      disk.deleteFile(fileName);
+      openFileNames.remove(fileName);
+    }
   }
 
   private ByteString encodeRecord(ByteString body, long recordGeneration) {

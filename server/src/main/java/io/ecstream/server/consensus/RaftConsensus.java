@@ -72,6 +72,11 @@ public class RaftConsensus implements Consensus {
     startAdmission();
   }
 
+  /** Writes the whole log again from memory, as is necessary after the deletion of a file. */
+  public void rewriteLog() {
+    log.requestSnapshotWrite();
+  }
+
   @Override
   public boolean isLeader() {
     return core.isLeader(environment.getNanoTime());

@@ -159,6 +159,11 @@ final class RaftLog {
     needsSnapshotWrite = true;
   }
 
+  /** Makes the next record describe the whole state. */
+  void requestSnapshotWrite() {
+    needsSnapshotWrite = true;
+  }
+
   /**
    * Returns the changes since the last write, if there are any. A record with a snapshot describes
    * the whole state. {@link #finishWrite} must follow before the next call.

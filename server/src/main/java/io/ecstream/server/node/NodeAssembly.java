@@ -5,7 +5,6 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.server.api.AdminService;
 import io.ecstream.server.api.IngestService;
 import io.ecstream.server.api.ResultsService;
-import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.consensus.ControllerDirectory;
 import io.ecstream.server.consensus.RaftConsensus;
 import io.ecstream.server.controller.ControllerRole;
@@ -18,6 +17,7 @@ import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.server.status.ObservedSink;
 import io.ecstream.server.status.ObservedSource;
+import io.ecstream.server.storage.Disk;
 import io.ecstream.server.storage.DiskWatcher;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.storage.NodeStorage;
@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** Builds the role of a node, and starts it once its {@link NodePreparation} is complete. */
 final class NodeAssembly {
@@ -37,7 +38,7 @@ final class NodeAssembly {
   private final Environment environment;
   private final CompletableFuture<Void> preparation;
 
-  private NodeAssembly(NodeProcess process, CompletableFuture<Void> preparation) {
+  NodeAssembly(NodeProcess process, CompletableFuture<Void> preparation) {
     this.preparation = preparation;
     this.process = process;
     this.config = process.getConfig();
@@ -48,18 +49,23 @@ final class NodeAssembly {
   static void startNode(NodeProcess process, Path configFile, CompletableFuture<Void> preparation) {
     NodeAssembly assembly = new NodeAssembly(process, preparation);
     switch (process.getNode().role()) {
-      case CONTROLLER -> assembly.startController();
+      case CONTROLLER -> assembly.startController(UnaryOperator.identity());
       case SOURCE -> assembly.startSource(configFile);
       case PROCESSOR -> assembly.startProcessor(configFile);
       case SINK -> assembly.startSink(configFile);
     }
   }
 
-  private void startController() {
+  /** Tests inject faults of the log's disk through {@code diskDecorator}. */
+  void startController(UnaryOperator<Disk> diskDecorator) {
     FileDisk disk = ControllerDirectory.openDisk(node.dataDirectory(), config.clusterId());
-    Consensus consensus =
-        new RaftConsensus(environment, config, disk, RaftConsensus.DEFAULT_SNAPSHOT_INTERVAL);
-    DiskWatcher.startWatching(disk);
+    RaftConsensus consensus =
+        new RaftConsensus(
+            environment,
+            config,
+            diskDecorator.apply(disk),
+            RaftConsensus.DEFAULT_SNAPSHOT_INTERVAL);
+    DiskWatcher.startWatching(disk, () -> environment.execute(consensus::rewriteLog));
     JobUpdateWarmUp.warmUpJobUpdates();
     preparation.join();
     ControllerRole controller = new ControllerRole(environment, config, consensus);
@@ -102,7 +108,7 @@ final class NodeAssembly {
   private NodeStorage openStorage() {
     FileDisk disk = new FileDisk(node.dataDirectory());
     NodeStorage storage = NodeStorage.open(environment, disk);
-    DiskWatcher.startWatching(disk);
+    DiskWatcher.startWatching(disk, /* deletionHandler= */ null);
     JobUpdateWarmUp.warmUpJobUpdates();
     return storage;
   }

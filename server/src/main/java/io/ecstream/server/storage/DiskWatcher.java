@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Stops a node that has lost a file. A sync detects only the loss of the file that it writes. */
 public final class DiskWatcher {
@@ -13,9 +14,17 @@ public final class DiskWatcher {
 
   private DiskWatcher() {}
 
-  /** Starts a daemon thread, which reports a loss to the uncaught exception handler. */
-  public static void startWatching(FileDisk disk) {
-    Thread.ofPlatform().name("disk-watcher").daemon().start(() -> watchFiles(disk));
+  /**
+   * Starts a daemon thread, which reports a loss to the uncaught exception handler.
+   *
+   * @param deletionHandler if not null, runs instead at each check that finds an open file deleted
+   *     from an intact directory
+   */
+  public static void startWatching(FileDisk disk, @Nullable Runnable deletionHandler) {
+    Thread.ofPlatform()
+        .name("disk-watcher")
+        .daemon()
+        .start(() -> watchFiles(disk, deletionHandler));
   }
 
   static FatalNodeException createFailure(FileLostException loss) {
@@ -24,10 +33,10 @@ public final class DiskWatcher {
             + "; start this node again, and it fetches the missing data from its peers");
   }
 
-  private static void watchFiles(FileDisk disk) {
+  private static void watchFiles(FileDisk disk, @Nullable Runnable deletionHandler) {
     try {
       while (true) {
-        disk.verifyFiles();
+        disk.verifyFiles(deletionHandler);
         LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
       }
     } catch (FileLostException e) {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -175,15 +176,21 @@ public final class FileDisk implements Disk, Closeable {
     return directory.toString();
   }
 
-  /** Throws {@link FileLostException} if any open file was deleted, replaced or truncated. */
-  void verifyFiles() throws IOException {
+  /**
+   * Throws {@link FileLostException} if any open file was deleted, replaced or truncated.
+   *
+   * @param deletionHandler if not null, runs instead for a deleted file other than the lock file
+   */
+  void verifyFiles(@Nullable Runnable deletionHandler) throws IOException {
     lockFile.verifyPath();
-    for (OpenFile file : openFiles.values()) {
+    for (Map.Entry<String, OpenFile> entry : openFiles.entrySet()) {
       try {
-        file.verifyPath();
+        entry.getValue().verifyPath();
       } catch (FileLostException e) {
-        // A concurrent deleteFile removes the file from openFiles before it unlinks it.
-        if (openFiles.containsValue(file)) {
+        if (deletionHandler != null && Files.notExists(directory.resolve(entry.getKey()))) {
+          deletionHandler.run();
+        } else if (openFiles.containsValue(entry.getValue())) {
+          // A concurrent deleteFile removes the file from openFiles before it unlinks it.
           throw e;
         }
       }

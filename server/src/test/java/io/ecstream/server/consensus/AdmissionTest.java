@@ -8,8 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.testing.ExpectedFailure;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +78,28 @@ class AdmissionTest {
     assertNoLeader(WITNESS_IDS, group.getCommittedEntries());
     group.startController("controller-2");
     group.waitForConvergence();
+  }
+
+  /** The negative control of the preceding test: on the same disks, plain Raft loses commits. */
+  @Test
+  void losesCommittedEntriesWithoutTheRule() throws IOException {
+    leaveEntriesOnlyOnController2();
+    Map<String, UngatedMember> members = new TreeMap<>();
+    for (String nodeId : CONTROLLER_IDS.subList(0, 2)) {
+      members.put(nodeId, new UngatedMember(group, nodeId, members));
+    }
+    UngatedMember first = Objects.requireNonNull(members.get("controller-0"));
+
+    group.waitUntil(
+        "the two stale controllers commit",
+        () -> {
+          members.values().forEach(member -> member.submitEntry("conflicting"));
+          return first.getEntries().contains("conflicting");
+        });
+
+    assertThat(first.getEntries())
+        .startsWith(group.getCommittedEntries().getFirst())
+        .doesNotContain(group.getCommittedEntries().getLast());
   }
 
   @Test

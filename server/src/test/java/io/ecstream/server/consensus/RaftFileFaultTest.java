@@ -6,6 +6,7 @@ import static io.ecstream.server.consensus.ControllerGroup.listFollowerIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ecstream.server.consensus.FaultyDisk.Fault;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.storage.Disk;
 import io.ecstream.server.storage.FileDisk;
@@ -140,14 +141,73 @@ class RaftFileFaultTest {
     }
   }
 
+  @Test
+  void acknowledgesNoEntryInADeletedFileAndResumesWithoutARestart() throws IOException {
+    String leaderId = group.waitForLeader();
+    List<String> followerIds = listFollowerIds(leaderId);
+    stopController(followerIds.getFirst());
+    // The rounds reach both files as the current one, and each reuses the other's name.
+    for (int round = 0; round < 3; round++) {
+      for (String fileName : LogFiles.FILE_NAMES) {
+        Files.deleteIfExists(getLogFile(followerIds.getLast(), fileName));
+      }
+
+      group.commitEntries(1);
+
+      assertThat(recoverCopiedEntries(followerIds.getLast()))
+          .isEqualTo(group.getCommittedEntries());
+      group.commitEntries(2 * SNAPSHOT_INTERVAL);
+    }
+  }
+
   @ParameterizedTest
-  @EnumSource(names = {"TRUNCATION", "DELETION"})
-  void stopsInsteadOfAcknowledgingAnEntryInALostFile(Damage damage) throws IOException {
+  @EnumSource(names = {"TORN_WRITE", "FAILED_SYNC"})
+  void acknowledgesNothingWhileItsDiskFailsAndKeepsEveryCommittedEntry(Fault fault)
+      throws IOException {
+    String leaderId = group.waitForLeader();
+    TestController leader = group.getController(leaderId);
+    String faultyId = listFollowerIds(leaderId).getLast();
+    stopController(listFollowerIds(leaderId).getFirst());
+    fault.startIn(getFaultDirectory(faultyId));
+
+    leader.submitEntry("unsynced");
+
+    group.waitUntil("the leader loses its majority", () -> !leader.isInQuorum());
+    group.scheduler.runFor(Duration.ofMillis(1500));
+    assertThat(leader.getEntries()).doesNotContain("unsynced");
+    assertThat(group.getController(faultyId).isInQuorum()).isFalse();
+    assertThat(recoverCopiedEntries(faultyId)).containsSequence(group.getCommittedEntries());
+    fault.endIn(getFaultDirectory(faultyId));
+    group.waitForConvergence();
+    assertThat(recoverCopiedEntries(faultyId)).isEqualTo(group.getCommittedEntries());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TORN_WRITE", "FAILED_SYNC"})
+  void keepsTheLogIfEveryDiskFailsAndEveryControllerRestarts(Fault fault) throws IOException {
+    for (String nodeId : CONTROLLER_IDS) {
+      fault.startIn(getFaultDirectory(nodeId));
+    }
+    group.getController(group.waitForLeader()).submitEntry("unsynced");
+    group.scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(group.running.values()).noneMatch(TestController::isInQuorum);
+    stopControllers();
+    for (String nodeId : CONTROLLER_IDS) {
+      fault.endIn(getFaultDirectory(nodeId));
+    }
+
+    startStoppedControllers();
+
+    group.waitForConvergence();
+  }
+
+  @Test
+  void stopsInsteadOfAcknowledgingAnEntryInATruncatedFile() throws IOException {
     String leaderId = group.waitForLeader();
     List<String> followerIds = listFollowerIds(leaderId);
     stopController(followerIds.getFirst());
     for (String fileName : LogFiles.FILE_NAMES) {
-      damageFile(getLogFile(followerIds.getLast(), fileName), damage, 0);
+      damageFile(getLogFile(followerIds.getLast(), fileName), Damage.TRUNCATION, 0);
     }
 
     group.getController(leaderId).submitEntry("unsynced");
@@ -188,6 +248,22 @@ class RaftFileFaultTest {
     }
   }
 
+  /** Returns what a restart of the running controller {@code nodeId} would recover. */
+  private List<String> recoverCopiedEntries(String nodeId) throws IOException {
+    String copyId = Files.createTempDirectory(directory, "copy").toFile().getName();
+    Files.createDirectory(directory.resolve(copyId, "raft"));
+    for (String fileName : LogFiles.FILE_NAMES) {
+      if (Files.exists(getLogFile(nodeId, fileName))) {
+        Files.copy(getLogFile(nodeId, fileName), getLogFile(copyId, fileName));
+      }
+    }
+    return recoverEntries(copyId);
+  }
+
+  private Path getFaultDirectory(String nodeId) {
+    return directory.resolve(nodeId + ".faults");
+  }
+
   private Path getLogFile(String nodeId, String fileName) {
     return directory.resolve(nodeId).resolve("raft").resolve(fileName);
   }
@@ -202,7 +278,9 @@ class RaftFileFaultTest {
   }
 
   private void startController(String nodeId) {
-    group.startController(nodeId, disks.computeIfAbsent(nodeId, this::openDisk));
+    group.startController(
+        nodeId,
+        new FaultyDisk(disks.computeIfAbsent(nodeId, this::openDisk), getFaultDirectory(nodeId)));
   }
 
   private void stopController(String nodeId) throws IOException {

@@ -176,6 +176,52 @@ final class DispatcherTest {
   }
 
   @Test
+  void answersADispatchThatIsRepeatedAfterItsTraining() {
+    startHandoffDispatch(0, 2);
+    sendHandoff(0);
+    assertThat(takeTrainedBatches("sink-0")).containsExactly(0L, 1L);
+
+    startDispatch(0, 2, Trainer.TRAINER_HOLDER, Purpose.REPAIR);
+
+    assertThat(takeTrainedBatches("sink-0")).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void servesTwoSinksWhoseRequestsHaveDifferentBounds() {
+    startDispatch(0, 3, Trainer.TRAINER_HOLDER, Purpose.REPAIR);
+    startDispatch(0, 2, Trainer.TRAINER_HOLDER, Purpose.REPAIR);
+    startDispatch(2, 4, Trainer.TRAINER_HOLDER, Purpose.REPAIR);
+
+    sendHandoff(0);
+
+    for (String sinkId : List.of("sink-0", "sink-1")) {
+      assertThat(takeTrainedBatches(sinkId)).containsExactlyInAnyOrder(0L, 0L, 1L, 1L, 2L, 2L, 3L);
+    }
+  }
+
+  @Test
+  void retainsTheRowsOfADispatchDespiteAHandoffInsideIt() {
+    sendHandoff(2);
+    startHandoffDispatch(0, 4);
+    assertThat(takeTrainedBatches("sink-0")).isEmpty();
+
+    sendHandoff(0);
+
+    assertThat(takeTrainedBatches("sink-0")).containsExactly(0L, 1L, 2L, 3L);
+    assertThat(dispatcher.isUpdateChainBehind(process.getNanoTime())).isFalse();
+  }
+
+  @Test
+  void releasesADispatchOnlyWhenTheResultsReachItsEnd() {
+    startHandoffDispatch(0, 2);
+
+    pollDispatcher(2, 1);
+    assertThat(dispatcher.isUpdateChainBehind(process.getNanoTime())).isTrue();
+    pollDispatcher(2, 2);
+    assertThat(dispatcher.isUpdateChainBehind(process.getNanoTime())).isFalse();
+  }
+
+  @Test
   void evictsTheLastDispatchAtTheBoundButKeepsASingleLargerOne() {
     batchBytes = process.getMaxQueueBytes() / 6;
     startHandoffDispatch(6, 7);

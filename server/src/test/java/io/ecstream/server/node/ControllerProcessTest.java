@@ -4,12 +4,15 @@ import static io.ecstream.server.transport.LoopbackPorts.allocateAddress;
 import static io.ecstream.server.transport.SocketFixtures.TIMEOUT;
 import static io.ecstream.server.transport.SocketFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
+import io.ecstream.server.consensus.FaultyDisk.Fault;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,7 +21,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +87,59 @@ class ControllerProcessTest {
   }
 
   @Test
+  void anIdleControllerRewritesItsDeletedLogFilesWhileItRuns() throws Exception {
+    MEMBER_IDS.forEach(this::killNode);
+    String nodeId = listFollowerIds(waitForLeader()).getFirst();
+    List<Path> logFiles =
+        Stream.of("log-0", "log-1").map(directory.resolve(nodeId, "raft")::resolve).toList();
+
+    for (Path file : logFiles) {
+      Files.deleteIfExists(file);
+    }
+
+    waitUntil("the log is recreated", () -> logFiles.stream().anyMatch(Files::exists));
+    for (String memberId : MEMBER_IDS) {
+      restartNode(memberId);
+    }
+    verifyQuorumWith(nodeId);
+    assertThat(Objects.requireNonNull(processes.get(nodeId)).isAlive()).isTrue();
+  }
+
+  /** The three faults share one cluster, because its start takes most of the time. */
+  @Test
+  void aFaultyDiskOfTheLeaderStopsNoCommitAndCountsForNone() throws Exception {
+    for (String nodeId : CONTROLLER_IDS) {
+      restartNode(nodeId, FaultyControllerMain.class);
+      waitUntilHealthy(nodeId);
+    }
+    for (Fault fault : Fault.values()) {
+      String leaderId = waitForLeader();
+      Path faultDirectory =
+          FaultyControllerMain.getFaultDirectory(directory.resolve("cluster.yaml"), leaderId);
+      String followerId = listFollowerIds(leaderId).getFirst();
+
+      fault.startIn(faultDirectory);
+
+      verifyAndExtendHistory();
+      waitUntil(
+          leaderId + " reports " + fault,
+          () -> fetchStatusCode(leaderId, "/health") == HttpURLConnection.HTTP_UNAVAILABLE);
+      try (Producer producer = openProducer()) {
+        killNode(followerId);
+        Future<Long> acknowledgement = sendEvent(producer);
+        assertThatThrownBy(() -> acknowledgement.get(1500, TimeUnit.MILLISECONDS))
+            .as("an acknowledgement with one working disk, under %s", fault)
+            .isInstanceOf(TimeoutException.class);
+        fault.endIn(faultDirectory);
+        assertThat(acknowledgement).as("after %s", fault).succeedsWithin(TIMEOUT);
+      }
+      restartNode(followerId, FaultyControllerMain.class);
+      CONTROLLER_IDS.forEach(this::waitUntilHealthy);
+    }
+    verifyAndExtendHistory();
+  }
+
+  @Test
   void replacesAControllerAtANewAddress() throws Exception {
     killNode("c2");
     Files.move(directory.resolve("c2"), directory.resolve("removed"));
@@ -110,14 +170,26 @@ class ControllerProcessTest {
   }
 
   private void verifyAndExtendHistory() throws Exception {
-    ClientConfig config =
-        new ClientConfig(List.of(getAddress("source0-api"), getAddress("source1-api")), List.of());
-    try (Producer producer = Producer.open(config, "producer")) {
+    try (Producer producer = openProducer()) {
       assertThat(producer.getCommittedSequence()).isEqualTo(acknowledgedCount);
       for (int index = 0; index < 10; index++) {
-        producer.send(Event.createUnlabelled("stream", acknowledgedCount++, 1)).get();
+        sendEvent(producer).get();
       }
     }
+  }
+
+  private Producer openProducer() throws InterruptedException {
+    return Producer.open(
+        new ClientConfig(List.of(getAddress("source0-api"), getAddress("source1-api")), List.of()),
+        "producer");
+  }
+
+  private Future<Long> sendEvent(Producer producer) throws InterruptedException {
+    return producer.send(Event.createUnlabelled("stream", acknowledgedCount++, 1));
+  }
+
+  private static List<String> listFollowerIds(String leaderId) {
+    return CONTROLLER_IDS.stream().filter(id -> !id.equals(leaderId)).toList();
   }
 
   private String waitForLeader() {
@@ -142,12 +214,25 @@ class ControllerProcessTest {
   }
 
   private String fetchPage(String nodeId, String path) {
-    try (InputStream body =
-        URI.create("http://" + getAddress(nodeId + "-http") + path).toURL().openStream()) {
+    try (InputStream body = openConnection(nodeId, path).getInputStream()) {
       return new String(body.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException unavailable) {
       return "";
     }
+  }
+
+  /** Returns 0 if {@code nodeId} does not answer. */
+  private int fetchStatusCode(String nodeId, String path) {
+    try {
+      return openConnection(nodeId, path).getResponseCode();
+    } catch (IOException unavailable) {
+      return 0;
+    }
+  }
+
+  private HttpURLConnection openConnection(String nodeId, String path) throws IOException {
+    URI uri = URI.create("http://" + getAddress(nodeId + "-http") + path);
+    return (HttpURLConnection) uri.toURL().openConnection();
   }
 
   private String getAddress(String name) {
@@ -189,6 +274,10 @@ class ControllerProcessTest {
   }
 
   private void restartNode(String nodeId) throws IOException {
+    restartNode(nodeId, NodeMain.class);
+  }
+
+  private void restartNode(String nodeId, Class<?> mainClass) throws IOException {
     killNode(nodeId);
     processes.put(
         nodeId,
@@ -197,7 +286,7 @@ class ControllerProcessTest {
                 "-Xmx256m",
                 "-cp",
                 System.getProperty("java.class.path"),
-                NodeMain.class.getName(),
+                mainClass.getName(),
                 directory.resolve("cluster.yaml").toString(),
                 nodeId)
             .redirectErrorStream(true)

@@ -1,5 +1,6 @@
 package io.ecstream.server.simulation;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class Bottleneck {
   private final long maxQueuedBytes;
   private final boolean hasSharedQueue;
   private final LinkedHashMap<Connection, SendQueue> queues = new LinkedHashMap<>();
+  private long totalSentBytes;
 
   /**
    * Creates an idle bottleneck.
@@ -50,6 +52,11 @@ final class Bottleneck {
     this.bytesPerSecond = bytesPerSecond;
     this.maxQueuedBytes = maxQueuedBytes;
     this.hasSharedQueue = hasSharedQueue;
+  }
+
+  /** Returns the share of its capacity that it has used in its first {@code duration}. */
+  double computeUtilization(Duration duration) {
+    return totalSentBytes * 1e3 / (double) (bytesPerSecond * duration.toMillis());
   }
 
   boolean carriesConnection(Connection connection) {
@@ -84,6 +91,7 @@ final class Bottleneck {
     Map.Entry<Connection, SendQueue> entry = queues.pollFirstEntry();
     SendQueue queue = entry.getValue();
     queue.sentBytes += byteCount;
+    totalSentBytes += byteCount;
     while (!queue.deliveries.isEmpty()
         && queue.deliveries.element().endByteIndex() <= queue.sentBytes) {
       queue.deliveries.remove().task().run();

@@ -6,7 +6,7 @@ import java.util.function.BiPredicate;
 
 /** Starts faults under which a node still works, but slowly. */
 record GrayFaults(SimulatedCluster cluster) {
-  private static final long MAX_QUEUED_BYTES = 1 << 20;
+  static final long MAX_QUEUED_BYTES = 1 << 20;
 
   /** Limits the total traffic between the senders and receivers that {@code route} accepts. */
   Fault limitLink(BiPredicate<String, String> route, long bytesPerSecond) {

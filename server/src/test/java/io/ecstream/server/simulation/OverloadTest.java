@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.simulation.LoadedCluster.Figures;
+import io.ecstream.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,34 +45,51 @@ final class OverloadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void workDoesNotMultiplyWhileTheInputOfBothSinksIsSaturated(long seed) {
+  @CsvSource({"1, 1200000", "2, 1200000", "1, 1000000", "2, 1000000"})
+  void workDoesNotMultiplyWhileTheInputOfBothSinksIsSaturated(long seed, long bytesPerSecond) {
     LoadedCluster run = new LoadedCluster(seed);
-    for (SimulatedNode sink : run.cluster.getNodes(NodeRole.SINK)) {
-      var _ =
-          run.faults.limitLink((_, receiverId) -> receiverId.equals(sink.config.id()), 1_000_000);
-    }
+    List<Bottleneck> links =
+        run.cluster.config.getNodeIds(NodeRole.SINK).stream()
+            .map(id -> addLink(run, (_, receiverId) -> receiverId.equals(id), bytesPerSecond))
+            .toList();
 
     Figures figures = run.measureInterval(FAULT_DURATION);
 
+    assertThat(links)
+        .as("the utilization, which shows the saturation")
+        .allSatisfy(
+            link -> assertThat(link.computeUtilization(FAULT_DURATION)).isGreaterThan(0.95));
     assertThat(figures.resultCount())
         .as("the results, which show the saturation")
         .isLessThan(new LoadedCluster(seed).measureInterval(FAULT_DURATION).resultCount() * 7 / 8);
-    assertThat(figures.dispatchesPerBatch()).isLessThan(1.2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void workDoesNotMultiplyWhileTheInputOfBothSinksIsNearSaturation(long seed) {
-    LoadedCluster run = new LoadedCluster(seed);
-    for (String sinkId : run.cluster.config.getNodeIds(NodeRole.SINK)) {
-      var _ = run.faults.limitLink((_, receiverId) -> receiverId.equals(sinkId), 1_200_000);
-    }
-
-    Figures figures = run.measureInterval(FAULT_DURATION);
-
     assertThat(figures.finalLagMillis()).as("%s", figures).isLessThan(200);
     assertThat(figures.dispatchesPerBatch()).as("%s", figures).isLessThan(1.2);
+  }
+
+  @Test
+  @ExpectedFailure("each reply goes to both sinks, so it passes a shared link twice")
+  void aSharedLinkOfTheProcessorsCarriesTheRepliesForAThirdOfTheLoad() {
+    LoadedCluster run = new LoadedCluster(1);
+    var _ = run.faults.limitLink((senderId, _) -> senderId.startsWith("processor"), 500_000);
+
+    assertThat(run.measureInterval(Duration.ofSeconds(10)).resultCount()).isGreaterThan(50_000);
+  }
+
+  /** The excess waits before its commit, where {@link Figures#finalLagMillis} does not count it. */
+  @Test
+  void aSaturatedSharedLinkIsFullyUsedAndTheTimeFromRequestToResultStaysBounded() {
+    Duration duration = Duration.ofSeconds(10);
+    LoadedCluster run = new LoadedCluster(1);
+    Bottleneck link = addLink(run, (senderId, _) -> senderId.startsWith("processor"), 500_000);
+    LongSummaryStatistics answerNanos = new LongSummaryStatistics();
+    EventGenerator generator =
+        new EventGenerator(new SplittableRandom(1), run.cluster.config.job());
+    var _ = new ModelProducer(run.cluster, "measured", generator, answerNanos::accept, 12_000_000);
+
+    Figures figures = run.measureInterval(duration);
+
+    assertThat(link.computeUtilization(duration)).isGreaterThan(0.95);
+    assertThat(answerNanos.getMax() / 1_000_000 + figures.finalLagMillis()).isBetween(500L, 2500L);
   }
 
   /** Each link carries one copy of the replies, for about half of the load. */
@@ -137,5 +158,18 @@ final class OverloadTest {
     run.cluster.scheduler.runFor(FAULT_DURATION);
 
     assertThat(run.computeCopyHedgeRatio()).isLessThan(1);
+  }
+
+  private static Bottleneck addLink(
+      LoadedCluster run, BiPredicate<String, String> route, long bytesPerSecond) {
+    Bottleneck link =
+        new Bottleneck(
+            run.cluster.scheduler,
+            route,
+            bytesPerSecond,
+            GrayFaults.MAX_QUEUED_BYTES,
+            /* hasSharedQueue= */ false);
+    var _ = run.cluster.network.addBottleneck(link);
+    return link;
   }
 }

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,7 +66,7 @@ final class FileDiskTest {
     try (FileDisk disk = new FileDisk(directory.resolve("data"))) {
       StorageHarness harness = new StorageHarness(disk, 1);
       harness.append("first", createValue(1, 100));
-      disk.verifyFiles();
+      disk.verifyFiles(null);
       switch (change) {
         case "moved" -> Files.move(directory.resolve("data"), directory.resolve("moved"));
         case "deleted" -> Files.delete(file);
@@ -74,7 +75,15 @@ final class FileDiskTest {
                 Files.copy(file, directory.resolve("copy")), file, StandardCopyOption.ATOMIC_MOVE);
         default -> Files.write(file, new byte[0]);
       }
-      assertThatThrownBy(disk::verifyFiles).isInstanceOf(FileLostException.class);
+      assertThatThrownBy(() -> disk.verifyFiles(null)).isInstanceOf(FileLostException.class);
+      AtomicInteger deletionCount = new AtomicInteger();
+      if (change.equals("deleted")) {
+        disk.verifyFiles(deletionCount::incrementAndGet);
+        assertThat(deletionCount).hasValue(1);
+      } else {
+        assertThatThrownBy(() -> disk.verifyFiles(deletionCount::incrementAndGet))
+            .isInstanceOf(FileLostException.class);
+      }
       assertThatThrownBy(() -> harness.append("second", createValue(2, 100)))
           .isInstanceOf(FatalNodeException.class)
           .hasMessageContainingAll(file.toString(), change);
