@@ -38,7 +38,7 @@ final class PayloadStore {
     final List<Consumer<Optional<ByteString>>> readWaiters = new ArrayList<>(1);
 
     /**
-     * Whether the last read of {@code stored} failed. That may be transient, so the record is still
+     * Whether the last read of {@code stored} failed, or found it not recoverable. That may be transient, so the record is still
      * read on demand, and released only when its replacement is synced.
      */
     boolean hasFailedRead;
@@ -220,8 +220,9 @@ final class PayloadStore {
         value -> {
           Optional<ByteString> payload = value.filter(entry::matchesChecksum);
           boolean isCurrent = entries.get(id) == entry && stored.equals(entry.stored);
-          if (isCurrent && entry.hasFailedRead != payload.isEmpty()) {
-            entry.hasFailedRead = payload.isEmpty();
+          boolean hasFailed = payload.isEmpty() || !stored.isRecoverable();
+          if (isCurrent && entry.hasFailedRead != hasFailed) {
+            entry.hasFailedRead = hasFailed;
             if (entry.hasFailedRead) {
               LOGGER.error(
                   "Payload record {} ({}) is damaged or unreadable; fetching the other copy",

@@ -143,7 +143,7 @@ public final class ResultStore {
 
   /** Returns the first retained offset from {@code offset} on that is not synced here. */
   long findUnsyncedOffset(long offset) {
-    return skipEntries(offset, entry -> entry.stored != null);
+    return skipEntries(offset, entry -> entry.stored != null && entry.stored.isRecoverable());
   }
 
   /** Returns the first retained offset from {@code offset} on that is not here. */
@@ -263,9 +263,23 @@ public final class ResultStore {
             completeOffset = Math.min(completeOffset, entry.firstOffset);
             syncedOffset = Math.min(syncedOffset, entry.firstOffset);
           }
-          completion.accept(
-              value.isEmpty() ? null : Protobufs.parseMessage(ResultBatch.parser(), value.get()));
+          ResultBatch batch =
+              value.isEmpty() ? null : Protobufs.parseMessage(ResultBatch.parser(), value.get());
+          if (batch != null && entry.stored != null && !entry.stored.isRecoverable()) {
+            rewriteEntry(entry, entry.stored, batch);
+          }
+          completion.accept(batch);
         });
+  }
+
+  /** Without memory for {@code batch}, the entry stays readable, and a later read rewrites it. */
+  private void rewriteEntry(ResultEntry entry, StoredRecord stored, ResultBatch batch) {
+    syncedOffset = Math.min(syncedOffset, entry.firstOffset);
+    if (writer.hasCapacity()) {
+      unreadableResults.addRecord(entry.firstOffset, entry.endOffset, stored);
+      entry.stored = null;
+      writer.queueEntry(entry, batch, entry.queuedNanos);
+    }
   }
 
   private long skipEntries(long offset, Predicate<ResultEntry> condition) {

@@ -48,9 +48,14 @@ final class HeaderRepair {
         disk -> readHeader(disk, segment.fileName, generation),
         header -> {
           segment.hasFailedRead |= header.isEmpty();
-          if (header.isEmpty() && trySealSegment.test(segment)) {
+          segment.isHeaderLost |= header.isEmpty();
+          if (segment.isHeaderLost && trySealSegment.test(segment)) {
             executor.submit(
-                disk -> writeHeader(disk, segment.fileName, generation), _ -> finishCheck(segment));
+                disk -> writeHeader(disk, segment.fileName, generation),
+                rewritten -> {
+                  segment.isHeaderLost = rewritten.isEmpty();
+                  finishCheck(segment);
+                });
           } else {
             finishCheck(segment);
           }

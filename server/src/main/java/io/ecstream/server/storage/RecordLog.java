@@ -22,6 +22,12 @@ public interface RecordLog {
     ByteString getKey();
 
     int getValueBytes();
+
+    /**
+     * Returns false while the next start may not find this record, although a read succeeds. It is
+     * then no copy, and its owner replaces it.
+     */
+    boolean isRecoverable();
   }
 
   /**

@@ -20,7 +20,7 @@ public final class Scrubber {
   /** Limits the reads of small records to 256 per second. */
   private static final long MIN_CHARGED_BYTES = 64 << 10;
 
-  /** A record that is not released, and the action to run if it fails its checksum or its read. */
+  /** A record that is not released, and the action to run if it is unreadable or not recoverable. */
   public record Target(StoredRecord record, Runnable failureHandler) {}
 
   private final RecordLog log;
@@ -60,7 +60,7 @@ public final class Scrubber {
         target.record(),
         value -> {
           isReading = false;
-          if (value.isEmpty()) {
+          if (value.isEmpty() || !target.record().isRecoverable()) {
             target.failureHandler().run();
           }
         });

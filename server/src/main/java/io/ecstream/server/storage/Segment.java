@@ -45,6 +45,9 @@ final class Segment {
 
   boolean isCheckingHeader;
 
+  /** True from a failed check of the header until a rewrite is synced and verified. */
+  boolean isHeaderLost;
+
   Segment(String fileName, boolean hasFile) {
     this.fileName = fileName;
     this.hasFile = hasFile;

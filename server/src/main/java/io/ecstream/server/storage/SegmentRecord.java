@@ -33,6 +33,11 @@ final class SegmentRecord implements StoredRecord {
     return valueBytes;
   }
 
+  @Override
+  public boolean isRecoverable() {
+    return !segment.isHeaderLost;
+  }
+
   /** Returns the segment, which holds this record only until it is released. */
   Segment getSegment() {
     if (isReleased) {

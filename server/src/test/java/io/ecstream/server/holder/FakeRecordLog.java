@@ -21,6 +21,11 @@ final class FakeRecordLog implements RecordLog {
     public int getValueBytes() {
       return value.size();
     }
+
+    @Override
+    public boolean isRecoverable() {
+      return true;
+    }
   }
 
   final Queue<Consumer<Optional<StoredRecord>>> appendCompletions = new ArrayDeque<>();
