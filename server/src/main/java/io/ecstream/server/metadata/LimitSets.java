@@ -63,6 +63,7 @@ final class LimitSets {
         .setMaxRowRanges(MAX_ROW_RANGES)
         .setMaxChangeReceipts(MAX_CHANGE_RECEIPTS)
         .setMaxRefusedChanges(MAX_REFUSED_CHANGES)
+        .setCountsCopiesByHost(true)
         .setMaxRecentTokens(MAX_RECENT_TOKENS)
         .setMaxJobBytes(MAX_JOB_BYTES)
         .setMaxHistoryBytes(MAX_HISTORY_BYTES)

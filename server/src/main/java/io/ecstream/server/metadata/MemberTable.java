@@ -1,5 +1,6 @@
 package io.ecstream.server.metadata;
 
+import io.ecstream.config.HostPort;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.Membership;
@@ -65,6 +66,25 @@ public final class MemberTable {
    */
   boolean isWithdrawn(String nodeId) {
     return hasState(nodeId, Member.State.STATE_LEAVING) || isRemoved(nodeId);
+  }
+
+  /**
+   * Returns whether two nodes count as two copies of results: they are on different hosts, the
+   * active members have no other host, or they are the sinks that the operator has paired.
+   */
+  boolean areSeparateResultCopies(String firstId, String secondId) {
+    Member first = findMember(firstId);
+    Member second = findMember(secondId);
+    if (first == null || second == null) {
+      return !isNamed();
+    }
+    if (first.getRole() == Member.Role.ROLE_SINK && second.getRole() == Member.Role.ROLE_SINK) {
+      return true;
+    }
+    String host = HostPort.parse(first.getAddress()).host();
+    return !HostPort.parse(second.getAddress()).host().equals(host)
+        || getWitnessList().getWitnessesList().stream()
+            .allMatch(witness -> witness.getHost().equals(host));
   }
 
   /** Returns the current list, which is empty unless {@link #isNamed}. */

@@ -21,6 +21,7 @@ import io.ecstream.server.wire.SessionState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -218,11 +219,15 @@ public final class MetadataState {
     return SyncedOffsets.readOffset(getSession(nodeId), sinkPair);
   }
 
-  /** Returns whether every result below {@code offset} is consumed or synced on two nodes. */
+  /** Returns whether every result below {@code offset} is consumed or synced on two hosts. */
   public boolean areResultsSafe(long offset) {
+    return areResultsSafe(offset, members::areSeparateResultCopies);
+  }
+
+  private boolean areResultsSafe(long offset, BiPredicate<String, String> areSeparateCopies) {
     return offset
         <= sinkPairs.findCommonOffset(
-            pair -> Math.max(subscriptions.getRetainedOffset(), sessions.findSafeOffset(pair)));
+            pair -> Math.max(subscriptions.getRetainedOffset(), sessions.findSafeOffset(pair, areSeparateCopies)));
   }
 
   /** Applies the next committed proposal. */
@@ -346,7 +351,7 @@ public final class MetadataState {
       return Outcome.APPLIED;
     }
     sessions.recordSyncedOffset(sinkId, report);
-    if (areResultsSafe(report.getCheckpoint().getNextOffset())) {
+    if (areResultsSafe(report.getCheckpoint().getNextOffset(), limits.getCountsCopiesByHost() ? members::areSeparateResultCopies : (_, _) -> true)) {
       modelHistory.recordCheckpoint(order.getCheckpoint(), report.getCheckpoint(), limits);
       order.advanceCheckpoint(report.getCheckpoint());
       subscriptions.expireLaggingSubscriptions(order.getCheckpoint().getNextOffset());

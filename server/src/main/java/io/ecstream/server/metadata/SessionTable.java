@@ -6,6 +6,7 @@ import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SessionState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 
 /** The current incarnation of each source and sink, and what it has proposed and synced. */
 final class SessionTable {
@@ -66,8 +67,8 @@ final class SessionTable {
         getSession(nodeId).toBuilder().clearSyncedOffset().clearOtherSyncedOffsets().build());
   }
 
-  /** Returns the offset below which enough nodes have synced the results of {@code sinkPair}. */
-  long findSafeOffset(int sinkPair) {
-    return SyncedOffsets.findSafeOffset(sessions.values(), sinkPair);
+  /** See {@link SyncedOffsets#findSafeOffset}. */
+  long findSafeOffset(int sinkPair, BiPredicate<String, String> areSeparateCopies) {
+    return SyncedOffsets.findSafeOffset(sessions, sinkPair, areSeparateCopies);
   }
 }

@@ -2,7 +2,8 @@ package io.ecstream.server.metadata;
 
 import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SessionState;
-import java.util.Collection;
+import java.util.Map;
+import java.util.function.BiPredicate;
 
 /** How far each node has synced the results of each sink pair. */
 public final class SyncedOffsets {
@@ -28,10 +29,29 @@ public final class SyncedOffsets {
     return builder.build();
   }
 
-  /** Returns the offset below which enough nodes have synced the results of {@code sinkPair}. */
-  static long findSafeOffset(Collection<SessionState> sessions, int sinkPair) {
-    long[] offsets =
-        sessions.stream().mapToLong(session -> readOffset(session, sinkPair)).sorted().toArray();
-    return offsets.length < RESULT_COPY_COUNT ? 0 : offsets[offsets.length - RESULT_COPY_COUNT];
+  /**
+   * Returns the offset below which two nodes whose ids satisfy {@code areSeparateCopies} have synced
+   * the results of {@code sinkPair}.
+   */
+  static long findSafeOffset(
+      Map<String, SessionState> sessions,
+      int sinkPair,
+      BiPredicate<String, String> areSeparateCopies) {
+    long safeOffset = 0;
+    for (Map.Entry<String, SessionState> first : sessions.entrySet()) {
+      long firstOffset = readOffset(first.getValue(), sinkPair);
+      if (firstOffset <= safeOffset) {
+        continue;
+      }
+      for (Map.Entry<String, SessionState> second : sessions.entrySet()) {
+        long commonOffset = Math.min(firstOffset, readOffset(second.getValue(), sinkPair));
+        if (commonOffset > safeOffset
+            && !first.getKey().equals(second.getKey())
+            && areSeparateCopies.test(first.getKey(), second.getKey())) {
+          safeOffset = commonOffset;
+        }
+      }
+    }
+    return safeOffset;
   }
 }

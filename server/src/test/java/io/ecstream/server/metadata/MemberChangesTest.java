@@ -4,6 +4,7 @@ import static io.ecstream.server.metadata.MetadataDriver.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.protocol.v1.ChangeMembersRequest;
+import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.server.wire.ClusterDefinition;
@@ -15,6 +16,8 @@ import io.ecstream.server.wire.Membership;
 import io.ecstream.server.wire.OpenSession;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.RecordReference;
+import io.ecstream.server.wire.Checkpoint;
+import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SessionState;
 import io.grpc.Status;
 import java.util.List;
@@ -116,6 +119,57 @@ class MemberChangesTest {
     assertThat(tryOpenSession("source-a", extended, 3)).isFalse();
     assertThat(tryOpenSession("source-a", MEMBERS, 3)).isTrue();
     assertThat(getMembership().getMembersList()).isEqualTo(MEMBERS);
+  }
+
+  @Test
+  void releasesPayloadOnlyOnceTwoHostsHaveSyncedTheResults() {
+    openSessions();
+    commitEvent();
+
+    reportSyncedEvent("source-a");
+    assertThat(reportSyncedEvent("sink-a")).isFalse();
+    assertThat(driver.state.areResultsSafe(1)).isFalse();
+    assertThat(reportSyncedEvent("source-b")).isTrue();
+  }
+
+  @Test
+  void acceptsResultsOnOneHostIfItHasEveryMember() {
+    List<Member> members = createMembers("source-a", "source-2a", "sink-a", "sink-2a");
+    members.forEach(member -> tryOpenSession(member.getId(), members, 3));
+    commitEvent();
+
+    assertThat(reportSyncedEvent("source-a")).isFalse();
+    assertThat(reportSyncedEvent("sink-a")).isTrue();
+  }
+
+  @Test
+  void reportsBeforeFormatVersion4KeepTheirEffect() {
+    openSessions();
+    commitEvent();
+    driver.limits = LimitSets.createCurrent(1 << 30).toBuilder().clearCountsCopiesByHost().build();
+
+    reportSyncedEvent("source-a");
+    assertThat(reportSyncedEvent("sink-a")).isTrue();
+  }
+
+  private void commitEvent() {
+    driver.applyCommand(
+        Command.newBuilder()
+            .setCreateSubscription(CreateSubscriptionRequest.newBuilder().setName("default")));
+    driver.openProducer("producer", 0);
+    driver.commitRanges(MetadataDriver.createRange("producer", 1, 0, 0));
+  }
+
+  /** Returns whether the checkpoint has passed the event of {@link #commitEvent}. */
+  private boolean reportSyncedEvent(String nodeId) {
+    driver.applyCommand(
+        nodeId,
+        Command.newBuilder()
+            .setReportSinkProgress(
+                ReportSinkProgress.newBuilder()
+                    .setSyncedOffset(1)
+                    .setCheckpoint(Checkpoint.newBuilder().setNextBatch(1).setNextOffset(1))));
+    return driver.state.getOrder().getCheckpoint().getNextOffset() == 1;
   }
 
   private static List<Member> createMembers(String... nodeIds) {

@@ -91,14 +91,19 @@ final class MetadataDriver {
   }
 
   Outcome applyCommand(Command.Builder command) {
+    return applyCommand("node", command);
+  }
+
+  Outcome applyCommand(String nodeId, Command.Builder command) {
     CommandList.Builder list =
         CommandList.newBuilder()
-            .setSequence(state.getSession("node").getNextSequence())
+            .setIncarnation(state.getSession(nodeId).getIncarnation())
+.setSequence(state.getSession(nodeId).getNextSequence())
             .addCommands(command);
     if (limits != null) {
       list.setLimits(limits);
     }
-    Proposal proposal = Proposal.newBuilder().setNodeId("node").setCommandList(list).build();
+    Proposal proposal = Proposal.newBuilder().setNodeId(nodeId).setCommandList(list).build();
     return state.applyProposal(proposal.toByteString()).outcomes().getFirst();
   }
 }
