@@ -33,7 +33,7 @@ final class KeptModels {
   private final NavigableMap<Long, SavedModel> modelsByBatch = new TreeMap<>();
 
   /** {@code latest} is the sink's latest state, and must not precede the cluster's checkpoint. */
-  KeptModels(MetadataState state, Checkpoint latest, Learner initialLearner) {
+  KeptModels(MetadataState state, Checkpoint latest, Learner initialLearner, long nowMillis) {
     this.initialLearner = initialLearner;
     Checkpoint checkpoint = state.getOrder().getCheckpoint();
     clusterUptimeMillis =
@@ -47,6 +47,7 @@ final class KeptModels {
             .setState(latest.toBuilder().clearChangeModels())
             .setReason(Reason.REASON_LATEST)
             .build());
+    orderTimes(checkpoint.getNextBatch(), nowMillis);
   }
 
   List<ModelSummary> listSummaries() {
@@ -78,7 +79,7 @@ final class KeptModels {
                   .filter(
                       saved ->
                           saved.getState().getNextBatch() == 0
-                              ? startsAtInitialVersion()
+                              ? startsAtInitialVersion() || precedesTraining(request.getTimeMillis())
                               : saved.getState().getTimeMillis() != 0)
                   .filter(saved -> saved.getState().getTimeMillis() <= request.getTimeMillis());
           case SELECTION_NOT_SET -> newestFirst;
@@ -106,6 +107,37 @@ final class KeptModels {
     return next == null
         || findUptimeMillis(next.getValue().getState(), clusterUptimeMillis)
             <= MAX_SAVE_INTERVAL_MILLIS;
+  }
+
+  /** Returns whether {@code timeMillis} is at most one save interval after the first entry. */
+  private boolean precedesTraining(long timeMillis) {
+    Map.Entry<Long, SavedModel> next = modelsByBatch.higherEntry(0L);
+    if (next == null || !next.getValue().getState().hasFirstTimeMillis()) {
+      return false;
+    }
+    Checkpoint state = next.getValue().getState();
+    // Otherwise the clock was ahead at the first entry.
+    return state.getFirstTimeMillis() <= state.getTimeMillis()
+        && timeMillis <= state.getFirstTimeMillis() + MAX_SAVE_INTERVAL_MILLIS;
+  }
+
+  /**
+   * Raises each version's time to that of its predecessor, which a lagging sink may have computed
+   * later. The predecessor existed when a checkpoint reached the version, so a time beyond that
+   * report shows a wrong clock, and stays out of order.
+   */
+  private void orderTimes(long checkpointBatch, long nowMillis) {
+    long previousMillis = 0;
+    for (Map.Entry<Long, SavedModel> entry : modelsByBatch.entrySet()) {
+      Checkpoint state = entry.getValue().getState();
+      long reportMillis =
+          state.hasReportTimeMillis() || entry.getKey() < checkpointBatch ? state.getReportTimeMillis() : nowMillis;
+      long timeMillis = Math.max(state.getTimeMillis(), Math.min(previousMillis, reportMillis));
+      if (state.getTimeMillis() != 0) {
+        entry.setValue(entry.getValue().toBuilder().setState(state.toBuilder().setTimeMillis(timeMillis)).build());
+        previousMillis = timeMillis;
+      }
+    }
   }
 
   private static long findUptimeMillis(Checkpoint checkpoint, long defaultMillis) {

@@ -324,7 +324,7 @@ public final class MetadataState {
           changes.changeModel(
               ModelChanges.convertImport(command.getImportModel()), getBacklogBytes(), limits);
       case CHANGE_MODEL -> changes.changeModel(command.getChangeModel(), getBacklogBytes(), limits);
-      case SAVE_EXPORT -> modelHistory.saveExport(command.getSaveExport(), limits);
+      case SAVE_EXPORT -> modelHistory.saveExport(command.getSaveExport(), order.getCheckpoint(), limits);
       case REPORT_SINK_PROGRESS ->
           recordSinkProgress(nodeId, command.getReportSinkProgress(), limits);
       case ADD_HOLDER ->

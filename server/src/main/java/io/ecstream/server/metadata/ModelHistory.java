@@ -43,10 +43,10 @@ public final class ModelHistory {
         .toList();
   }
 
-  Outcome saveExport(Checkpoint state, MetadataLimits limits) {
+  Outcome saveExport(Checkpoint state, Checkpoint checkpoint, MetadataLimits limits) {
     exportedModels.removeIf(model -> model.getState().getNextBatch() == state.getNextBatch());
     exportedModels.add(
-        SavedModel.newBuilder().setState(state).setReason(Reason.REASON_EXPORT).build());
+        copyReportTime(SavedModel.newBuilder().setState(state).setReason(Reason.REASON_EXPORT).build(), checkpoint));
     evictModels(exportedModels, limits);
     return Outcome.APPLIED;
   }
@@ -57,9 +57,11 @@ public final class ModelHistory {
       return;
     }
     if (next.getChangeModelsCount() > 0) {
-      changeModels.addAll(listUnsavedModels(next, previous));
+      listUnsavedModels(next, previous).forEach(model -> changeModels.add(copyReportTime(model, next)));
       evictModels(changeModels, limits);
     }
+    exportedModels.replaceAll(
+        model -> model.getState().getNextBatch() > previous.getNextBatch() ? copyReportTime(model, next) : model);
     long previousMillis = UptimeClock.getUptimeMillis(previous);
     long nextMillis = UptimeClock.getUptimeMillis(next);
     long retentionMillis = 0;
@@ -87,6 +89,14 @@ public final class ModelHistory {
     return latest.getChangeModelsList().stream()
         .filter(model -> getChangeBatch(model) >= checkpoint.getNextBatch())
         .toList();
+  }
+
+  /** Gives {@code model} the report time of {@code checkpoint}, if that is the first to reach it. */
+  private static SavedModel copyReportTime(SavedModel model, Checkpoint checkpoint) {
+    Checkpoint state = model.getState();
+    return state.hasReportTimeMillis() || !checkpoint.hasReportTimeMillis() || state.getNextBatch() > checkpoint.getNextBatch()
+        ? model
+        : model.toBuilder().setState(state.toBuilder().setReportTimeMillis(checkpoint.getReportTimeMillis())).build();
   }
 
   private static long getChangeBatch(SavedModel model) {

@@ -74,14 +74,19 @@ final class CheckpointTracker {
       return;
     }
     OrderedBatch entry = lastTask.entry;
+    long timeMillis = environment.getUnixTimeMillis();
+    Checkpoint.Builder next = checkpoint.toBuilder().clearReportTimeMillis();
+    if (checkpoint.getNextBatch() == 0) {
+      next.setFirstTimeMillis(timeMillis);
+    }
     checkpoint =
-        checkpoint.toBuilder()
+        next
             .setNextBatch(entry.getBatch() + 1)
             .setNextOffset(entry.getFirstOffset() + entry.getEventCount())
             .setModel(UnsafeByteOperations.unsafeWrap(lastTask.getNextModel().toBytes()))
             .setJobEpoch(entry.getJobEpoch())
             .setIsFrozen(entry.getIsFrozen())
-            .setTimeMillis(environment.getUnixTimeMillis())
+            .setTimeMillis(timeMillis)
             .build();
     lastTask = null;
   }

@@ -6,6 +6,7 @@ import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.UptimeClock;
 import io.ecstream.server.results.ResultStore;
+import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Command;
@@ -17,7 +18,7 @@ import java.util.List;
 final class CheckpointReporter {
   private static final int MAX_CANDIDATE_COUNT = 64;
 
-  private final String sinkId;
+  private final Environment environment;
   private final MetadataReplica replica;
   private final Interval reportInterval = Interval.ofNanos(PROGRESS_REPORT_INTERVAL_NANOS);
 
@@ -27,8 +28,8 @@ final class CheckpointReporter {
   private final UptimeClock uptimeClock = new UptimeClock();
   private boolean isReporting;
 
-  CheckpointReporter(String sinkId, MetadataReplica replica) {
-    this.sinkId = sinkId;
+  CheckpointReporter(Environment environment, MetadataReplica replica) {
+    this.environment = environment;
     this.replica = replica;
   }
 
@@ -49,12 +50,12 @@ final class CheckpointReporter {
     candidates.reversed().stream()
         .filter(candidate -> state.areResultsSafe(candidate.getNextOffset()))
         .findFirst()
-        .ifPresent(safe -> report.setCheckpoint(safe.toBuilder().setUptimeMillis(uptimeMillis)));
+        .ifPresent(safe -> report.setCheckpoint(safe.toBuilder().setUptimeMillis(uptimeMillis).setReportTimeMillis(environment.getUnixTimeMillis())));
     // Released results need no copy, so a synced offset that moves below them is not proposed.
     long retainedOffset = state.getSubscriptions().getRetainedOffset();
     if (report.hasCheckpoint()
         || Math.max(retainedOffset, report.getSyncedOffset())
-            != Math.max(retainedOffset, state.getSyncedOffset(sinkId, sinkPair))) {
+            != Math.max(retainedOffset, state.getSyncedOffset(environment.getNodeId(), sinkPair))) {
       isReporting = true;
       replica.submitCommand(
           Command.newBuilder().setReportSinkProgress(report), outcome -> isReporting = false);

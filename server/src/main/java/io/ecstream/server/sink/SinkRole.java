@@ -64,7 +64,7 @@ public final class SinkRole implements Role {
             RESULT_WRITE_DELAY_NANOS);
     resultServer = new ResultServer(environment, services.getReplica(), store, config);
     producer = new ResultProducer(environment, config, services, store, pair);
-    reporter = new CheckpointReporter(environment.getNodeId(), services.getReplica());
+    reporter = new CheckpointReporter(environment, services.getReplica());
     requests = new SinkRequests(environment, services.getReplica());
     subscriberRequests = new SubscriberRequests(services.getReplica(), resultServer);
     historyRequests = new HistoryRequests(environment, services.getReplica());

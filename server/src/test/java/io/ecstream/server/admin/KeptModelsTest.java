@@ -9,7 +9,6 @@ import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.MetadataSnapshot;
-import io.ecstream.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,23 +21,38 @@ final class KeptModelsTest {
   }
 
   @Test
-  @ExpectedFailure("the metadata does not record when the first event was scored")
   void selectsTheInitialVersionAfterAnIdleStart() {
     assertThat(selectBatchBeforeFirstEvent(Duration.ofMinutes(11))).contains(0L);
   }
 
+  @Test
+  void selectsNoVersionForATimeWhoseVersionsHaveExpired() {
+    long dayMillis = Duration.ofDays(1).toMillis();
+
+    assertThat(selectBatch(2_000, 9 * dayMillis, 9 * dayMillis, dayMillis)).isEmpty();
+    assertThat(selectBatch(2_000, 9 * dayMillis, 9 * dayMillis, 1_000)).contains(0L);
+    assertThat(selectBatch(400 * dayMillis, 9 * dayMillis, 9 * dayMillis, dayMillis)).isEmpty();
+  }
+
   private static Optional<Long> selectBatchBeforeFirstEvent(Duration uptimeAtFirstEvent) {
+    return selectBatch(2_000, 2_000, uptimeAtFirstEvent.toMillis(), 1_000);
+  }
+
+  /** The first three parameters describe the only kept version other than 0. */
+  private static Optional<Long> selectBatch(
+      long firstTimeMillis, long timeMillis, long uptimeMillis, long selectedMillis) {
     Checkpoint checkpoint =
         Checkpoint.newBuilder()
             .setNextBatch(1)
-            .setTimeMillis(2_000)
-            .setUptimeMillis(uptimeAtFirstEvent.toMillis())
+            .setFirstTimeMillis(firstTimeMillis)
+            .setTimeMillis(timeMillis)
+            .setUptimeMillis(uptimeMillis)
             .build();
     MetadataState state =
         MetadataState.fromSnapshot(MetadataSnapshot.newBuilder().setCheckpoint(checkpoint).build());
     Learner learner = new Learner(Job.withDefaults(List.of(new Feature("x", 0, 1))));
-    return new KeptModels(state, checkpoint, learner)
-        .findModel(ExportModelRequest.newBuilder().setTimeMillis(1_000).build())
+    return new KeptModels(state, checkpoint, learner, timeMillis)
+        .findModel(ExportModelRequest.newBuilder().setTimeMillis(selectedMillis).build())
         .map(Checkpoint::getNextBatch);
   }
 }

@@ -63,6 +63,30 @@ final class WallClockTest {
         .isEqualTo(0L);
   }
 
+  @Test
+  void restartedSinksKeepTheTimeOfTheFirstEntry() {
+    Checkpoint before = run.getOrder().getCheckpoint();
+    streamSinks().forEach(SimulatedNode::crash);
+    streamSinks().forEach(SimulatedNode::start);
+    run.runForMillis(2_000);
+
+    assertThat(before.getFirstTimeMillis()).isPositive().isLessThan(before.getTimeMillis());
+    Checkpoint after = run.getOrder().getCheckpoint();
+    assertThat(after.getNextBatch()).isGreaterThan(before.getNextBatch());
+    assertThat(after.getFirstTimeMillis()).isEqualTo(before.getFirstTimeMillis());
+  }
+
+  @Test
+  void selectionByTimeFailsAfterAClockThatWasAheadIsCorrected() {
+    setClockError(Duration.ofHours(2));
+    run.runForMillis(2 * INTERVAL_MILLIS);
+    setClockError(Duration.ZERO);
+    run.runForMillis(2 * INTERVAL_MILLIS);
+
+    assertThat(exportModel(listPeriodicVersions().getLast().getTimeMillis() + 5_000).toString())
+        .contains("a sink's clock was wrong");
+  }
+
   private Stream<SimulatedNode> streamSinks() {
     return run.cluster.getAllNodes().stream().filter(node -> node.config.role() == NodeRole.SINK);
   }
