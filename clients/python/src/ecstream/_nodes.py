@@ -23,6 +23,8 @@ OLDER_RELEASE_MESSAGE = (
 RETRY_DELAY_SECONDS = 0.02
 _HEDGE_DELAY_SECONDS = 0.2
 _ATTEMPT_TIMEOUT_SECONDS = 5
+# gRPC cannot represent an infinite timeout.
+_MAX_ATTEMPT_TIMEOUT_SECONDS = 86_400
 _CLOSE_TIMEOUT_SECONDS = 0.05
 _CLUSTER_ID_HEADER = "ecstream-cluster-id"
 _CLUSTER_MISMATCH_CODE = grpc.StatusCode.FAILED_PRECONDITION
@@ -152,12 +154,20 @@ class Nodes:
         request: Message,
         response_type: type[ResponseT],
         hedge_delay_seconds: float = _HEDGE_DELAY_SECONDS,
+        *,
+        waits_for_scoring: bool = False,
     ) -> ResponseT:
         """Makes an idempotent call of `method`, such as Ingest/GetJob.
 
         While a node does not answer, the call is repeated on the next one without cancelling the
-        first, so a slow call still completes.
+        first, so a slow call still completes. With `waits_for_scoring`, an attempt has the timeout
+        of the call, because a new one would also wait for the events committed since the first.
         """
+        attempt_timeout_seconds = (
+            min(self._timeout_seconds, _MAX_ATTEMPT_TIMEOUT_SECONDS)
+            if waits_for_scoring
+            else _ATTEMPT_TIMEOUT_SECONDS
+        )
         attempts: dict[int, Any] = {}
         finished_indexes: queue.SimpleQueue[int] = queue.SimpleQueue()
         failures = dict.fromkeys(range(len(self)), "no response")
@@ -167,7 +177,7 @@ class Nodes:
             while time.monotonic() < deadline:
                 if next_index not in attempts:
                     attempts[next_index] = self.start_attempt(
-                        next_index, method, request, _ATTEMPT_TIMEOUT_SECONDS
+                        next_index, method, request, attempt_timeout_seconds
                     )
                     attempts[next_index].add_done_callback(
                         lambda _, index=next_index: finished_indexes.put(index)

@@ -193,7 +193,7 @@ class AdminClient:
         """
         request = messages.ExportModelRequest(includes_job=job_epoch is not None)
         response = self._get_nodes().call_method(
-            "Admin/ExportModel", request, messages.ExportModelResponse
+            "Admin/ExportModel", request, messages.ExportModelResponse, waits_for_scoring=True
         )
         if job_epoch not in (None, response.job_epoch):
             raise ClientError(

@@ -221,7 +221,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public ExportModelResponse exportModel(ExportModelRequest request) throws InterruptedException {
-    return caller.callMethod(AdminGrpc.getExportModelMethod(), request);
+    return caller.callWaitingMethod(AdminGrpc.getExportModelMethod(), request);
   }
 
   /**
@@ -246,7 +246,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Makes a kept version, with its optimizer state, the next version. */
   public ChangeResponse rollBackModel(long modelVersion) throws InterruptedException {
-    return caller.callMethod(
+    return caller.callWaitingMethod(
         AdminGrpc.getRollBackModelMethod(),
         RollBackModelRequest.newBuilder()
             .setModelVersion(modelVersion)

@@ -73,9 +73,23 @@ final class UnaryCaller {
     return awaitResult(callMethodAsync(method, request));
   }
 
+  /**
+   * Calls a method that waits for scoring. Its attempts have the timeout of the call, because a new
+   * attempt would also wait for the events that were committed since the first.
+   */
+  <Q, R> R callWaitingMethod(MethodDescriptor<Q, R> method, Q request) throws InterruptedException {
+    channels.checkMayBlock();
+    return awaitResult(startHedgedCall(method, request, TimeUnit.MILLISECONDS.convert(timeout)));
+  }
+
   /** Returns a future that fails only with a {@link ClientException}. */
   <Q, R> CompletableFuture<R> callMethodAsync(MethodDescriptor<Q, R> method, Q request) {
-    HedgedCall<Q, R> call = new HedgedCall<>(method, request);
+    return startHedgedCall(method, request, ATTEMPT_TIMEOUT_MILLIS);
+  }
+
+  private <Q, R> CompletableFuture<R> startHedgedCall(
+      MethodDescriptor<Q, R> method, Q request, long attemptTimeoutMillis) {
+    HedgedCall<Q, R> call = new HedgedCall<>(method, request, attemptTimeoutMillis);
     channels.executeCall(call::startCall, call.result);
     return call.result;
   }
@@ -83,6 +97,7 @@ final class UnaryCaller {
   private final class HedgedCall<Q, R> {
     private final MethodDescriptor<Q, R> method;
     private final Q request;
+    private final long attemptTimeoutMillis;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final Map<Integer, ListenableFuture<R>> attemptsByNode = new HashMap<>();
     private final Map<Integer, String> failuresByNode = new HashMap<>();
@@ -90,7 +105,8 @@ final class UnaryCaller {
     private int nextNodeIndex;
     private long nextAttemptMillis;
 
-    HedgedCall(MethodDescriptor<Q, R> method, Q request) {
+    HedgedCall(MethodDescriptor<Q, R> method, Q request, long attemptTimeoutMillis) {
+      this.attemptTimeoutMillis = attemptTimeoutMillis;
       this.method = method;
       this.request = request;
     }
@@ -126,7 +142,7 @@ final class UnaryCaller {
     private void startAttempt(int nodeIndex) {
       nextAttemptMillis = channels.getClockMillis() + hedgeDelayMillis;
       CallOptions options =
-          CallOptions.DEFAULT.withDeadlineAfter(ATTEMPT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+          CallOptions.DEFAULT.withDeadlineAfter(attemptTimeoutMillis, TimeUnit.MILLISECONDS);
       ListenableFuture<R> attempt =
           ClientCalls.futureUnaryCall(channels.createCall(nodeIndex, method, options), request);
       attemptsByNode.put(nodeIndex, attempt);

@@ -55,6 +55,11 @@ class AdminClientTest {
   }
 
   @Test
+  void anAttemptOfAnExportMayWaitLongerThanOthers() throws Exception {
+    assertThat(admin.exportModel().getModelVersion()).isGreaterThan(5);
+  }
+
+  @Test
   void closeFailsTheCallsOfOtherThreads() {
     first.ignoresImports = true;
     second.ignoresImports = true;

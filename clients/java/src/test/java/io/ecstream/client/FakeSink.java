@@ -6,6 +6,8 @@ import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import io.ecstream.protocol.v1.DeleteSubscriptionRequest;
 import io.ecstream.protocol.v1.EventColumns;
+import io.ecstream.protocol.v1.ExportModelRequest;
+import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
 import io.ecstream.protocol.v1.ListSubscriptionsRequest;
@@ -22,6 +24,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
@@ -169,6 +172,15 @@ final class FakeSink extends FakeNode {
       creationTokens.add(request.getCreationToken());
       response.onError(
           Status.PERMISSION_DENIED.withDescription("not an administrator").asException());
+    }
+
+    /** Returns the seconds that the attempt may wait for scoring as the model version. */
+    @Override
+    public void exportModel(
+        ExportModelRequest request, StreamObserver<ExportModelResponse> response) {
+      long remainingSeconds = Context.current().getDeadline().timeRemaining(TimeUnit.SECONDS);
+      sendResponse(
+          response, ExportModelResponse.newBuilder().setModelVersion(remainingSeconds).build());
     }
 
     @Override
