@@ -6,5 +6,16 @@
 - **Fix:** a refusal is kept with its position, and its eviction raises the least `min_batch` of a change. A refusal at the current position is evicted only beyond 65,536.
 - **Test:** `DelayedCommandTest.refusedChangeIsNotOrderedAfterTheEvictionOfItsToken`.
 - **Cost:** up to 1.3 MB of metadata. After 65,536 refusals without a micro-batch, changes fail until the next one.
-- **Open:** a call without `min_batch`, and an `OpenProducer` or a creation without `min_creation_count`, carry nothing that dates them. With bounded metadata, a repeat after
-  its token's eviction equals a new call. Refusing such calls would break documented programs. `DelayedCommandTest` has expected failures for the first two.
+
+## Calls that carry nothing that dates them
+
+- **Found by** reading the journal, and shown by two expected failures of `DelayedCommandTest`.
+- **Symptom:** a gRPC model change without `min_batch` applied again after 1,024 others. An `OpenProducer` that was 4,096 openings late restored a deleted id.
+- **Cause:** after its token's eviction, a repeat equals a new call. So bounded metadata must either refuse some new calls or obtain a date from the caller.
+- **Fix for changes:** their tokens are never evicted. At 1,000,000, such a change is refused with a message that names `min_batch`.
+- **Fix for openings:** once a token is evicted, a new id needs the deletion epoch as its `expected_epoch`. The response to 0 names it, and every released client already repeats
+  the call with the epoch of the response. A deletion raises that epoch, so no earlier attempt matches.
+- **Test:** `DelayedCommandTest`.
+- **Cost:** up to 8 MB of metadata. One more call for a new id, in a cluster that has deleted an id and has had 4,096 openings.
+- **Remains:** a `CreateSubscription` without `min_creation_count` that is 4,096 creations late restores a deleted subscription, which loses nothing. An opening that was refused at the limit of
+  ids can create its empty id that late. Beyond the 1,000,000 tokens, a refused job update can apply after 1,024 further refusals, if its `expected_job_epoch` still holds.

@@ -36,9 +36,15 @@ import org.jspecify.annotations.Nullable;
  * only while that job is the latest. Every method runs on the role thread.
  */
 public final class ChangeRequests {
-  private record ChangeCall(long token, long minBatch, Responder<ChangeResponse> responder) {
+  private record ChangeCall(
+      long token, long minBatch, boolean lacksClientMinBatch, Responder<ChangeResponse> responder) {
     Command.Builder createCommand(ChangeModel.Builder change) {
-      return Command.newBuilder().setChangeModel(change.setToken(token).setMinBatch(minBatch));
+      return Command.newBuilder()
+          .setChangeModel(
+              change
+                  .setToken(token)
+                  .setMinBatch(minBatch)
+                  .setLacksClientMinBatch(lacksClientMinBatch));
     }
 
     void completeCall(Outcome outcome) {
@@ -124,6 +130,7 @@ public final class ChangeRequests {
                 new ChangeCall(
                     token,
                     Objects.requireNonNullElse(minBatch, state.getOrder().getNextBatch()),
+                    minBatch == null,
                     responder)));
   }
 

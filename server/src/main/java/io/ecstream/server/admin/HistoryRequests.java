@@ -149,7 +149,8 @@ public final class HistoryRequests {
   }
 
   private KeptModels collectModels(Checkpoint latest) {
-    return new KeptModels(replica.getState(), latest, jobs.getLearner(0), environment.getUnixTimeMillis());
+    return new KeptModels(
+        replica.getState(), latest, jobs.getLearner(0), environment.getUnixTimeMillis());
   }
 
   private void saveExport(

@@ -79,7 +79,8 @@ final class KeptModels {
                   .filter(
                       saved ->
                           saved.getState().getNextBatch() == 0
-                              ? startsAtInitialVersion() || precedesTraining(request.getTimeMillis())
+                              ? startsAtInitialVersion()
+                                  || precedesTraining(request.getTimeMillis())
                               : saved.getState().getTimeMillis() != 0)
                   .filter(saved -> saved.getState().getTimeMillis() <= request.getTimeMillis());
           case SELECTION_NOT_SET -> newestFirst;
@@ -131,10 +132,15 @@ final class KeptModels {
     for (Map.Entry<Long, SavedModel> entry : modelsByBatch.entrySet()) {
       Checkpoint state = entry.getValue().getState();
       long reportMillis =
-          state.hasReportTimeMillis() || entry.getKey() < checkpointBatch ? state.getReportTimeMillis() : nowMillis;
+          state.hasReportTimeMillis() || entry.getKey() < checkpointBatch
+              ? state.getReportTimeMillis()
+              : nowMillis;
       long timeMillis = Math.max(state.getTimeMillis(), Math.min(previousMillis, reportMillis));
       if (state.getTimeMillis() != 0) {
-        entry.setValue(entry.getValue().toBuilder().setState(state.toBuilder().setTimeMillis(timeMillis)).build());
+        entry.setValue(
+            entry.getValue().toBuilder()
+                .setState(state.toBuilder().setTimeMillis(timeMillis))
+                .build());
         previousMillis = timeMillis;
       }
     }

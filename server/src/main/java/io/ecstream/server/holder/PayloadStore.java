@@ -38,8 +38,9 @@ final class PayloadStore {
     final List<Consumer<Optional<ByteString>>> readWaiters = new ArrayList<>(1);
 
     /**
-     * Whether the last read of {@code stored} failed, or found it not recoverable. That may be transient, so the record is still
-     * read on demand, and released only when its replacement is synced.
+     * Whether the last read of {@code stored} failed, or found it not recoverable. That may be
+     * transient, so the record is still read on demand, and released only when its replacement is
+     * synced.
      */
     boolean hasFailedRead;
 

@@ -21,6 +21,7 @@ final class LimitSets {
   private static final long MAX_IMPORT_BYTES = 8 << 20;
   private static final int MAX_CHANGE_RECEIPTS = 1024;
   private static final int MAX_REFUSED_CHANGES = 65_536;
+  private static final int MAX_PERMANENT_TOKENS = 1_000_000;
   private static final int MAX_RECENT_TOKENS = 4096;
   private static final long MAX_JOB_BYTES = 8 << 20;
   private static final long MAX_HISTORY_BYTES = 2 << 20;
@@ -64,6 +65,8 @@ final class LimitSets {
         .setMaxChangeReceipts(MAX_CHANGE_RECEIPTS)
         .setMaxRefusedChanges(MAX_REFUSED_CHANGES)
         .setCountsCopiesByHost(true)
+        .setMaxPermanentTokens(MAX_PERMANENT_TOKENS)
+        .setVerifiesDeletionEpoch(true)
         .setMaxRecentTokens(MAX_RECENT_TOKENS)
         .setMaxJobBytes(MAX_JOB_BYTES)
         .setMaxHistoryBytes(MAX_HISTORY_BYTES)

@@ -227,7 +227,10 @@ public final class MetadataState {
   private boolean areResultsSafe(long offset, BiPredicate<String, String> areSeparateCopies) {
     return offset
         <= sinkPairs.findCommonOffset(
-            pair -> Math.max(subscriptions.getRetainedOffset(), sessions.findSafeOffset(pair, areSeparateCopies)));
+            pair ->
+                Math.max(
+                    subscriptions.getRetainedOffset(),
+                    sessions.findSafeOffset(pair, areSeparateCopies)));
   }
 
   /** Applies the next committed proposal. */
@@ -324,7 +327,8 @@ public final class MetadataState {
           changes.changeModel(
               ModelChanges.convertImport(command.getImportModel()), getBacklogBytes(), limits);
       case CHANGE_MODEL -> changes.changeModel(command.getChangeModel(), getBacklogBytes(), limits);
-      case SAVE_EXPORT -> modelHistory.saveExport(command.getSaveExport(), order.getCheckpoint(), limits);
+      case SAVE_EXPORT ->
+          modelHistory.saveExport(command.getSaveExport(), order.getCheckpoint(), limits);
       case REPORT_SINK_PROGRESS ->
           recordSinkProgress(nodeId, command.getReportSinkProgress(), limits);
       case ADD_HOLDER ->
@@ -351,7 +355,9 @@ public final class MetadataState {
       return Outcome.APPLIED;
     }
     sessions.recordSyncedOffset(sinkId, report);
-    if (areResultsSafe(report.getCheckpoint().getNextOffset(), limits.getCountsCopiesByHost() ? members::areSeparateResultCopies : (_, _) -> true)) {
+    if (areResultsSafe(
+        report.getCheckpoint().getNextOffset(),
+        limits.getCountsCopiesByHost() ? members::areSeparateResultCopies : (_, _) -> true)) {
       modelHistory.recordCheckpoint(order.getCheckpoint(), report.getCheckpoint(), limits);
       order.advanceCheckpoint(report.getCheckpoint());
       subscriptions.expireLaggingSubscriptions(order.getCheckpoint().getNextOffset());

@@ -8,6 +8,7 @@ import io.ecstream.server.wire.ChangeReceipt;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.server.wire.RecentTokenList;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,23 +28,30 @@ final class ModelChanges {
   private static final Outcome LATE_ATTEMPT =
       new Outcome.Failed(
           Status.FAILED_PRECONDITION.withDescription(
-              "too many other changes followed min_batch to tell whether this one was applied; check 'ecstream model list' before repeating it"));
+              "too many other changes followed the first attempt or min_batch to tell whether this one was applied; check 'ecstream model list' before repeating it"));
 
   private final BatchOrder order;
   private final JobTable jobs;
   private final List<ChangeReceipt> receipts;
   private final RefusedChanges refusals;
 
+  /** Only its token tells a late attempt without the client's min_batch from a new change. */
+  private final RecentTokenList.Builder permanentTokens;
+
   ModelChanges(MetadataSnapshot snapshot, BatchOrder order, JobTable jobs) {
     this.order = order;
     this.jobs = jobs;
     receipts = new ArrayList<>(snapshot.getChangeReceiptsList());
     refusals = new RefusedChanges(snapshot);
+    permanentTokens = snapshot.getPermanentChangeTokens().toBuilder();
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
     snapshot.addAllChangeReceipts(receipts);
     refusals.writeSnapshot(snapshot);
+    if (permanentTokens.getTokensCount() > 0) {
+      snapshot.setPermanentChangeTokens(permanentTokens);
+    }
   }
 
   /** Returns the response of the earlier change with {@code token}, if it was ordered. */
@@ -87,12 +95,25 @@ final class ModelChanges {
     if (refusals.mayHaveEvicted(command)) {
       return LATE_ATTEMPT;
     }
+    if (permanentTokens.getTokensList().contains(token)) {
+      return LATE_ATTEMPT;
+    }
+    if (!command.getIsInvalid() && command.getValidatedJobEpoch() != jobs.getLatestEpoch()) {
+      return STALE_VALIDATION;
+    }
+    if (command.getLacksClientMinBatch()) {
+      if (permanentTokens.getTokensCount() < limits.getMaxPermanentTokens()) {
+        permanentTokens.addTokens(token);
+      } else if (!command.getIsInvalid() && !command.hasJob()) {
+        // A job update has no min_batch, but applies at most once by its expected_job_epoch.
+        return LimitSets.createRefusal(
+            "nothing was changed: the cluster records its limit of %d changes without min_batch; set min_batch, or upgrade the client"
+                .formatted(limits.getMaxPermanentTokens()));
+      }
+    }
     if (command.getIsInvalid()) {
       refusals.recordRefusal(token, order.getNextBatch(), limits);
       return Outcome.APPLIED;
-    }
-    if (command.getValidatedJobEpoch() != jobs.getLatestEpoch()) {
-      return STALE_VALIDATION;
     }
     Optional<Outcome> refusal =
         findRefusalReason(command.getChange(), backlogBytes, limits)

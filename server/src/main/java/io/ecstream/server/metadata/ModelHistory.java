@@ -46,7 +46,9 @@ public final class ModelHistory {
   Outcome saveExport(Checkpoint state, Checkpoint checkpoint, MetadataLimits limits) {
     exportedModels.removeIf(model -> model.getState().getNextBatch() == state.getNextBatch());
     exportedModels.add(
-        copyReportTime(SavedModel.newBuilder().setState(state).setReason(Reason.REASON_EXPORT).build(), checkpoint));
+        copyReportTime(
+            SavedModel.newBuilder().setState(state).setReason(Reason.REASON_EXPORT).build(),
+            checkpoint));
     evictModels(exportedModels, limits);
     return Outcome.APPLIED;
   }
@@ -57,11 +59,15 @@ public final class ModelHistory {
       return;
     }
     if (next.getChangeModelsCount() > 0) {
-      listUnsavedModels(next, previous).forEach(model -> changeModels.add(copyReportTime(model, next)));
+      listUnsavedModels(next, previous)
+          .forEach(model -> changeModels.add(copyReportTime(model, next)));
       evictModels(changeModels, limits);
     }
     exportedModels.replaceAll(
-        model -> model.getState().getNextBatch() > previous.getNextBatch() ? copyReportTime(model, next) : model);
+        model ->
+            model.getState().getNextBatch() > previous.getNextBatch()
+                ? copyReportTime(model, next)
+                : model);
     long previousMillis = UptimeClock.getUptimeMillis(previous);
     long nextMillis = UptimeClock.getUptimeMillis(next);
     long retentionMillis = 0;
@@ -91,12 +97,18 @@ public final class ModelHistory {
         .toList();
   }
 
-  /** Gives {@code model} the report time of {@code checkpoint}, if that is the first to reach it. */
+  /**
+   * Gives {@code model} the report time of {@code checkpoint}, if that is the first to reach it.
+   */
   private static SavedModel copyReportTime(SavedModel model, Checkpoint checkpoint) {
     Checkpoint state = model.getState();
-    return state.hasReportTimeMillis() || !checkpoint.hasReportTimeMillis() || state.getNextBatch() > checkpoint.getNextBatch()
+    return state.hasReportTimeMillis()
+            || !checkpoint.hasReportTimeMillis()
+            || state.getNextBatch() > checkpoint.getNextBatch()
         ? model
-        : model.toBuilder().setState(state.toBuilder().setReportTimeMillis(checkpoint.getReportTimeMillis())).build();
+        : model.toBuilder()
+            .setState(state.toBuilder().setReportTimeMillis(checkpoint.getReportTimeMillis()))
+            .build();
   }
 
   private static long getChangeBatch(SavedModel model) {

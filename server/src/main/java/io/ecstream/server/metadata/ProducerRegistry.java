@@ -37,6 +37,10 @@ public final class ProducerRegistry {
     deletedIds.writeSnapshot(snapshot);
   }
 
+  long getDeletionEpoch() {
+    return deletionEpoch;
+  }
+
   long getChargedBytes() {
     return chargedBytes;
   }

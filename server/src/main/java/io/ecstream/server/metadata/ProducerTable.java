@@ -109,13 +109,14 @@ public final class ProducerTable {
   Outcome openProducer(OpenProducerRequest request, MetadataLimits limits) {
     String producerId = request.getProducerId();
     ProducerState producer = registry.getProducer(producerId);
+    boolean mayCreateId = mayCreateId(request, limits);
     boolean isRepeated =
-        mayCreateId(request)
+        mayCreateId
             && ownerTokens.recordAttempt(
                 request.getOwnerToken() ^ DeletedProducerSet.computeHash(producerId),
                 limits.getMaxRecentTokens());
     if (!registry.containsId(producerId)) {
-      return openAbsentProducer(producer, request, isRepeated, limits);
+      return openAbsentProducer(producer, request, mayCreateId, isRepeated, limits);
     }
     if (request.hasCursorUpdate()) {
       return updateCursor(producer, request, limits);
@@ -127,21 +128,25 @@ public final class ProducerTable {
     return createOpenResponse(request);
   }
 
-  /** Clients see epoch 0 for an id that does not exist, whichever epoch {@code producer} has. */
+  /** A call that only reads the state sees epoch 0, whichever epoch {@code producer} has. */
   private Outcome openAbsentProducer(
       ProducerState producer,
       OpenProducerRequest request,
+      boolean createsId,
       boolean isRepeated,
       MetadataLimits limits) {
     String producerId = request.getProducerId();
-    boolean createsId = mayCreateId(request);
     Optional<Outcome> failure = registry.findOpenFailure(producerId, createsId, limits);
     if (failure.isPresent()) {
       return failure.get();
     }
     if (!createsId) {
+      boolean expectsNewId = request.getExpectedEpoch() == 0 && !request.hasCursorUpdate();
       return new Outcome.Answered(
-          OpenProducerResponse.newBuilder().setAcceptsPackedEvents(true).build());
+          OpenProducerResponse.newBuilder()
+              .setAcceptsPackedEvents(true)
+              .setEpoch(expectsNewId ? getCreationEpoch(limits) : 0)
+              .build());
     }
     if (isRepeated) {
       return new Outcome.Failed(
@@ -188,8 +193,18 @@ public final class ProducerTable {
             .build());
   }
 
-  private static boolean mayCreateId(OpenProducerRequest request) {
-    return request.getExpectedEpoch() == 0 && !request.hasCursorUpdate();
+  private boolean mayCreateId(OpenProducerRequest request, MetadataLimits limits) {
+    return request.getExpectedEpoch() == getCreationEpoch(limits) && !request.hasCursorUpdate();
+  }
+
+  /**
+   * Returns the expected_epoch that creates an id. Once a token may have been evicted, that is the
+   * deletion epoch, which exceeds the expected_epoch of every attempt from before an id's deletion.
+   */
+  private long getCreationEpoch(MetadataLimits limits) {
+    return limits.getVerifiesDeletionEpoch() && ownerTokens.getEvictedCount() > 0
+        ? registry.getDeletionEpoch()
+        : 0;
   }
 
   private static ProducerState createNextEpoch(ProducerState producer, long ownerToken) {

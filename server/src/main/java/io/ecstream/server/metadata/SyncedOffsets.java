@@ -30,8 +30,8 @@ public final class SyncedOffsets {
   }
 
   /**
-   * Returns the offset below which two nodes whose ids satisfy {@code areSeparateCopies} have synced
-   * the results of {@code sinkPair}.
+   * Returns the offset below which two nodes whose ids satisfy {@code areSeparateCopies} have
+   * synced the results of {@code sinkPair}.
    */
   static long findSafeOffset(
       Map<String, SessionState> sessions,

@@ -80,8 +80,7 @@ final class CheckpointTracker {
       next.setFirstTimeMillis(timeMillis);
     }
     checkpoint =
-        next
-            .setNextBatch(entry.getBatch() + 1)
+        next.setNextBatch(entry.getBatch() + 1)
             .setNextOffset(entry.getFirstOffset() + entry.getEventCount())
             .setModel(UnsafeByteOperations.unsafeWrap(lastTask.getNextModel().toBytes()))
             .setJobEpoch(entry.getJobEpoch())

@@ -50,7 +50,12 @@ final class CheckpointReporter {
     candidates.reversed().stream()
         .filter(candidate -> state.areResultsSafe(candidate.getNextOffset()))
         .findFirst()
-        .ifPresent(safe -> report.setCheckpoint(safe.toBuilder().setUptimeMillis(uptimeMillis).setReportTimeMillis(environment.getUnixTimeMillis())));
+        .ifPresent(
+            safe ->
+                report.setCheckpoint(
+                    safe.toBuilder()
+                        .setUptimeMillis(uptimeMillis)
+                        .setReportTimeMillis(environment.getUnixTimeMillis())));
     // Released results need no copy, so a synced offset that moves below them is not proposed.
     long retainedOffset = state.getSubscriptions().getRetainedOffset();
     if (report.hasCheckpoint()

@@ -20,7 +20,9 @@ public final class Scrubber {
   /** Limits the reads of small records to 256 per second. */
   private static final long MIN_CHARGED_BYTES = 64 << 10;
 
-  /** A record that is not released, and the action to run if it is unreadable or not recoverable. */
+  /**
+   * A record that is not released, and the action to run if it is unreadable or not recoverable.
+   */
   public record Target(StoredRecord record, Runnable failureHandler) {}
 
   private final RecordLog log;

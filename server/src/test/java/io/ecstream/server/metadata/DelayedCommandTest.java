@@ -17,7 +17,6 @@ import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.OrderedBatch;
-import io.ecstream.testing.ExpectedFailure;
 import io.grpc.Status;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -123,27 +122,66 @@ class DelayedCommandTest {
   }
 
   @Test
-  @ExpectedFailure("a call without min_batch gets the position at its arrival")
   void changeWithoutMinBatchIsNotOrderedAgainAfterTheEvictionOfItsReceipt() {
-    LongStream.rangeClosed(1, 1025)
-        .forEach(token -> driver.applyCommand(createChange(token, false, token - 1)));
+    LongStream.rangeClosed(1, 1025).forEach(token -> changeWithoutMinBatch(token, false));
+    driver.restoreFromSnapshot();
 
-    driver.applyCommand(createChange(1, false, driver.state.getOrder().getNextBatch()));
-
+    assertFailure(changeWithoutMinBatch(1, false), Status.Code.FAILED_PRECONDITION, "too many");
     assertThat(driver.state.getOrder().getNextBatch()).isEqualTo(1025);
   }
 
   @Test
-  @ExpectedFailure("OpenProducer has no precondition, and 4,096 tokens are kept")
+  void refusedChangeWithoutMinBatchIsNotOrderedAfterTheEvictionOfItsRefusal() {
+    LongStream.rangeClosed(1, 1025).forEach(token -> changeWithoutMinBatch(token, true));
+    changeWithoutMinBatch(2000, false);
+    changeWithoutMinBatch(2001, true);
+
+    assertFailure(changeWithoutMinBatch(1, false), Status.Code.FAILED_PRECONDITION, "too many");
+  }
+
+  @Test
+  void changeWithoutMinBatchIsRefusedOnceItsTokenCannotBeKept() {
+    driver.limits = LimitSets.createCurrent(1 << 30).toBuilder().setMaxPermanentTokens(1).build();
+    Outcome ordered = changeWithoutMinBatch(1, false);
+
+    assertFailure(changeWithoutMinBatch(2, false), Status.Code.OUT_OF_RANGE, "set min_batch");
+    assertThat(changeWithoutMinBatch(1, false)).isEqualTo(ordered);
+    assertThat(changeModel(3, false)).isInstanceOf(Outcome.Answered.class);
+  }
+
+  @Test
   void openingDoesNotRestoreADeletedProducerIdAfterTheEvictionOfItsToken() {
-    openProducer(createOpenRequest(7));
-    driver.deleteProducer("producer", true);
-    LongStream.rangeClosed(8, 4103)
-        .forEach(token -> openProducer(createOpenRequest(token).setProducerId("other")));
+    deleteProducerAndEvictItsToken();
 
     openProducer(createOpenRequest(7));
 
     assertThat(driver.getRegistry().containsId("producer")).isFalse();
+  }
+
+  @Test
+  void openingCreatesAnIdOnceWithTheEpochOfItsFirstResponse() {
+    deleteProducerAndEvictItsToken();
+    OpenProducerResponse first = getOpenResponse(createOpenRequest(9000));
+    assertThat(first.getIsOpened()).isFalse();
+    assertThat(getOpenResponse(createOpenRequest(9000))).isEqualTo(first);
+    assertThat(getOpenResponse(createOpenRequest(9001).setExpectedEpoch(-1)).getEpoch()).isZero();
+
+    OpenProducerRequest.Builder second = createOpenRequest(9000).setExpectedEpoch(first.getEpoch());
+    assertThat(getOpenResponse(second).getIsOpened()).isTrue();
+    assertThat(getOpenResponse(second).getIsOpened()).isTrue();
+    driver.deleteProducer("producer", true);
+
+    assertThat(getOpenResponse(second).getIsOpened()).isFalse();
+    assertThat(driver.getRegistry().containsId("producer")).isFalse();
+  }
+
+  @Test
+  void openingsBeforeFormatVersion4KeepTheirEffect() {
+    driver.limits =
+        LimitSets.createCurrent(1 << 30).toBuilder().clearVerifiesDeletionEpoch().build();
+    deleteProducerAndEvictItsToken();
+
+    assertThat(getOpenResponse(createOpenRequest(9000)).getIsOpened()).isTrue();
   }
 
   @Test
@@ -176,6 +214,26 @@ class DelayedCommandTest {
     createSubscription("north", 2);
     driver.openProducer("events", 0);
     driver.commitRanges(createRange("events", 1, 0, 0));
+  }
+
+  private void deleteProducerAndEvictItsToken() {
+    openProducer(createOpenRequest(7));
+    driver.deleteProducer("producer", true);
+    LongStream.rangeClosed(8, 4103)
+        .forEach(token -> openProducer(createOpenRequest(token).setProducerId("other")));
+    driver.restoreFromSnapshot();
+  }
+
+  private OpenProducerResponse getOpenResponse(OpenProducerRequest.Builder request) {
+    return getResponse(openProducer(request), OpenProducerResponse.class);
+  }
+
+  /** Applies the command that a sink proposes for a call without min_batch. */
+  private Outcome changeWithoutMinBatch(long token, boolean isInvalid) {
+    Command.Builder command =
+        createChange(token, isInvalid, driver.state.getOrder().getNextBatch());
+    command.getChangeModelBuilder().setLacksClientMinBatch(true);
+    return driver.applyCommand(command);
   }
 
   private List<Subscription> listSubscriptions() {

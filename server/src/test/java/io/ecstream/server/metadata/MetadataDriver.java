@@ -98,7 +98,7 @@ final class MetadataDriver {
     CommandList.Builder list =
         CommandList.newBuilder()
             .setIncarnation(state.getSession(nodeId).getIncarnation())
-.setSequence(state.getSession(nodeId).getNextSequence())
+            .setSequence(state.getSession(nodeId).getNextSequence())
             .addCommands(command);
     if (limits != null) {
       list.setLimits(limits);

@@ -43,13 +43,18 @@ final class PairOutageHistoryTest {
                 List.of("sink-0", "sink-1").contains(senderId)
                     && receiverId.startsWith("controller"));
     stoppedSinks.forEach(SimulatedNode::start);
-    run.waitUntil("the checkpoint", () -> run.getOrder().getCheckpoint().getNextBatch() == exported.getNextBatch());
+    run.waitUntil(
+        "the checkpoint",
+        () -> run.getOrder().getCheckpoint().getNextBatch() == exported.getNextBatch());
     heal.run();
     run.runForMillis(2000);
 
-    assertThat(exportModel(ExportModelRequest.newBuilder().setTimeMillis(outageMillis)).getNextBatch())
+    assertThat(
+            exportModel(ExportModelRequest.newBuilder().setTimeMillis(outageMillis)).getNextBatch())
         .isLessThan(change.getBatch());
-    assertThat(exportModel(ExportModelRequest.newBuilder().setTimeMillis(readClockMillis())).getNextBatch())
+    assertThat(
+            exportModel(ExportModelRequest.newBuilder().setTimeMillis(readClockMillis()))
+                .getNextBatch())
         .isEqualTo(exported.getNextBatch());
   }
 
