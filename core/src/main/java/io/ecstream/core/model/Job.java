@@ -139,10 +139,14 @@ public record Job(
           "a job update cannot change batch.max_events from %d to %d, since running producers size their requests by it; keep it"
               .formatted(maxBatchEvents, next.maxBatchEvents));
     }
-    if (next.getBatchEventLimit() < getBatchEventLimit()) {
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code eventCount} events fit a micro-batch. */
+  public void validateBatchCapacity(int eventCount) {
+    if (getBatchEventLimit() < eventCount) {
       throw new IllegalArgumentException(
           "%d events of %d features exceed the %d bytes of a micro-batch; use fewer features"
-              .formatted(getBatchEventLimit(), next.getFeatureCount(), MAX_BATCH_FEATURE_BYTES));
+              .formatted(eventCount, getFeatureCount(), MAX_BATCH_FEATURE_BYTES));
     }
   }
 

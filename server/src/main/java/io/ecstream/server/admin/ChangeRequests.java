@@ -24,6 +24,7 @@ import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.JobEntry;
 import io.ecstream.server.wire.OrderedBatch;
 import io.grpc.Status;
 import java.util.Objects;
@@ -185,8 +186,16 @@ public final class ChangeRequests {
     Job previous = getLatestLearner().getJob();
     previous.validateSuccessor(job);
     boolean keepsNames = previous.hasSameInputs(job);
-    return createCommand(ChangeKind.CHANGE_KIND_JOB_UPDATE)
-        .setJob(JobCodec.encodeJob(job, keepsNames ? jobs.getFeaturesEpoch(epoch) : epoch + 1));
+    // Sources join requests up to the first job's limit. The request size never rises, so that a
+    // job
+    // that the cluster has run remains valid.
+    int maxRequestEvents = jobs.describeJob(epoch).getMaxRequestEvents();
+    job.validateBatchCapacity(
+        Math.max(maxRequestEvents, jobs.getLearner(0).getJob().getBatchEventLimit()));
+    JobEntry.Builder entry =
+        JobCodec.encodeJob(job, keepsNames ? jobs.getFeaturesEpoch(epoch) : epoch + 1).toBuilder();
+    entry.getDescriptionBuilder().setMaxRequestEvents(maxRequestEvents);
+    return createCommand(ChangeKind.CHANGE_KIND_JOB_UPDATE).setJob(entry);
   }
 
   private ChangeModel.Builder createImport(ImportModelRequest request) {

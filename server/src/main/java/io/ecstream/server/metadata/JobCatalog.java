@@ -3,9 +3,11 @@ package io.ecstream.server.metadata;
 import com.google.common.base.Preconditions;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
+import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.server.wire.JobEntry;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,20 @@ public final class JobCatalog {
   /** Every job from that of the checkpoint to the latest is available. */
   public Learner getLearner(long epoch) {
     return Preconditions.checkNotNull(findLearner(epoch), "job epoch %s is not kept", epoch);
+  }
+
+  /** Returns what clients see of a kept job. Its request size is the one that its update stored. */
+  public JobDescription describeJob(long epoch) {
+    JobDescription description = JobDescriptions.describeJob(getLearner(epoch).getJob());
+    JobEntry entry = table.get().findEntry(epoch);
+    return entry == null
+        ? description
+        : description.toBuilder()
+            .setMaxRequestEvents(
+                Math.min(
+                    description.getMaxRequestEvents(),
+                    entry.getDescription().getMaxRequestEvents()))
+            .build();
   }
 
   /** Returns the mapping between the feature columns of two committed epochs. */

@@ -1,6 +1,5 @@
 package io.ecstream.server.source;
 
-import io.ecstream.config.JobDescriptions;
 import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.server.metadata.JobCatalog;
@@ -39,7 +38,7 @@ public final class JobDescriber {
     long featuresEpoch = jobs.getFeaturesEpoch(epoch);
     long keptEpoch = jobs.findLearner(epoch) == null ? featuresEpoch : epoch;
     responder.respond(
-        JobDescriptions.describeJob(jobs.getLearner(keptEpoch).getJob()).toBuilder()
+        jobs.describeJob(keptEpoch).toBuilder()
             .setJobEpoch(keptEpoch)
             .setFeaturesEpoch(featuresEpoch)
             .build());

@@ -1,6 +1,5 @@
 package io.ecstream.server.source;
 
-import io.ecstream.config.JobDescriptions;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.FeatureMapping;
 import io.ecstream.core.model.Job;
@@ -22,8 +21,8 @@ record RequestValidators(int featureCount, @Nullable EventValidator bounded, Eve
     Job requestJob = jobs.getLearner(featuresEpoch).getJob();
     Job latestJob = jobs.getLearner(latestEpoch).getJob();
     FeatureMapping mapping = jobs.getMapping(latestEpoch, featuresEpoch);
-    JobDescription.Builder bounded = JobDescriptions.describeJob(requestJob).toBuilder();
-    JobDescription.Builder exact = JobDescriptions.describeJob(requestJob).toBuilder();
+    JobDescription.Builder bounded = jobs.describeJob(featuresEpoch).toBuilder();
+    JobDescription.Builder exact = jobs.describeJob(featuresEpoch).toBuilder();
     for (int index = 0; index < requestJob.getFeatureCount(); index++) {
       bounded.getFeaturesBuilder(index).setOffset(0).setScale(BoundedValues.SCALE);
       int latestIndex = mapping.findSourceIndex(index);
