@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * runs at a time. Each record starts at a block boundary:
  *
  * <pre>
- *   0 int32  CRC-32C of the rest of the record
+ *   0 int32  CRC-32C of the rest of the record, exclusive or its position in the file
  *   4 int32  format version
  *   8 int64  generation; its parity selects the file
  *  16 int64  a random token, which tells the generation's records from overwritten ones
@@ -33,7 +33,11 @@ import org.slf4j.LoggerFactory;
 final class LogFiles {
   static final List<String> FILE_NAMES = List.of("log-0", "log-1");
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** Its checksum omits the position. At position 0, every version has the same checksum. */
+  private static final int EARLIER_FORMAT_VERSION = 2;
+
   private static final int VERSION_OFFSET = 4;
   private static final int GENERATION_OFFSET = 8;
   private static final int TOKEN_OFFSET = 16;
@@ -148,7 +152,7 @@ final class LogFiles {
             .putLong(TOKEN_OFFSET, token)
             .putInt(LENGTH_OFFSET, body.size());
     ByteString fields = ByteString.copyFrom(header.array()).substring(VERSION_OFFSET);
-    header.putInt(0, Checksums.computeCrc32c(fields, body));
+    header.putInt(0, Checksums.computeCrc32c(fields, body) ^ (int) endPosition);
     return ByteString.copyFrom(header).concat(body);
   }
 
@@ -159,14 +163,15 @@ final class LogFiles {
     for (int start = 0; bytes.size() - start >= HEADER_BYTES; ) {
       int length = buffer.getInt(start + LENGTH_OFFSET);
       int end = start + HEADER_BYTES + length;
+      int version = buffer.getInt(start + VERSION_OFFSET);
       if (length < 0
           || length > bytes.size() - start - HEADER_BYTES
           || buffer.getLong(start + TOKEN_OFFSET) != buffer.getLong(TOKEN_OFFSET)
-          || buffer.getInt(start)
+          || (buffer.getInt(start) ^ (version == EARLIER_FORMAT_VERSION ? 0 : start))
               != Checksums.computeCrc32c(bytes.substring(start + VERSION_OFFSET, end))) {
         break;
       }
-      verifyVersion(fileName, buffer.getInt(start + VERSION_OFFSET));
+      verifyVersion(fileName, version);
       // A copy, so that the entries do not retain the whole file.
       ByteString body = ByteString.copyFrom(bytes.substring(end - length, end).toByteArray());
       RaftLogRecord record = Protobufs.parseMessage(RaftLogRecord.parser(), body);
@@ -188,7 +193,7 @@ final class LogFiles {
     return new Content(buffer.getLong(GENERATION_OFFSET), records);
   }
 
-  /** The checksum does not cover the position, so it accepts the block of a misdirected write. */
+  /** Rejects most misdirected writes that the checksum of version 2 accepts. */
   private static boolean continuesRecords(List<RaftLogRecord> records, RaftLogRecord next) {
     if (records.isEmpty()) {
       return next.hasSnapshot();
@@ -205,7 +210,7 @@ final class LogFiles {
   }
 
   private void verifyVersion(String fileName, int version) {
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != EARLIER_FORMAT_VERSION) {
       throw new FatalNodeException(
           "%s/%s has format version %d, but this release reads %d; upgrade it"
               .formatted(disk, fileName, version, FORMAT_VERSION));

@@ -1,0 +1,73 @@
+package io.ecstream.server.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.server.runtime.Checksums;
+import io.ecstream.server.simulation.SimulatedDisk;
+import io.ecstream.server.storage.Disk;
+import io.ecstream.server.wire.RaftEntry;
+import io.ecstream.server.wire.RaftLogRecord;
+import io.ecstream.server.wire.RaftSnapshot;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One record per block: entry 1 of term 1, its replacement of term 2, and entry 2 of term 2. */
+final class LogFilesTest {
+  private static final String FILE_NAME = "log-1";
+  private static final int RECORD_COUNT = 3;
+
+  private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1), 1 << 30);
+
+  @BeforeEach
+  void writeRecords() throws IOException {
+    LogFiles files = new LogFiles(disk, "cluster");
+    files.writeRecord(createRecord(1, 1).setSnapshot(RaftSnapshot.getDefaultInstance()), 7);
+    files.writeRecord(createRecord(2, 1), 7);
+    files.writeRecord(createRecord(2, 2), 7);
+    assertThat(recoverEntryTerms()).containsExactly(2L, 2L);
+  }
+
+  /** Raft would take entry 2 as proof that entry 1 equals the leader's. */
+  @Test
+  void aMisdirectedRecordDoesNotContinueAnEntryThatWasReplaced() throws IOException {
+    disk.write(FILE_NAME, Disk.BLOCK_BYTES, List.of(readBlock(2)));
+
+    assertThat(recoverEntryTerms()).containsExactly(1L);
+  }
+
+  @Test
+  void readsFormatVersion2WhoseChecksumOmitsThePosition() throws IOException {
+    for (int index = 0; index < RECORD_COUNT; index++) {
+      ByteBuffer block = ByteBuffer.wrap(readBlock(index).toByteArray()).putInt(4, 2);
+      block.putInt(
+          0, Checksums.computeCrc32c(ByteString.copyFrom(block.array(), 4, 24 + block.getInt(24))));
+      disk.write(FILE_NAME, (long) index * Disk.BLOCK_BYTES, List.of(ByteString.copyFrom(block)));
+    }
+
+    assertThat(recoverEntryTerms()).containsExactly(2L, 2L);
+  }
+
+  private ByteString readBlock(int index) throws IOException {
+    return disk.read(FILE_NAME, (long) index * Disk.BLOCK_BYTES, Disk.BLOCK_BYTES);
+  }
+
+  private List<Long> recoverEntryTerms() throws IOException {
+    RaftLog log = new LogFiles(disk, "cluster").recoverLog();
+    return LongStream.rangeClosed(1, log.getLastIndex())
+        .mapToObj(index -> log.getEntry(index).getTerm())
+        .toList();
+  }
+
+  private static RaftLogRecord.Builder createRecord(long term, long index) {
+    return RaftLogRecord.newBuilder()
+        .setTerm(term)
+        .setFirstIndex(index)
+        .addEntries(RaftEntry.newBuilder().setTerm(term));
+  }
+}
