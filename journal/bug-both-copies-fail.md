@@ -20,3 +20,9 @@ acknowledgements with one source and one sink down, which P8 allows. Neither was
 
 Without a fault, a sink gets a copy only when the other source has 1 MiB more unconfirmed. Removing that rule would make the last case rarer, but not
 impossible, and would [raise the sources' input](second-copy-placement.md).
+
+## Why no number of copies covers them
+
+With two sources and two sinks, let S be the nodes that have synced an event at its acknowledgement. P8 requires acknowledgements while any source and any sink are down, so S can be just the other source and the other sink.
+If those two then stop, or lose their disks before a further copy is synced, no running node has the event. Its result cannot be computed, and P3 forbids later results before it.
+So "acknowledge with these two down" and "continue with the other two down" exclude each other for any protocol that stores events on these four nodes. The controllers could hold a third copy, but would then carry the whole payload, and three failures would give the same case.
