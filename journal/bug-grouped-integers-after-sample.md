@@ -5,4 +5,4 @@
 - **Cause:** [The rule for grouped integers](bug-grouped-integers-in-comma-file.md) saw only the first 500 rows, or a pipe's first block.
 - **Fix:** If the sample shows no decimal point, a column of integers refuses a later `1.234`. After the shorter sample of a pipe, it refuses only a form with a trailing zero, such as `1.250`, since one row of integers is common in ordinary input.
 - **Test:** `AmbiguousInputTest.refusesAGroupedIntegerAfterASampleOfIntegers` and `refusesATrailingZeroAfterAPipesFirstBlockOfIntegers`.
-- **Cost:** Such a fraction needs `--decimal-mark point`.
+- **Cost:** Such a fraction needs `--decimal-mark point`, unless [another row shows the point](bug-fractions-after-integers-refused.md).

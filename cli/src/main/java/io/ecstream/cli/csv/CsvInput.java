@@ -3,6 +3,7 @@ package io.ecstream.cli.csv;
 import io.ecstream.cli.csv.RecordSplitter.TextBlock;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,24 +15,34 @@ import org.jspecify.annotations.Nullable;
 
 /** An open CSV whose header has been read. docs/files.md lists the accepted forms. */
 public final class CsvInput implements Closeable {
+  private final Path file;
+  private final CsvOptions options;
   private final TextInput text;
   private final CsvHeader header;
   private final List<String> skippedLines = new ArrayList<>();
   private boolean allowsNul;
 
-  // Both fields are confined to the reading thread.
+  // These fields are confined to the reading thread.
   private final Queue<TextBlock> sampledBlocks = new ArrayDeque<>();
   private NumberParser @Nullable [] numberParsers;
 
+  /** Non-null while the rows beyond the sample are searched for a decimal point. */
+  private @Nullable DecimalMarkDetector pendingDetector;
+
   private CsvInput(
+      Path file,
+      CsvOptions options,
       TextInput text,
-      Function<CsvHeader, List<String>> listRequiredNames,
-      @Nullable DecimalMark decimalMark)
+      Function<CsvHeader, List<String>> listRequiredNames)
       throws IOException {
+    this.file = file;
+    this.options = options;
     this.text = text;
     this.header = CsvHeader.readHeader(text, listRequiredNames, skippedLines);
     this.numberParsers =
-        decimalMark == null ? null : new NumberParser(decimalMark, true).repeatForColumns(header);
+        options.decimalMark == null
+            ? null
+            : new NumberParser(options.decimalMark, true).repeatForColumns(header);
   }
 
   public static boolean isStandardInput(Path file) {
@@ -44,7 +55,7 @@ public final class CsvInput implements Closeable {
       throws IOException {
     TextInput text = TextInput.open(file, options.encoding);
     try {
-      return new CsvInput(text, listRequiredNames, options.decimalMark);
+      return new CsvInput(file, options, text, listRequiredNames);
     } catch (IOException e) {
       text.close();
       throw new IOException("%s is truncated or damaged (%s)".formatted(text.name(), e), e);
@@ -70,8 +81,8 @@ public final class CsvInput implements Closeable {
 
   /** At the end of the input, returns whether a process may still append to it. */
   boolean mayGrow() throws IOException, InterruptedException {
-    RegularFile file = text.file();
-    return file != null && file.mayGrow();
+    RegularFile regularFile = text.file();
+    return regularFile != null && regularFile.mayGrow();
   }
 
   /**
@@ -98,17 +109,55 @@ public final class CsvInput implements Closeable {
       Predicate<List<String>> hasCategory) {
     EventLineMatcher matcher = new EventLineMatcher(header, layout, numberColumns, hasCategory);
     header.checkSkippedLines(skippedLines, matcher);
-    RecordSplitter splitter =
-        new RecordSplitter(text, header, layout, matcher, maxRowCount, allowsNul);
-    return () -> readBlock(splitter, numberColumns);
+    Function<CsvInput, RecordSplitter> createSplitter =
+        input -> new RecordSplitter(input.text, header, layout, matcher, maxRowCount, allowsNul);
+    RecordSplitter splitter = createSplitter.apply(this);
+    return () -> {
+      if (numberParsers == null) {
+        numberParsers = detectNumberFormats(splitter, numberColumns);
+      }
+      TextBlock block = sampledBlocks.isEmpty() ? splitter.readBlock() : sampledBlocks.remove();
+      if (block != null && pendingDetector != null) {
+        searchDecimalPoint(pendingDetector, block, createSplitter);
+      }
+      return block == null ? null : new RowBlock(header, numberParsers, block);
+    };
   }
 
-  private @Nullable RowBlock readBlock(RecordSplitter splitter, int[] numberColumns) {
-    if (numberParsers == null) {
-      numberParsers = detectNumberFormats(splitter, numberColumns);
+  /** Searches {@code block} and, once a value depends on the result, all of a regular file. */
+  private void searchDecimalPoint(
+      DecimalMarkDetector detector,
+      TextBlock block,
+      Function<CsvInput, RecordSplitter> createSplitter) {
+    try {
+      addLaterRows(detector, block);
+      if (!detector.showsDecimalPoint() && detector.hasAmbiguousInteger() && isRegularFile()) {
+        pendingDetector = null;
+        try (CsvInput input = open(file, options, _ -> header.names())) {
+          RecordSplitter splitter = createSplitter.apply(input);
+          for (TextBlock next = splitter.readBlock();
+              next != null && !detector.showsDecimalPoint();
+              next = splitter.readBlock()) {
+            addLaterRows(detector, next);
+          }
+        }
+      }
+    } catch (CsvException _) {
+      // The parser or the splitter reports the malformed row again, after the rows before it.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    TextBlock block = sampledBlocks.isEmpty() ? splitter.readBlock() : sampledBlocks.remove();
-    return block == null ? null : new RowBlock(header, numberParsers, block);
+    if (detector.showsDecimalPoint()) {
+      numberParsers = detector.createParsers();
+      pendingDetector = null;
+    }
+  }
+
+  private void addLaterRows(DecimalMarkDetector detector, TextBlock block) {
+    if (block.text().indexOf('.') >= 0) {
+      new RowBlock(header, NumberParser.UNKNOWN_MARK.repeatForColumns(header), block)
+          .forEachRow(detector::addLaterRow);
+    }
   }
 
   /**
@@ -128,6 +177,7 @@ public final class CsvInput implements Closeable {
     } catch (CsvException _) {
       // The parser or the splitter reports the malformed row again, after the rows before it.
     }
+    pendingDetector = detector.needsDecimalPoint() ? detector : null;
     return detector.createParsers();
   }
 

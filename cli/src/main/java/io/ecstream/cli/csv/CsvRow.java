@@ -47,6 +47,10 @@ public final class CsvRow {
     return line;
   }
 
+  int getColumnCount() {
+    return boundaries.length - 1;
+  }
+
   public String getText(int column) {
     return new String(text, boundaries[column], boundaries[column + 1] - boundaries[column]);
   }
@@ -121,6 +125,15 @@ public final class CsvRow {
   public boolean hasDigit(int column) {
     for (int index = boundaries[column]; index < boundaries[column + 1]; index++) {
       if (text[index] >= '0' && text[index] <= '9') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean hasPointOrComma(int column) {
+    for (int index = boundaries[column]; index < boundaries[column + 1]; index++) {
+      if (text[index] == '.' || text[index] == ',') {
         return true;
       }
     }

@@ -18,6 +18,7 @@ final class DecimalMarkDetector {
   private final CsvHeader header;
   private final List<ColumnSample> samples;
   private int remainingRowCount;
+  private boolean hasAmbiguousInteger;
 
   DecimalMarkDetector(CsvHeader header, int[] numberColumns) {
     this.header = header;
@@ -37,14 +38,44 @@ final class DecimalMarkDetector {
     }
   }
 
+  /** Returns whether a column of integers refuses 1.234 until some row shows the decimal point. */
+  boolean needsDecimalPoint() {
+    return header.delimiter() == ','
+        && listMarks().isEmpty()
+        && samples.stream().anyMatch(ColumnSample::hasOnlyIntegers);
+  }
+
+  /** Takes a row beyond the sample. Call {@link #createParsers} first. */
+  void addLaterRow(CsvRow row) {
+    for (ColumnSample sample : samples) {
+      if (row.hasPointOrComma(sample.column)) {
+        String text = row.getText(sample.column).strip();
+        hasAmbiguousInteger |= sample.hasOnlyIntegers() && DecimalMark.isAmbiguous(text);
+        sample.addValue(text);
+      }
+    }
+  }
+
+  /** Returns whether a later row has a value such as 1.234 in a column of integers. */
+  boolean hasAmbiguousInteger() {
+    return hasAmbiguousInteger;
+  }
+
+  boolean showsDecimalPoint() {
+    return listMarks().indexOf(DecimalMark.POINT) == 0;
+  }
+
+  private List<@Nullable DecimalMark> listMarks() {
+    return samples.stream()
+        .filter(ColumnSample::determinesMark)
+        .<@Nullable DecimalMark>map(sample -> sample.firstMark)
+        .distinct()
+        .toList();
+  }
+
   /** Returns one parser for each column of the header. */
   NumberParser[] createParsers() {
-    List<@Nullable DecimalMark> marks =
-        samples.stream()
-            .filter(ColumnSample::determinesMark)
-            .<@Nullable DecimalMark>map(sample -> sample.firstMark)
-            .distinct()
-            .toList();
+    List<@Nullable DecimalMark> marks = listMarks();
     boolean isCommaDelimited = header.delimiter() == ',';
     DecimalMark mark = marks.isEmpty() ? null : marks.getFirst();
     if (isCommaDelimited && mark == DecimalMark.POINT) {
@@ -61,8 +92,7 @@ final class DecimalMarkDetector {
               ? NumberParser.UNKNOWN_MARK
               : new NumberParser(DecimalMark.POINT, false, true);
       samples.stream()
-          .filter(
-              sample -> sample.hasShortInteger && !sample.hasFraction && sample.firstMark == null)
+          .filter(ColumnSample::hasOnlyIntegers)
           .forEach(sample -> parsers[sample.column] = integerParser);
     }
     samples.stream()
@@ -117,6 +147,10 @@ final class DecimalMarkDetector {
      */
     boolean determinesMark() {
       return firstMark != null && hasFraction && !hasZeroPaddedValue && numberCount >= textCount;
+    }
+
+    boolean hasOnlyIntegers() {
+      return hasShortInteger && !hasFraction && firstMark == null;
     }
 
     /** A format that prints 980 without a fraction would print 1.25, and not 1.250. */

@@ -49,7 +49,7 @@ public final class EventCsvReader implements Closeable {
     this.isMinusOneLabelKnown = options.minusOneLabel != null;
     this.layout = EventLayout.findColumns(input.getHeader(), job);
     this.parser = new EventParser(input.getHeader(), layout, options, selection);
-    this.totalsRowFinder = new TotalsRowFinder(job.getFeaturesCount());
+    this.totalsRowFinder = parser.createTotalsRowFinder();
     this.rowBlocks =
         input.splitBlocks(
             job.getMaxRequestEvents(), layout, parser.getNumberColumns(), parser::hasCategory);
@@ -106,7 +106,7 @@ public final class EventCsvReader implements Closeable {
     Preconditions.checkState(blocks == null, "readEvents was called");
     layout = EventLayout.findColumns(getHeader(), newJob);
     parser = new EventParser(getHeader(), layout, options, selection);
-    totalsRowFinder = new TotalsRowFinder(newJob.getFeaturesCount());
+    totalsRowFinder = parser.createTotalsRowFinder();
     job = newJob;
   }
 
@@ -215,16 +215,10 @@ public final class EventCsvReader implements Closeable {
   }
 
   private ParsedBlock truncateAtTotalsRow(ParsedBlock block) {
-    int row = totalsRowFinder.findTotalsRow(block.events(), block.captionLinesByRow().keySet());
-    Long line = block.captionLinesByRow().get(row);
-    return line == null
-        ? block
-        : block.truncateEvents(
-            row,
-            new CsvException(
-                getInputName(),
-                line,
-                "the row has the caption and the values of a row of totals; remove it or, if it is an event, add an id column"));
+    return totalsRowFinder.findTotalsRows(block.sums()).stream()
+        .findFirst()
+        .map(row -> block.truncateEvents(row.index(), row.createException(getInputName())))
+        .orElse(block);
   }
 
   private EventColumns assignRowIndexes(EventColumns events) {

@@ -1,5 +1,6 @@
 package io.ecstream.cli.csv;
 
+import io.ecstream.cli.csv.TotalsRowFinder.BlockSums;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
 import io.ecstream.config.fields.FieldValues;
@@ -9,10 +10,7 @@ import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +26,7 @@ final class EventParser {
    * @param unterminatedLine the line of the last event if no line break follows it, or 0
    * @param lastColumnProfile covers the other events, if the last column is used
    * @param unterminatedValue the value on that line in the last column, if it is used and unquoted
-   * @param captionLinesByRow without an id column, the events whose first field is a caption of
-   *     totals
+   * @param sums covers the numeric features, if there is no id column
    * @param firstEmptyRow the first event that is a row of empty values, or -1
    */
   @SuppressWarnings("ArrayRecordComponent")
@@ -41,7 +38,7 @@ final class EventParser {
       long unterminatedLine,
       LastColumnProfile lastColumnProfile,
       @Nullable String unterminatedValue,
-      Map<Integer, Long> captionLinesByRow,
+      BlockSums sums,
       int firstEmptyRow) {
 
     /** Returns the events before {@code row}, which is invalid for {@code cause}. */
@@ -54,7 +51,7 @@ final class EventParser {
           0,
           lastColumnProfile,
           null,
-          Map.of(),
+          sums,
           firstEmptyRow);
     }
   }
@@ -67,6 +64,9 @@ final class EventParser {
   private final int timeColumn;
   private final FeatureParser featureParser;
 
+  /** The indexes of the features that are no categories. */
+  private final int[] numericFeatures;
+
   /** The index of the header's last column, or -1 if the events do not use it. */
   private final int lastColumn;
 
@@ -78,6 +78,10 @@ final class EventParser {
     hasBinaryLabels = job.getLoss() == JobDescription.Loss.LOSS_LOGISTIC;
     this.layout = layout;
     featureParser = new FeatureParser(header, selection);
+    numericFeatures =
+        IntStream.range(0, job.getFeaturesCount())
+            .filter(index -> job.getFeatures(index).getCategory().isEmpty())
+            .toArray();
     timeColumn =
         options.timeColumn == null ? -1 : header.getColumns(List.of(options.timeColumn))[0];
     int lastIndex = header.names().size() - 1;
@@ -93,6 +97,10 @@ final class EventParser {
             IntStream.of(layout.label(), layout.sampleWeight(), layout.servedPrediction()))
         .filter(column -> column >= 0)
         .toArray();
+  }
+
+  TotalsRowFinder createTotalsRowFinder() {
+    return new TotalsRowFinder(numericFeatures.length);
   }
 
   boolean hasCategory(List<String> fields) {
@@ -115,7 +123,7 @@ final class EventParser {
         collector.lastLine == block.getUnterminatedLine() ? collector.lastLine : 0,
         collector.lastColumnProfile,
         block.endsWithQuote() ? null : collector.unterminatedValue,
-        collector.captionLinesByRow,
+        collector.sums,
         collector.firstEmptyRow);
   }
 
@@ -124,8 +132,8 @@ final class EventParser {
     private final double[] features = new double[featureParser.getFeatureCount()];
     private final DoubleStream.Builder epochSeconds = DoubleStream.builder();
     private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
-    private final Map<Integer, Long> captionLinesByRow = new HashMap<>();
-    private final Matcher captionMatcher = TotalsRowFinder.CAPTION.matcher("");
+    private final double[] numbers = new double[numericFeatures.length];
+    private final BlockSums sums = new BlockSums(numbers.length);
     private final long unterminatedLine;
     private int rowCount;
     private int firstEmptyRow = -1;
@@ -161,8 +169,9 @@ final class EventParser {
         epochSeconds.add(TimeParser.parseEpochSeconds(row, timeColumn));
       }
       events.addEvent(event);
-      if (layout.eventId() < 0 && captionMatcher.reset(row.viewText(0)).matches()) {
-        captionLinesByRow.put(rowCount, row.getLine());
+      if (layout.eventId() < 0) {
+        Arrays.setAll(numbers, index -> features[numericFeatures[index]]);
+        sums.addRow(row, numbers);
       }
       if (layout.eventId() < 0 && firstEmptyRow < 0 && row.isBlank()) {
         firstEmptyRow = rowCount;

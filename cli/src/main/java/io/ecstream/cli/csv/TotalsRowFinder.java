@@ -1,16 +1,15 @@
 package io.ecstream.cli.csv;
 
-import io.ecstream.protocol.Columns;
-import io.ecstream.protocol.v1.EventColumns;
-import java.nio.DoubleBuffer;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Finds a row of totals in an input without an id column. A caption alone does not identify one,
+ * Finds rows of totals in an input without an id column. A caption alone does not identify one,
  * since "Total" is also a valid stream name or category.
  */
-final class TotalsRowFinder {
+public final class TotalsRowFinder {
   /** The captions that spreadsheets give to a row of totals. SUM can be a three-letter code. */
   static final Pattern CAPTION =
       Pattern.compile(
@@ -19,41 +18,115 @@ final class TotalsRowFinder {
   /** A spreadsheet adds the exact values, but saves the rounded ones. */
   private static final double RELATIVE_TOLERANCE = 1e-3;
 
-  private final double[] sums;
-  private long rowCount;
-
-  TotalsRowFinder(int featureCount) {
-    sums = new double[featureCount];
+  /** A row of totals, at {@code index} of its block. */
+  public record TotalsRow(int index, long line) {
+    public CsvException createException(String inputName) {
+      return new CsvException(
+          inputName,
+          line,
+          "the row has the caption and the values of a row of totals; remove it or, if it is an event, add an id column");
+    }
   }
 
-  /**
-   * Takes the next events of the input. Returns the first of {@code captionedRows} in which most
-   * nonzero features are the sums of all earlier events, or -1.
-   */
-  int findTotalsRow(EventColumns events, Set<Integer> captionedRows) {
-    DoubleBuffer values = Columns.viewColumn(events.getFeatures()).asDoubleBuffer();
-    double[] features = new double[sums.length];
-    for (int row = 0; values.hasRemaining(); row++, rowCount++) {
-      values.get(features);
-      if (rowCount > 1 && captionedRows.contains(row) && matchesSums(features)) {
-        return row;
-      }
-      for (int column = 0; column < sums.length; column++) {
-        sums[column] += Double.isNaN(features[column]) ? 0 : features[column];
+  /** A row with a caption, and the sums of the rows before it in its block. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record CaptionedRow(TotalsRow position, double[] values, ColumnSums earlierSums) {}
+
+  private final ColumnSums sums;
+  private long rowCount;
+  private boolean hasCaptionedEvent;
+
+  public TotalsRowFinder(int columnCount) {
+    sums = new ColumnSums(columnCount);
+  }
+
+  /** Takes the next block, and returns its captioned rows whose numbers are mostly the sums. */
+  public List<TotalsRow> findTotalsRows(BlockSums block) {
+    List<TotalsRow> totalsRows = new ArrayList<>();
+    for (CaptionedRow row : block.captionedRows) {
+      row.earlierSums().addSums(sums);
+      if (rowCount + row.position().index() > 1 && matchesSums(row)) {
+        totalsRows.add(row.position());
+      } else {
+        hasCaptionedEvent = true;
       }
     }
-    return -1;
+    sums.addSums(block.sums);
+    rowCount += block.rowCount;
+    return totalsRows;
   }
 
-  private boolean matchesSums(double[] features) {
+  /** Among many captioned events, a sum within the range of its column recurs by chance. */
+  private boolean matchesSums(CaptionedRow row) {
     int matchSurplus = 0;
-    for (int column = 0; column < sums.length; column++) {
-      double magnitude = Math.abs(features[column]);
-      if (magnitude > 0) {
-        matchSurplus +=
-            Math.abs(features[column] - sums[column]) <= RELATIVE_TOLERANCE * magnitude ? 1 : -1;
+    for (int column = 0; column < row.values().length; column++) {
+      double magnitude = Math.abs(row.values()[column]);
+      double error = Math.abs(row.values()[column] - row.earlierSums().sums[column]);
+      if (magnitude > 0 && error > RELATIVE_TOLERANCE * magnitude) {
+        matchSurplus--;
+      } else if (magnitude > (hasCaptionedEvent ? row.earlierSums().maxMagnitudes[column] : 0)) {
+        matchSurplus++;
       }
     }
     return matchSurplus > 0;
+  }
+
+  /** Collects one block of rows, independently of the other blocks. */
+  public static final class BlockSums {
+    private final ColumnSums sums;
+    private final List<CaptionedRow> captionedRows = new ArrayList<>();
+    private final Matcher captionMatcher = CAPTION.matcher("");
+    private int rowCount;
+
+    public BlockSums(int columnCount) {
+      sums = new ColumnSums(columnCount);
+    }
+
+    /** {@code values} has the numbers of {@code row}; NaN for any other field. */
+    public void addRow(CsvRow row, double[] values) {
+      if (hasCaption(row)) {
+        ColumnSums earlierSums = new ColumnSums(values.length);
+        earlierSums.addSums(sums);
+        captionedRows.add(
+            new CaptionedRow(new TotalsRow(rowCount, row.getLine()), values.clone(), earlierSums));
+      }
+      sums.addValues(values);
+      rowCount++;
+    }
+
+    private boolean hasCaption(CsvRow row) {
+      for (int column = 0; column < row.getColumnCount(); column++) {
+        if (!row.hasDigit(column) && captionMatcher.reset(row.viewText(column)).matches()) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private static final class ColumnSums {
+    private final double[] sums;
+    private final double[] maxMagnitudes;
+
+    ColumnSums(int columnCount) {
+      sums = new double[columnCount];
+      maxMagnitudes = new double[columnCount];
+    }
+
+    void addValues(double[] values) {
+      for (int column = 0; column < sums.length; column++) {
+        if (Double.isFinite(values[column])) {
+          sums[column] += values[column];
+          maxMagnitudes[column] = Math.max(maxMagnitudes[column], Math.abs(values[column]));
+        }
+      }
+    }
+
+    void addSums(ColumnSums other) {
+      for (int column = 0; column < sums.length; column++) {
+        sums[column] += other.sums[column];
+        maxMagnitudes[column] = Math.max(maxMagnitudes[column], other.maxMagnitudes[column]);
+      }
+    }
   }
 }

@@ -60,7 +60,8 @@ record ColumnProfile(
       this.values = new double[maxRowCount];
     }
 
-    void addRow(CsvRow row) {
+    /** Returns the number in the column, or NaN if the field is none. */
+    double addRow(CsvRow row) {
       try {
         double value = row.parseNumber(column);
         if (Double.isInfinite(value)) {
@@ -68,6 +69,7 @@ record ColumnProfile(
         } else if (!Double.isNaN(value)) {
           values[valueCount++] = value;
           countSpelling(row, value);
+          return value;
         }
       } catch (InvalidNumberException e) {
         if (e.isAmbiguous()) {
@@ -75,6 +77,7 @@ record ColumnProfile(
         }
         addText(() -> row.createException(column, e));
       }
+      return Double.NaN;
     }
 
     private void addText(Supplier<CsvException> createFault) {

@@ -11,6 +11,9 @@ import io.ecstream.cli.csv.EventLayout;
 import io.ecstream.cli.csv.IdParser;
 import io.ecstream.cli.csv.MissingColumnsException;
 import io.ecstream.cli.csv.RowBlock;
+import io.ecstream.cli.csv.TotalsRowFinder;
+import io.ecstream.cli.csv.TotalsRowFinder.BlockSums;
+import io.ecstream.cli.csv.TotalsRowFinder.TotalsRow;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
@@ -66,6 +69,8 @@ final class JobInference {
           uncountedColumns);
     }
   }
+
+  private record ParsedBlock(BlockProfile profile, BlockSums sums) {}
 
   private final CsvHeader header;
   private final CsvOptions options;
@@ -211,17 +216,22 @@ final class JobInference {
         IntStream.concat(Arrays.stream(candidateColumns), IntStream.of(layout.label()))
             .filter(column -> column >= 0 && !featureInference.isDeclaredCategorical(column))
             .toArray();
+    TotalsRowFinder totalsRowFinder = new TotalsRowFinder(candidateColumns.length);
     try (ProgressReporter progress = new ProgressReporter(errors, "rows read");
-        BlockPipeline<BlockProfile> blocks =
+        BlockPipeline<ParsedBlock> blocks =
             input.parseBlocks(
                 BLOCK_ROW_COUNT,
                 layout,
                 numberColumns,
                 block -> profileBlock(block, countedColumns))) {
-      for (BlockProfile block = blocks.takeBlock(); block != null; block = blocks.takeBlock()) {
-        total = total.mergeProfile(block);
+      for (ParsedBlock block = blocks.takeBlock(); block != null; block = blocks.takeBlock()) {
+        List<TotalsRow> totalsRows = totalsRowFinder.findTotalsRows(block.sums());
+        if (!totalsRows.isEmpty()) {
+          throw totalsRows.getFirst().createException(header.inputName());
+        }
+        total = total.mergeProfile(block.profile());
         labelInference.checkValues(total.classes().listValues());
-        progress.addCount(block.rowCount());
+        progress.addCount(block.profile().rowCount());
       }
       if (progress.getCount() == 0) {
         throw new CsvException(
@@ -231,13 +241,15 @@ final class JobInference {
     return total;
   }
 
-  private BlockProfile profileBlock(RowBlock block, BitSet countedColumns) {
+  private ParsedBlock profileBlock(RowBlock block, BitSet countedColumns) {
     List<ColumnProfile.Collector> collectors =
         Arrays.stream(candidateColumns)
             .mapToObj(column -> new ColumnProfile.Collector(column, block.getMaxRowCount()))
             .toList();
     DoubleStream.Builder labels = DoubleStream.builder();
     LabelProfile.Collector classes = new LabelProfile.Collector(layout, options, namedLabelValues);
+    double[] numbers = new double[candidateColumns.length];
+    BlockSums sums = new BlockSums(numbers.length);
     block.forEachRow(
         row -> {
           checkEventId(row);
@@ -247,9 +259,13 @@ final class JobInference {
             labels.add(options.readLabel(row, layout));
           }
           for (int index = 0; index < candidateColumns.length; index++) {
-            if (!featureInference.isDeclaredCategorical(candidateColumns[index])) {
-              collectors.get(index).addRow(row);
-            }
+            numbers[index] =
+                featureInference.isDeclaredCategorical(candidateColumns[index])
+                    ? Double.NaN
+                    : collectors.get(index).addRow(row);
+          }
+          if (layout.eventId() < 0) {
+            sums.addRow(row, numbers);
           }
         });
     List<ColumnProfile> columns =
@@ -260,13 +276,15 @@ final class JobInference {
     Arrays.stream(candidateColumns)
         .filter(column -> !categories.containsKey(column))
         .forEach(uncountedColumns::set);
-    return new BlockProfile(
-        block.getMaxRowCount(),
-        ColumnStatistics.computeStatistics(presentLabels, presentLabels.length),
-        classes.toProfile(),
-        columns,
-        categories,
-        uncountedColumns);
+    BlockProfile profile =
+        new BlockProfile(
+            block.getMaxRowCount(),
+            ColumnStatistics.computeStatistics(presentLabels, presentLabels.length),
+            classes.toProfile(),
+            columns,
+            categories,
+            uncountedColumns);
+    return new ParsedBlock(profile, sums);
   }
 
   /** A second pass, which spares the numeric columns the cost of a string for each value. */

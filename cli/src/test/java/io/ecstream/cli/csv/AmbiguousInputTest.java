@@ -149,9 +149,34 @@ class AmbiguousInputTest {
     assertThat(labels).hasSize(500);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void readsThreeDecimalsAfterASampleOfIntegersIfAnyRowShowsTheDecimalPoint(int fractionIndex)
+      throws Exception {
+    List<String> parts = new ArrayList<>(List.of("a,2,0,2.375,3\n", "a,1,0,980,3\n".repeat(600)));
+    parts.add(fractionIndex, "a,3,0,12.5,3\n");
+
+    readText(HEADER + "a,1,0,980,3\n".repeat(600) + String.join("", parts));
+    assertThat(features).hasSize(2 * 1202).contains(12.5, 2.375);
+  }
+
+  @Test
+  void readsThreeDecimalsFromAPipeOnceARowHasShownTheDecimalPoint() throws Exception {
+    String integers = "a,1,0,980,3\n".repeat(8);
+    String content = HEADER + integers + "a,2,0,12.5,3\n" + integers + "a,3,0,1.250,3\n";
+    InputStream originalInput = System.in;
+    System.setIn(new ByteArrayInputStream(content.getBytes(UTF_8)));
+    try {
+      readFile(Path.of("-"));
+    } finally {
+      System.setIn(originalInput);
+    }
+    assertThat(features).endsWith(1.25, 3.0);
+  }
+
   @Test
   void refusesATrailingZeroAfterAPipesFirstBlockOfIntegers() {
-    String content = HEADER + "a,1,0,980,3\n".repeat(4) + "a,2,0,1.234,0.250\n" + "a,3,0,1.250,3\n";
+    String content = HEADER + "a,1,0,980,3\n".repeat(4) + "a,2,0,1.234,3\n" + "a,3,0,1.250,3\n";
     InputStream originalInput = System.in;
     System.setIn(new ByteArrayInputStream(content.getBytes(UTF_8)));
     try {
@@ -160,7 +185,7 @@ class AmbiguousInputTest {
     } finally {
       System.setIn(originalInput);
     }
-    assertThat(features).endsWith(1.234, 0.25);
+    assertThat(features).endsWith(1.234, 3.0);
   }
 
   private void readText(String content, String... arguments) throws Exception {

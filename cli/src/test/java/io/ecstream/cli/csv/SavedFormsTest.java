@@ -120,6 +120,23 @@ class SavedFormsTest extends CsvReaderFixture {
   }
 
   @Test
+  void refusesARowOfTotalsWhoseCaptionIsInALaterField() {
+    assertThatThrownBy(
+            () -> readEvents("date,depot,x,y\n" + "d,a,1,2\n".repeat(600) + ",Total,600,1200\n"))
+        .hasMessageContainingAll("line 602", "row of totals");
+    assertThat(describeEvents()).hasSize(600);
+  }
+
+  @Test
+  void readsARecurringCaptionBesideValuesThatEqualTheSumsByChance() throws Exception {
+    job.removeFeatures(1);
+    addCategory("Total");
+
+    assertThat(readEvents("y,x\nTotal,0\nShell,0\nTotal,0\nShell,5\nShell,-3\nTotal,2\n"))
+        .hasSize(6);
+  }
+
+  @Test
   void readsAStreamNamedTotal() throws Exception {
     assertThat(readEvents("stream,x,y\nTotal,1,2\nTotal,1,2\nShell,0,7\nTotal,2,5\nTotal,0,0\n"))
         .hasSize(5);

@@ -53,6 +53,19 @@ class JobCommandTest {
             "'city' holds text");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"Total,,,1800,9000", ",Total,300,1800,9000", ",,Sum,1800,9000"})
+  void refusesARowOfTotalsInAFileWithoutIds(String totalsRow) throws IOException {
+    String rows = "stream,depot,label,km,kg\n" + "a,north,0,2,10\nTotal,south,1,4,20\n".repeat(300);
+
+    assertThat(runForFailure("job", "init", writeCsv(rows + totalsRow + "\n")))
+        .contains("line 602", "row of totals");
+    assertThat(parseJob(runSuccessfully("job", "init", writeCsv(rows))).features())
+        .contains(new Feature("km", 3, 1));
+  }
+
   @Test
   void computesStatisticsWithoutOverflowOrCancellation() throws IOException {
     StringBuilder content = new StringBuilder("stream,event_id,label,huge,tiny,shifted,constant\n");
