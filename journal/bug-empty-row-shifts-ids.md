@@ -5,4 +5,4 @@
 - **Cause:** Such rows were skipped, as the trailing rows of spreadsheets must be.
 - **Fix:** Without an id column, the splitter counts them, and makes them events once a nonempty row follows. Blocks keep their size, so the events equal those of the file with `NA`. Empty rows at the very end stay skipped: pandas and a spreadsheet write the same bytes there, and no other id depends on them.
 - **Test:** `SavedFormsTest.readsEmptyRowsAsEventsIfTheIdsAreRowIndexes`.
-- **Cost:** A file with such rows that an earlier release has sent has other events now, so `produce` refuses to resume it.
+- **Cost:** A file with such rows that an earlier release has sent has other events now. [Its cursor tells how to read it](bug-earlier-empty-rows-not-resumed.md).

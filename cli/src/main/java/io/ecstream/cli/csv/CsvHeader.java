@@ -180,6 +180,11 @@ public record CsvHeader(
         .allowMissingFields(true);
   }
 
+  CsvException createFieldException(long rowLine, int column, String value, String reason) {
+    return new CsvException(
+        inputName, rowLine, "column '%s': '%s' %s".formatted(names.get(column), value, reason));
+  }
+
   /**
    * Returns the index of the column {@code name}, or -1. Without an exact match, case is ignored,
    * and a space or a hyphen equals an underscore.

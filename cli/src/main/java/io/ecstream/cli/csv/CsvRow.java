@@ -131,6 +131,11 @@ public final class CsvRow {
     return false;
   }
 
+  boolean isFieldBlank(int column) {
+    return skipLeadingSpace(text, boundaries[column], boundaries[column + 1])
+        == boundaries[column + 1];
+  }
+
   boolean hasPointOrComma(int column) {
     for (int index = boundaries[column]; index < boundaries[column + 1]; index++) {
       if (text[index] == '.' || text[index] == ',') {
@@ -168,10 +173,7 @@ public final class CsvRow {
     String value = getText(column);
     String quotedValue =
         value.length() > MAX_QUOTED_CHARS ? value.substring(0, MAX_QUOTED_CHARS) + "..." : value;
-    return new CsvException(
-        header.inputName(),
-        line,
-        "column '%s': '%s' %s".formatted(header.names().get(column), quotedValue, reason));
+    return header.createFieldException(line, column, quotedValue, reason);
   }
 
   /** Returns whether the row equals the header, as it does where two files are concatenated. */

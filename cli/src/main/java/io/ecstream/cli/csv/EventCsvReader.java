@@ -1,17 +1,18 @@
 package io.ecstream.cli.csv;
 
 import com.google.common.base.Preconditions;
-import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.EventParser.ParsedBlock;
-import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,19 +24,18 @@ public final class EventCsvReader implements Closeable {
   private final CsvInput input;
   private final BlockPipeline.BlockSource<RowBlock> rowBlocks;
   private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
+  private final Queue<RowBlock> peekedBlocks = new ArrayDeque<>();
+  private final boolean readsEmptyRows;
   private JobDescription job;
   private EventLayout layout;
   private EventParser parser;
-  private TotalsRowFinder totalsRowFinder;
-  private @Nullable RowBlock peekedBlock;
+  private RowSequencer sequencer;
   private @Nullable CsvException readFailure;
 
   /** Null until the first call of {@link #readEvents}. */
   private @Nullable BlockPipeline<ParsedBlock> blocks;
 
   private @Nullable CsvException failure;
-  private long eventCount;
-  private long firstEmptyRowIndex = Long.MAX_VALUE;
   private double[] epochSeconds = {};
   private long unterminatedLine;
   private @Nullable String unterminatedValue;
@@ -49,7 +49,8 @@ public final class EventCsvReader implements Closeable {
     this.isMinusOneLabelKnown = options.minusOneLabel != null;
     this.layout = EventLayout.findColumns(input.getHeader(), job);
     this.parser = new EventParser(input.getHeader(), layout, options, selection);
-    this.totalsRowFinder = parser.createTotalsRowFinder();
+    this.sequencer = parser.createSequencer(CommittedPrefix.EMPTY);
+    this.readsEmptyRows = layout.eventId() < 0;
     this.rowBlocks =
         input.splitBlocks(
             job.getMaxRequestEvents(), layout, parser.getNumberColumns(), parser::hasCategory);
@@ -106,38 +107,65 @@ public final class EventCsvReader implements Closeable {
     Preconditions.checkState(blocks == null, "readEvents was called");
     layout = EventLayout.findColumns(getHeader(), newJob);
     parser = new EventParser(getHeader(), layout, options, selection);
-    totalsRowFinder = parser.createTotalsRowFinder();
+    sequencer = parser.createSequencer(CommittedPrefix.EMPTY);
     job = newJob;
   }
 
+  /** Call this after {@link #replaceJob} and before {@link #readEvents}. */
+  public void setCommittedPrefix(CommittedPrefix prefix) {
+    Preconditions.checkState(blocks == null, "readEvents was called");
+    sequencer = parser.createSequencer(prefix);
+  }
+
+  /** Returns whether rows of empty values can be events, which the job of {@link #open} decides. */
+  public boolean readsEmptyRows() {
+    return readsEmptyRows;
+  }
+
   /**
-   * Returns the first events without consuming them, or null if there is no valid first event.
-   * Without an id column, their ids are 0. Call this before {@link #readEvents}.
+   * Returns the first events other than rows of empty values without consuming them, or null if the
+   * first is invalid or absent. A missing id is 0. Call this before {@link #readEvents}.
    */
   public @Nullable EventColumns peekEvents() throws InterruptedException {
     Preconditions.checkState(blocks == null, "readEvents was called");
-    for (RowBlock rows = readRowBlock(); rows != null; rows = readRowBlock()) {
+    Iterator<RowBlock> earlierBlocks = List.copyOf(peekedBlocks).iterator();
+    while (true) {
+      RowBlock rows = earlierBlocks.hasNext() ? earlierBlocks.next() : peekNextBlock();
+      if (rows == null) {
+        return null;
+      }
       ParsedBlock block = parser.parseBlock(rows);
-      boolean hasEvents = Columns.countEvents(block.events()) > 0;
-      if (hasEvents || block.failure() != null) {
-        peekedBlock = rows;
-        return hasEvents ? block.events() : null;
+      EventColumns events = RowSequencer.removeRows(block.events(), block.emptyRows());
+      if (Columns.countEvents(events) > 0) {
+        return events;
+      }
+      if (block.failure() != null) {
+        return null;
       }
     }
-    return null;
+  }
+
+  private @Nullable RowBlock peekNextBlock() throws InterruptedException {
+    RowBlock rows = readNextBlock();
+    if (rows != null) {
+      peekedBlocks.add(rows);
+    }
+    return rows;
   }
 
   private @Nullable RowBlock readRowBlock() throws InterruptedException {
+    return peekedBlocks.isEmpty() ? readNextBlock() : peekedBlocks.remove();
+  }
+
+  private @Nullable RowBlock readNextBlock() throws InterruptedException {
     if (readFailure != null) {
       throw readFailure;
     }
     try {
-      return peekedBlock == null ? rowBlocks.readBlock() : peekedBlock;
+      return rowBlocks.readBlock();
     } catch (CsvException e) {
       readFailure = e; // A further read could continue after the invalid rows.
       throw e;
-    } finally {
-      peekedBlock = null;
     }
   }
 
@@ -155,24 +183,17 @@ public final class EventCsvReader implements Closeable {
       if (block == null) {
         return null;
       }
-      if (layout.eventId() < 0) {
-        block = truncateAtTotalsRow(block);
-      }
+      block = sequencer.truncateAtInvalidRow(block);
       if (block.minusOneLine() > 0 && !isMinusOneLabelKnown) {
         checkSignedLabels(block.minusOneLine());
       }
       failure = block.failure();
-      if (Columns.countEvents(block.events()) > 0) {
+      EventColumns events = sequencer.takeEvents(block);
+      if (Columns.countEvents(events) > 0) {
         unterminatedLine = block.unterminatedLine();
         unterminatedValue = block.unterminatedValue();
         lastColumnProfile.addProfile(block.lastColumnProfile());
         epochSeconds = block.epochSeconds();
-        EventColumns events =
-            layout.eventId() < 0 ? assignRowIndexes(block.events()) : block.events();
-        if (block.firstEmptyRow() >= 0) {
-          firstEmptyRowIndex = Math.min(firstEmptyRowIndex, eventCount + block.firstEmptyRow());
-        }
-        eventCount += Columns.countEvents(events);
         return events;
       }
     }
@@ -197,7 +218,12 @@ public final class EventCsvReader implements Closeable {
    * Long#MAX_VALUE}.
    */
   public long getFirstEmptyRowIndex() {
-    return firstEmptyRowIndex;
+    return sequencer.getFirstEmptyRowIndex();
+  }
+
+  /** Like {@link #getFirstEmptyRowIndex}, for the second event that is no such row. */
+  public long getSecondNonemptyIndex() {
+    return sequencer.getSecondNonemptyIndex();
   }
 
   /** At the end of the input, returns whether a process may still append to it. May take 2 s. */
@@ -212,21 +238,6 @@ public final class EventCsvReader implements Closeable {
   /** Returns the times of the events that {@link #readEvents} returned last. */
   public double[] getEpochSeconds() {
     return epochSeconds;
-  }
-
-  private ParsedBlock truncateAtTotalsRow(ParsedBlock block) {
-    return totalsRowFinder.findTotalsRows(block.sums()).stream()
-        .findFirst()
-        .map(row -> block.truncateEvents(row.index(), row.createException(getInputName())))
-        .orElse(block);
-  }
-
-  private EventColumns assignRowIndexes(EventColumns events) {
-    ByteBuffer eventIds = LittleEndian.allocateBytes(events.getEventIds().size());
-    for (long index = eventCount; eventIds.hasRemaining(); index++) {
-      eventIds.putLong(index);
-    }
-    return events.toBuilder().setEventIds(ByteString.copyFrom(eventIds.flip())).build();
   }
 
   private void checkSignedLabels(long minusOneLine) throws InterruptedException {

@@ -10,7 +10,10 @@ import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +30,8 @@ final class EventParser {
    * @param lastColumnProfile covers the other events, if the last column is used
    * @param unterminatedValue the value on that line in the last column, if it is used and unquoted
    * @param sums covers the numeric features, if there is no id column
-   * @param firstEmptyRow the first event that is a row of empty values, or -1
+   * @param emptyRows the events that are rows of empty values
+   * @param emptyIdLinesByRow the events whose field in the id column is empty; their id is 0
    */
   @SuppressWarnings("ArrayRecordComponent")
   record ParsedBlock(
@@ -39,7 +43,8 @@ final class EventParser {
       LastColumnProfile lastColumnProfile,
       @Nullable String unterminatedValue,
       BlockSums sums,
-      int firstEmptyRow) {
+      BitSet emptyRows,
+      NavigableMap<Integer, Long> emptyIdLinesByRow) {
 
     /** Returns the events before {@code row}, which is invalid for {@code cause}. */
     ParsedBlock truncateEvents(int row, CsvException cause) {
@@ -52,12 +57,13 @@ final class EventParser {
           lastColumnProfile,
           null,
           sums,
-          firstEmptyRow);
+          emptyRows,
+          emptyIdLinesByRow);
     }
   }
 
   private final CsvOptions options;
-  private final String inputName;
+  private final CsvHeader header;
   private final EventValidator validator;
   private final boolean hasBinaryLabels;
   private final EventLayout layout;
@@ -73,7 +79,7 @@ final class EventParser {
   EventParser(CsvHeader header, EventLayout layout, CsvOptions options, JobSelection selection) {
     JobDescription job = selection.parsedJob();
     this.options = options;
-    inputName = header.inputName();
+    this.header = header;
     validator = new EventValidator(job);
     hasBinaryLabels = job.getLoss() == JobDescription.Loss.LOSS_LOGISTIC;
     this.layout = layout;
@@ -99,8 +105,9 @@ final class EventParser {
         .toArray();
   }
 
-  TotalsRowFinder createTotalsRowFinder() {
-    return new TotalsRowFinder(numericFeatures.length);
+  RowSequencer createSequencer(CommittedPrefix prefix) {
+    return new RowSequencer(
+        header, layout.eventId(), prefix, new TotalsRowFinder(numericFeatures.length));
   }
 
   boolean hasCategory(List<String> fields) {
@@ -124,7 +131,8 @@ final class EventParser {
         collector.lastColumnProfile,
         block.endsWithQuote() ? null : collector.unterminatedValue,
         collector.sums,
-        collector.firstEmptyRow);
+        collector.emptyRows,
+        collector.emptyIdLinesByRow);
   }
 
   private final class EventCollector {
@@ -134,9 +142,10 @@ final class EventParser {
     private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
     private final double[] numbers = new double[numericFeatures.length];
     private final BlockSums sums = new BlockSums(numbers.length);
+    private final BitSet emptyRows = new BitSet();
+    private final NavigableMap<Integer, Long> emptyIdLinesByRow = new TreeMap<>();
     private final long unterminatedLine;
     private int rowCount;
-    private int firstEmptyRow = -1;
     private @Nullable String unterminatedValue;
     private long minusOneLine;
     private long lastLine;
@@ -146,10 +155,23 @@ final class EventParser {
     }
 
     void addRow(CsvRow row) {
+      if (layout.eventId() < 0 || !row.isFieldBlank(layout.eventId())) {
+        addEvent(row, layout.eventId());
+        return;
+      }
+      try {
+        addEvent(row, -1);
+      } catch (CsvException _) {
+        throw IdParser.createEmptyIdException(header, layout.eventId(), row.getLine());
+      }
+      emptyIdLinesByRow.put(rowCount - 1, row.getLine());
+    }
+
+    private void addEvent(CsvRow row, int idColumn) {
       String stream =
           layout.stream() < 0 ? FieldValues.DEFAULT_STREAM : row.getDecodedText(layout.stream());
-      String textId = layout.eventId() < 0 ? null : IdParser.findInputTextId(row, layout.eventId());
-      long eventId = layout.eventId() < 0 || textId != null ? 0 : row.getInteger(layout.eventId());
+      String textId = idColumn < 0 ? null : IdParser.findInputTextId(row, idColumn);
+      long eventId = idColumn < 0 || textId != null ? 0 : row.getInteger(idColumn);
       double servedPrediction = readOptionalNumber(row, layout.servedPrediction());
       double label = parseLabel(row);
       double sampleWeight =
@@ -163,7 +185,7 @@ final class EventParser {
           FieldValues.requireFeatureWithLabel(label, features);
         }
       } catch (InvalidEventException e) {
-        throw new CsvException(inputName, row.getLine(), e.getReason());
+        throw new CsvException(header.inputName(), row.getLine(), e.getReason());
       }
       if (timeColumn >= 0) {
         epochSeconds.add(TimeParser.parseEpochSeconds(row, timeColumn));
@@ -173,8 +195,8 @@ final class EventParser {
         Arrays.setAll(numbers, index -> features[numericFeatures[index]]);
         sums.addRow(row, numbers);
       }
-      if (layout.eventId() < 0 && firstEmptyRow < 0 && row.isBlank()) {
-        firstEmptyRow = rowCount;
+      if (row.isBlank()) {
+        emptyRows.set(rowCount);
       }
       rowCount++;
       lastLine = row.getLine();

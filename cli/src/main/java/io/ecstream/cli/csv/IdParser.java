@@ -10,7 +10,14 @@ public final class IdParser {
   /** A spreadsheet's form of an integer of 12 or more digits, which has lost the last ones. */
   private static final Pattern ROUNDED_INTEGER = Pattern.compile("\\d[.,]\\d+E\\+[12]\\d");
 
+  private static final String EMPTY_ID_FAULT =
+      "is empty, so the row has no event_id; add one, or remove a row of totals or units";
+
   private IdParser() {}
+
+  static CsvException createEmptyIdException(CsvHeader header, int column, long line) {
+    return header.createFieldException(line, column, "", EMPTY_ID_FAULT);
+  }
 
   /**
    * Returns the integer that a text id such as "007" or "+7" denotes, or null. Release 0.2.0 stored
@@ -27,9 +34,7 @@ public final class IdParser {
     String field = row.getDecodedText(column);
     String digits = field.strip();
     if (digits.isEmpty()) {
-      throw row.createException(
-          column,
-          "is empty, so the row has no event_id; add one, or remove a row of totals or units");
+      throw row.createException(column, EMPTY_ID_FAULT);
     }
     if (Longs.tryParse(digits) != null || findIntegerValue(digits) != null) {
       boolean isZeroPadded =

@@ -3,6 +3,7 @@ package io.ecstream.cli.produce;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.csv.BlockPipeline;
+import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
@@ -114,7 +115,11 @@ public final class CsvSender {
                       !sendOptions.skipsChangedEvents || each.hasSameFieldColumns(currentLayout))
               .orElse(currentLayout);
       List<LeadingEvent> leadingEvents = matcher.readLeadingEvents(layout);
-      InputPosition position = new InputPosition(reader, layout);
+      CommittedPrefix prefix = candidate.map(Candidate::getPrefix).orElse(CommittedPrefix.EMPTY);
+      InputPosition position = new InputPosition(reader, layout, prefix);
+      if (leadingEvents.isEmpty()) {
+        position.skipToIndex(Long.MAX_VALUE); // Throws if an invalid row follows empty ones.
+      }
       if (position.loadEvents() == 0) {
         Optional<CommittedState> known =
             producerId == null
@@ -160,8 +165,8 @@ public final class CsvSender {
               reader.getInputName(),
               state.producerId(),
               producerId == null
-                  && (state.committedSequence() == 1
-                      || (state.committedSequence() == 0 && leadingEvents.size() == 1)));
+                  && position.getSecondEvent() == null
+                  && (state.committedSequence() > 0 || leadingEvents.size() == 1));
       if (producerId == null) {
         LeadingEvent secondEvent = position.getSecondEvent();
         index.commitInput(
@@ -185,7 +190,7 @@ public final class CsvSender {
       }
       try (EventCsvReader currentReader = currentLayout.reopenReader(file, csvOptions)) {
         List<LeadingEvent> currentEvents = currentLayout.peekLeadingEvents(currentReader);
-        InputPosition currentPosition = new InputPosition(currentReader, currentLayout);
+        InputPosition currentPosition = new InputPosition(currentReader, currentLayout, prefix);
         try {
           currentPosition.skipToIndex(state.committedSequence());
         } catch (CsvException e) {

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * int8      format version, 9
- * byte[24]  zeros, not read
+ * int64     emptyRows.start + 1; 0 stands for the committed sequence
+ * int8      emptyRows.hasEvents
+ * byte[15]  zeros, not read
  * byte[16]  prefixHash
  * int64     checksums.sum
  * int64     checksums.weightedSum
@@ -22,18 +24,28 @@ import org.jspecify.annotations.Nullable;
  * byte[16]  textIdHash
  * </pre>
  *
+ * @param emptyRows releases up to b1ccc64b skipped every such row, and wrote zeros or no field
  * @param prefixHash covers an id such as 007 as its integer; empty for an empty cursor
  * @param checksums null in format version 1, which ends before them
  * @param columns null in format versions 1 and 3, which end before them
  * @param textIdHash covers the text ids as they are; empty in format versions 1, 3 and 6
  */
 record InputCursor(
+    EmptyRows emptyRows,
     ByteString prefixHash,
     @Nullable EventChecksums checksums,
     @Nullable ColumnState columns,
     ByteString textIdHash) {
   /** The features epochs and column names of an {@link InputLayout}, and its added features. */
   record ColumnState(int hashedEpoch, int sentEpoch, int namesHash, ByteString addedFeaturesHash) {}
+
+  /**
+   * How the events were counted.
+   *
+   * @param start the event index from which a row of empty values is an event
+   * @param hasEvents whether one of the events is such a row
+   */
+  record EmptyRows(long start, boolean hasEvents) {}
 
   private static final int FORMAT_VERSION = 9;
   private static final int PREFIX_HASH_OFFSET = 25;
@@ -54,10 +66,16 @@ record InputCursor(
           CURSOR_BYTES);
 
   static ByteString encodeCursor(
-      ByteString prefixHash, EventChecksums checksums, ColumnState columns, ByteString textIdHash) {
+      EmptyRows emptyRows,
+      ByteString prefixHash,
+      EventChecksums checksums,
+      ColumnState columns,
+      ByteString textIdHash) {
     return ByteString.copyFrom(
         ByteBuffer.allocate(CURSOR_BYTES)
             .put((byte) FORMAT_VERSION)
+            .putLong(emptyRows.start() + 1)
+            .put((byte) (emptyRows.hasEvents() ? 1 : 0))
             .position(PREFIX_HASH_OFFSET)
             .put(prefixHash.toByteArray())
             .putLong(checksums.sum())
@@ -74,13 +92,18 @@ record InputCursor(
   static InputCursor parseCursor(CommittedState state) {
     ByteString cursor = state.cursor();
     if (cursor.isEmpty()) {
-      return new InputCursor(cursor, null, null, cursor);
+      return new InputCursor(new EmptyRows(0, false), cursor, null, null, cursor);
     }
     if (SIZES_BY_VERSION.getOrDefault((int) cursor.byteAt(0), 0) != cursor.size()) {
       throw new CursorVersionException(state);
     }
     ByteBuffer fields = cursor.substring(CHECKSUMS_OFFSET).asReadOnlyByteBuffer();
+    ByteBuffer start = cursor.asReadOnlyByteBuffer();
+    long startField = start.get() == FORMAT_VERSION ? start.getLong() : 0;
     return new InputCursor(
+        startField == 0
+            ? new EmptyRows(state.committedSequence(), false)
+            : new EmptyRows(startField - 1, start.get() != 0),
         cursor.substring(PREFIX_HASH_OFFSET, CHECKSUMS_OFFSET),
         fields.hasRemaining() ? new EventChecksums(fields.getLong(), fields.getLong()) : null,
         fields.hasRemaining()

@@ -1,5 +1,6 @@
 package io.ecstream.cli.produce;
 
+import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
@@ -11,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
@@ -24,6 +24,11 @@ record InputMatcher(
     Path file, CsvOptions options, EventCsvReader reader, boolean skipsChangedEvents) {
   /** A producer id, and the columns with which it may have read the input. */
   record Candidate(InputLayout layout, CommittedState state) {
+    CommittedPrefix getPrefix() {
+      return new CommittedPrefix(
+          state.committedSequence(), InputCursor.parseCursor(state).emptyRows().start());
+    }
+
     boolean hasOtherColumnNames() {
       InputCursor.ColumnState columns = InputCursor.parseCursor(state).columns();
       return columns != null && columns.namesHash() != layout.hashColumnNames();
@@ -89,10 +94,12 @@ record InputMatcher(
       return events;
     }
     try (EventCsvReader secondReader = layout.reopenReader(file, options)) {
-      InputPosition position = new InputPosition(secondReader, layout);
-      return position.skipToIndex(LeadingEvent.MAX_COUNT)
-          ? List.of(events.getFirst(), Objects.requireNonNull(position.getSecondEvent()))
-          : events;
+      InputPosition position = new InputPosition(secondReader, layout, CommittedPrefix.EMPTY);
+      while (position.getSecondEvent() == null && position.loadEvents() > 0) {
+        position.takeEvents(position.loadEvents());
+      }
+      LeadingEvent secondEvent = position.getSecondEvent();
+      return secondEvent == null ? events : List.of(events.getFirst(), secondEvent);
     } catch (CsvException _) {
       return events; // The sender reports the invalid row after it has sent the first.
     }
@@ -103,19 +110,19 @@ record InputMatcher(
       throws IOException, InterruptedException {
     InputCursor cursor = InputCursor.parseCursor(state);
     String difference;
-    if (!position.skipToIndex(state.committedSequence())) {
-      difference = "it has only %d. Nothing was sent".formatted(position.getEventCount());
-    } else if (position.matchesCursor(cursor)) {
+    boolean hasAllEvents = position.skipToIndex(state.committedSequence());
+    if (hasAllEvents && position.matchesCursor(cursor)) {
       return;
-    } else if (position.hasTakenEmptyRow()) {
+    } else if (cursor.emptyRows().hasEvents() && !reader.readsEmptyRows()) {
       difference =
-          "they differ, and it has rows of empty values, which earlier releases did not count, so --skip-committed cannot skip by count. Nothing was sent. If an earlier release sent it, delete the empty rows among its first %d other rows. Otherwise write NA into a feature of each empty row, and pass --skip-committed if values were corrected"
-              .formatted(state.committedSequence());
+          "they include rows of empty values, which are no events in an input with an id column. Nothing was sent. Write NA into a feature of each, or put the later rows in a new file";
+    } else if (!hasAllEvents) {
+      difference = "it has only %d. Nothing was sent".formatted(position.getEventCount());
     } else if (skipsChangedEvents) {
       return;
     } else {
       difference =
-          describeDifference(position, cursor)
+          describeDifference(position, state)
               + ". Nothing was sent. If it is the same input with corrected values and no row inserted, removed or moved, pass --skip-committed to send only the later events";
     }
     throw new IllegalArgumentException(
@@ -127,7 +134,7 @@ record InputMatcher(
   private boolean isPrefixOfFile(Candidate candidate) throws IOException, InterruptedException {
     InputLayout layout = candidate.layout();
     try (EventCsvReader secondReader = layout.reopenReader(file, options)) {
-      InputPosition position = new InputPosition(secondReader, layout);
+      InputPosition position = new InputPosition(secondReader, layout, candidate.getPrefix());
       return position.skipToIndex(candidate.state().committedSequence())
           && position.matchesCursor(InputCursor.parseCursor(candidate.state()));
     } catch (CsvException _) {
@@ -135,8 +142,9 @@ record InputMatcher(
     }
   }
 
-  private String describeDifference(InputPosition position, InputCursor cursor)
+  private String describeDifference(InputPosition position, CommittedState state)
       throws IOException, InterruptedException {
+    InputCursor cursor = InputCursor.parseCursor(state);
     if (!position.layout.hasColumnsOf(cursor)) {
       return "they were read from other feature columns, so they cannot be compared";
     }
@@ -144,19 +152,22 @@ record InputMatcher(
       return "an event_id is spelled differently, such as 007 for 7";
     }
     OptionalLong index = position.findChangedIndex(cursor);
-    return (index.isPresent() ? describeEvent(position.layout, index.getAsLong()) : "at least one")
+    return (index.isPresent()
+            ? describeEvent(new Candidate(position.layout, state), index.getAsLong())
+            : "at least one")
         + " differs";
   }
 
   /** Adds the stream and the event_id if the input can be read again. */
-  private String describeEvent(InputLayout layout, long eventIndex)
+  private String describeEvent(Candidate candidate, long eventIndex)
       throws IOException, InterruptedException {
+    InputLayout layout = candidate.layout();
     String description = "event number " + (eventIndex + 1);
     if (!reader.isRegularFile()) {
       return description;
     }
     try (EventCsvReader secondReader = layout.reopenReader(file, options)) {
-      InputPosition position = new InputPosition(secondReader, layout);
+      InputPosition position = new InputPosition(secondReader, layout, candidate.getPrefix());
       if (!position.skipToIndex(eventIndex) || position.loadEvents() == 0) {
         return description;
       }

@@ -1,9 +1,11 @@
 package io.ecstream.cli.produce;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.produce.InputCursor.ColumnState;
+import io.ecstream.cli.produce.InputCursor.EmptyRows;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import java.util.Objects;
@@ -16,6 +18,7 @@ final class InputPosition {
   final InputLayout layout;
 
   private final EventCsvReader reader;
+  private final long emptyRowStart;
   private final PrefixDigest digest = new PrefixDigest();
   private final AddedFeatureDigest addedDigest;
   private final TextIdDigest textIdDigest = new TextIdDigest();
@@ -24,7 +27,9 @@ final class InputPosition {
   private @Nullable Boolean mayInputGrow;
   private @Nullable LeadingEvent secondEvent;
 
-  InputPosition(EventCsvReader reader, InputLayout layout) {
+  InputPosition(EventCsvReader reader, InputLayout layout, CommittedPrefix prefix) {
+    reader.setCommittedPrefix(prefix);
+    this.emptyRowStart = prefix.emptyRowStart();
     this.layout = layout;
     this.reader = reader;
     this.addedDigest = new AddedFeatureDigest(layout.addedFeatures);
@@ -34,14 +39,9 @@ final class InputPosition {
     return digest.getEventCount();
   }
 
-  /** Returns null until the second event is taken. */
+  /** Returns null until the second event that is no row of empty values is taken. */
   @Nullable LeadingEvent getSecondEvent() {
     return secondEvent;
-  }
-
-  /** Returns whether one of the taken events is a row of empty values. */
-  boolean hasTakenEmptyRow() {
-    return reader.getFirstEmptyRowIndex() < getEventCount();
   }
 
   /** Returns whether a valid or invalid row follows the taken events. */
@@ -101,8 +101,9 @@ final class InputPosition {
     EventColumns events = Columns.sliceEvents(available, 0, eventCount);
     EventColumns hashedEvents = layout.selectHashedColumns(events);
     long firstIndex = getEventCount();
-    if (firstIndex <= 1 && firstIndex + eventCount > 1) {
-      EventColumns event = Columns.sliceEvents(events, (int) (1 - firstIndex), 1);
+    long secondIndex = reader.getSecondNonemptyIndex();
+    if (firstIndex <= secondIndex && firstIndex + eventCount > secondIndex) {
+      EventColumns event = Columns.sliceEvents(events, (int) (secondIndex - firstIndex), 1);
       secondEvent = layout.createLeadingEvent(event, reader.getLayout());
     }
     // The serial SHA-256 limits the rate of produce, so the checksums run on another thread.
@@ -135,7 +136,12 @@ final class InputPosition {
             sentEpoch,
             layout.hashColumnNames(),
             addedDigest.computeHash(sentEpoch));
-    return InputCursor.encodeCursor(digest.computeHash(), checksums, columns, hashTextIds());
+    EmptyRows emptyRows =
+        new EmptyRows(
+            reader.getLayout().eventId() < 0 ? emptyRowStart : getEventCount(),
+            reader.getFirstEmptyRowIndex() < getEventCount());
+    return InputCursor.encodeCursor(
+        emptyRows, digest.computeHash(), checksums, columns, hashTextIds());
   }
 
   /** Returns whether {@code cursor} describes exactly the taken events. */

@@ -7,7 +7,10 @@ import io.ecstream.protocol.v1.EventColumns;
 import java.util.HexFormat;
 import java.util.List;
 
-/** One of the first two events of an input, which identify it apart from labels and weights. */
+/**
+ * One of the first two events of an input, which identify it apart from labels and weights. A row
+ * of empty values is none.
+ */
 record LeadingEvent(EventColumns hashedColumns, EventFingerprint fingerprint) {
   static final int MAX_COUNT = 2;
 

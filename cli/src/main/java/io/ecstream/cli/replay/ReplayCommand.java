@@ -2,6 +2,7 @@ package io.ecstream.cli.replay;
 
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.StandardOutput;
+import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.InputFeatures;
@@ -95,6 +96,7 @@ public final class ReplayCommand implements Callable<Integer> {
         List<EventFinder.Segment> segments = new ArrayList<>();
         for (Map.Entry<Long, List<Job>> entry : jobsByStartIndex.entrySet()) {
           readers.add(openInput(file, entry.getValue()));
+          readers.getLast().setCommittedPrefix(new CommittedPrefix(entry.getKey(), 0));
           long endIndex =
               Objects.requireNonNullElse(
                   jobsByStartIndex.higherKey(entry.getKey()), Long.MAX_VALUE);

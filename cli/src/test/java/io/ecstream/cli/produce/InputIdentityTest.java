@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -204,25 +205,81 @@ class InputIdentityTest {
     assertEventCount(3);
   }
 
-  /** Earlier releases stored the same cursor with and without the empty row. */
   @Test
-  void skipsByNoCountThatMayExcludeEmptyRows() throws Exception {
-    Path input = Files.writeString(directory.resolve("a.csv"), "x,y\n911,1\n912,1\n913,1\n");
-    runSuccessfully("produce", config, input);
+  void resumesAFileWhoseEmptyRowsAnEarlierReleaseSkipped() throws Exception {
+    commitAsEarlierRelease("stream,x,y\nold,911,1\nold,912,1\nold,913,1\n");
+    String rows = "stream,x,y\n,,\n,,\nold,911,1\nold,912,1\n,,\nold,913,1\n,,\nold,914,1\n";
 
-    Files.writeString(input, "x,y\n911,1\n912,1\n,\n913,1\n914,1\n");
-    assertThat(runForFailure("produce", config, "--skip-committed", input))
-        .contains("delete the empty rows");
-    assertEventCount(3);
-
-    Files.writeString(input, "x,y\n911,1\n912,1\n913,1\n,\n914,1\n");
+    Path input = Files.writeString(directory.resolve("b.csv"), rows);
     runSuccessfully("produce", config, input);
+    runSuccessfully("produce", config, Files.writeString(input, rows + ",,\nold,915,1\n"));
     runSuccessfully("produce", config, input);
-    assertEventCount(5);
+    assertThat(listEventIds()).containsExactly(0L, 1L, 2L, 6L, 7L, 8L, 9L);
+  }
 
-    Files.writeString(input, "x,y\n911,1\n912,1\n913,2\nNA,\n914,1\n915,1\n");
+  @Test
+  void skipsByACountOfAnEarlierReleaseWithoutTheEmptyRows() throws Exception {
+    Path input = commitAsEarlierRelease("x,y\n921,1\n922,1\n923,1\n");
+
+    Files.writeString(input, "x,y\n921,1\n922,1\n,\n923,2\n924,1\n");
+    assertThat(runForFailure("produce", config, input)).contains("event number 3");
     runSuccessfully("produce", config, "--skip-committed", input);
-    assertEventCount(6);
+    assertThat(listEventIds()).containsExactly(0L, 1L, 2L, 4L);
+  }
+
+  @Test
+  void resumesAFileWhoseRowOfTotalsAnEarlierReleaseSent() throws Exception {
+    Path input = commitAsEarlierRelease("depot,x,y\na,931,1\nb,932,1\nc,1863,2\n");
+
+    Files.writeString(input, "depot,x,y\na,931,1\nb,932,1\nTotal,1863,2\na,933,1\n");
+    runSuccessfully("produce", config, input);
+    assertEventCount(4);
+  }
+
+  @Test
+  void countsTheCommittedEmptyRowsOfThisRelease() throws Exception {
+    Path input = Files.writeString(directory.resolve("a.csv"), "x,y\n941,1\n,\n942,1\n943,1\n");
+    runSuccessfully("produce", config, input);
+
+    Files.writeString(input, "x,y\n941,1\n,\n942,1\n943,2\n944,1\n");
+    runSuccessfully("produce", config, "--skip-committed", input);
+    assertThat(listEventIds()).containsExactly(0L, 1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void sendsTwoFilesThatShareOnlyLeadingEmptyRows() throws Exception {
+    runSuccessfully(
+        "produce", config, Files.writeString(directory.resolve("a.csv"), "x,y\n,\n951,1\n"));
+    runSuccessfully(
+        "produce", config, Files.writeString(directory.resolve("b.csv"), "x,y\n,\n952,1\n"));
+    Path invalid = Files.writeString(directory.resolve("c.csv"), "x,y\n,\ntext,1\n");
+    assertThat(runForFailure("produce", config, invalid)).contains("line 3");
+    assertEventCount(4);
+  }
+
+  @Test
+  void resumesAFileThatGainsAnIdColumnWhichIsEmptyInTheCommittedRows() throws Exception {
+    Path input = Files.writeString(directory.resolve("a.csv"), "x,y\n961,1\n962,1\n");
+    runSuccessfully("produce", config, input);
+
+    String rows = "event_id,x,y\n,961,1\n,962,1\n77,963,1\n";
+    runSuccessfully("produce", config, Files.writeString(input, rows));
+    assertThat(
+            runForFailure("produce", config, Files.writeString(input, rows + "78,964,1\n,965,1\n")))
+        .contains("line 6", "has no event_id");
+    assertThat(listEventIds()).containsExactly(0L, 1L, 77L, 78L);
+  }
+
+  @Test
+  void skipsByNoCountOfEmptyRowsThatAnIdColumnExcludes() throws Exception {
+    Path input = Files.writeString(directory.resolve("a.csv"), "x,y\n971,1\n,\n972,1\n");
+    runSuccessfully("produce", config, input);
+
+    String rows = "event_id,x,y\n,971,1\n,,\n,972,1\n77,973,1\n78,974,1\n";
+    assertThat(runForFailure("produce", config, "--skip-committed", Files.writeString(input, rows)))
+        .contains("rows of empty values", "Write NA");
+    runSuccessfully("produce", config, Files.writeString(input, rows.replace(",,", ",NA,")));
+    assertThat(listEventIds()).containsExactly(0L, 1L, 2L, 77L, 78L);
   }
 
   @Test
@@ -287,6 +344,33 @@ class InputIdentityTest {
       }
       return produce.process().waitFor();
     }
+  }
+
+  /** Sends {@code content}, and clears the fields of its cursor that b1ccc64b left zero. */
+  private Path commitAsEarlierRelease(String content) throws Exception {
+    Path input = Files.writeString(directory.resolve("a.csv"), content);
+    String producerId =
+        produceAndListNewIds(input).stream()
+            .filter(id -> id.matches("csv-\\p{XDigit}+"))
+            .findAny()
+            .orElseThrow();
+    try (Producer producer = cluster.openProducer(producerId)) {
+      byte[] cursor = producer.getCursor().toByteArray();
+      Arrays.fill(cursor, 1, 25, (byte) 0);
+      producer.commitCursor(ByteString.copyFrom(cursor));
+    }
+    return input;
+  }
+
+  private List<Long> listEventIds() {
+    return runSuccessfully("consume", config, "--until-end")
+        .output()
+        .lines()
+        .skip(1)
+        .map(line -> line.split(",", -1))
+        .filter(fields -> Long.parseLong(fields[0]) >= firstOffset)
+        .map(fields -> Long.valueOf(fields[4]))
+        .toList();
   }
 
   private List<String> produceAndListNewIds(Path input) throws IOException {

@@ -191,6 +191,35 @@ class ProduceAfterJobUpdateTest {
   }
 
   @Test
+  void resumesAFileWhoseNewIdAndStreamColumnsAreEmptyInTheCommittedRows() throws Exception {
+    updateJob("{features: [{name: v}], columns: {event_id: pallet}}");
+    Path input = writeFile("pallet,v\n901,910\n902,911\n");
+    runSuccessfully("produce", config, input);
+    updateJob("{features: [{name: v}], columns: {event_id: barcode, stream: dock}}");
+
+    String longer = "pallet,barcode,dock,v\n901,,,910\n902,,,911\n903,B-3,a,912\n";
+    runSuccessfully("produce", config, Files.writeString(input, longer));
+    runSuccessfully("produce", config, writeFile(longer + "904,B-4,a,913\n"));
+    produceFromPipe(0, longer + "904,B-4,a,913\n905,B-5,a,914\n");
+    assertThat(listIdsAndLabels()).containsExactly("901:", "902:", "B-3:", "B-4:", "B-5:");
+  }
+
+  @Test
+  void countsNoEmptyRowThatARemovedIdColumnExcluded() throws Exception {
+    updateJob("features: [{name: w}, {name: z}]");
+    runSuccessfully(
+        "produce",
+        config,
+        "--producer-id=totes",
+        writeFile("event_id,w,z\n951,960,1\n,,\n952,961,1\n"));
+
+    Path reduced = writeFile("w,z\n960,1\n,\n961,1\n962,1\n");
+    runSuccessfully("produce", config, "--producer-id=totes", "--skip-committed", reduced);
+    runSuccessfully("produce", config, "--producer-id=totes", reduced);
+    assertThat(listIdsAndLabels()).containsExactly("951:", "952:", "3:");
+  }
+
+  @Test
   void readsTheCurrentColumnsOfAFileWithEarlierFeatures() throws Exception {
     updateJob("features: [{name: k}]");
     updateJob("{features: [{name: k}, {name: m}], columns: {event_id: crate, label: damaged}}");

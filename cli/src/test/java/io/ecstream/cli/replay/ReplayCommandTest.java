@@ -173,7 +173,7 @@ class ReplayCommandTest {
 
   @Test
   void readsEachRangeOfAnInputWithTheColumnsOfItsEpoch() throws IOException {
-    Path input = writeFile("a.csv", "order,parcel,x\n1,11,1\n2,12,1\n3,13,1\n4,14,1\n5,15,1\n");
+    Path input = writeFile("a.csv", "order,parcel,x\n1,,1\n2,,1\n3,13,1\n4,14,1\n5,15,1\n");
     String job = JOB + "columns: {event_id: order}";
     String update = "--job-update=2=" + writeFile("second.yaml", job.replace("order", "parcel"));
     String results =
@@ -190,6 +190,7 @@ class ReplayCommandTest {
         runJob(job, results, "--input=" + input, update, "--input-epoch=" + input + "=0,1@3");
 
     assertThat(result.exitCode()).as(result.errors()).isZero();
+    Files.writeString(input, Files.readString(input).replace(",,", ",10,"));
     assertThat(runJob(job, results, "--input=" + input, update).errors())
         .contains("mismatch at offset 0", "--input-epoch");
   }

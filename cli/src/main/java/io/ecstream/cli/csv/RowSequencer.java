@@ -1,0 +1,119 @@
+package io.ecstream.cli.csv;
+
+import com.google.protobuf.ByteString;
+import io.ecstream.cli.csv.EventParser.ParsedBlock;
+import io.ecstream.cli.csv.TotalsRowFinder.TotalsRow;
+import io.ecstream.core.numeric.LittleEndian;
+import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.EventColumns;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/** Applies the rules that depend on a row's index to the parsed blocks of an input, in order. */
+final class RowSequencer {
+  private final CsvHeader header;
+  private final int idColumn;
+  private final CommittedPrefix prefix;
+  private final TotalsRowFinder totalsRowFinder;
+  private long eventCount;
+  private long skippedRowCount;
+  private long nonemptyEventCount;
+  private long firstEmptyRowIndex = Long.MAX_VALUE;
+  private long secondNonemptyIndex = Long.MAX_VALUE;
+
+  RowSequencer(
+      CsvHeader header, int idColumn, CommittedPrefix prefix, TotalsRowFinder totalsRowFinder) {
+    this.header = header;
+    this.idColumn = idColumn;
+    this.prefix = prefix;
+    this.totalsRowFinder = totalsRowFinder;
+  }
+
+  /** Returns {@code events} without {@code rows}. */
+  static EventColumns removeRows(EventColumns events, BitSet rows) {
+    int rowCount = Columns.countEvents(events);
+    if (rows.isEmpty()) {
+      return events;
+    }
+    List<EventColumns> parts = new ArrayList<>(List.of(Columns.sliceEvents(events, 0, 0)));
+    for (int start = rows.nextClearBit(0); start < rowCount; ) {
+      int nextRow = rows.nextSetBit(start);
+      int end = nextRow < 0 ? rowCount : Math.min(nextRow, rowCount);
+      parts.add(Columns.sliceEvents(events, start, end - start));
+      start = rows.nextClearBit(end);
+    }
+    return Columns.concatenateEvents(parts);
+  }
+
+  long getFirstEmptyRowIndex() {
+    return firstEmptyRowIndex;
+  }
+
+  long getSecondNonemptyIndex() {
+    return secondNonemptyIndex;
+  }
+
+  /** Ends {@code block} before its first uncommitted row that has no id or is a row of totals. */
+  ParsedBlock truncateAtInvalidRow(ParsedBlock block) {
+    int firstRow =
+        Math.clamp(
+            prefix.eventCount() - eventCount + findSkippedRows(block).cardinality(),
+            0,
+            Integer.MAX_VALUE);
+    Map.Entry<Integer, Long> rowWithoutId = block.emptyIdLinesByRow().ceilingEntry(firstRow);
+    if (rowWithoutId != null) {
+      return block.truncateEvents(
+          rowWithoutId.getKey(),
+          IdParser.createEmptyIdException(header, idColumn, rowWithoutId.getValue()));
+    }
+    for (TotalsRow row : totalsRowFinder.findTotalsRows(block.sums())) {
+      if (row.index() >= firstRow) {
+        return block.truncateEvents(row.index(), row.createException(header.inputName()));
+      }
+    }
+    return block;
+  }
+
+  /** Returns the events of {@code block}. One without an id gets the index of its row. */
+  EventColumns takeEvents(ParsedBlock block) {
+    BitSet skippedRows = findSkippedRows(block);
+    int rowCount = Columns.countEvents(block.events());
+    ByteBuffer eventIds = LittleEndian.allocateBytes(rowCount * Long.BYTES);
+    block.events().getEventIds().copyTo(eventIds);
+    for (int row = 0; row < rowCount; row++) {
+      if (skippedRows.get(row)) {
+        skippedRowCount++;
+        continue;
+      }
+      if (idColumn < 0 || block.emptyIdLinesByRow().containsKey(row)) {
+        // The run that skipped the empty rows did not count them either.
+        long rowIndex = eventCount + (eventCount < prefix.emptyRowStart() ? 0 : skippedRowCount);
+        eventIds.putLong(row * Long.BYTES, rowIndex);
+      }
+      if (block.emptyRows().get(row)) {
+        firstEmptyRowIndex = Math.min(firstEmptyRowIndex, eventCount);
+      } else if (++nonemptyEventCount == 2) {
+        secondNonemptyIndex = eventCount;
+      }
+      eventCount++;
+    }
+    return removeRows(
+        block.events().toBuilder().setEventIds(ByteString.copyFrom(eventIds.flip())).build(),
+        skippedRows);
+  }
+
+  private BitSet findSkippedRows(ParsedBlock block) {
+    BitSet rows = new BitSet();
+    long firstIndex = eventCount;
+    for (int row = block.emptyRows().nextSetBit(0);
+        row >= 0 && firstIndex + row < prefix.emptyRowStart();
+        row = block.emptyRows().nextSetBit(row + 1)) {
+      rows.set(row);
+      firstIndex--;
+    }
+    return rows;
+  }
+}
