@@ -28,6 +28,7 @@ class SimulatedSource:
     def __init__(self) -> None:
         self.events_per_second = FAST_LINK_RATE
         self.event_count = 0
+        self.is_throttled = False
         self.transfer_end_seconds = 0.0
         self.commits: deque[tuple[float, PendingRequest]] = deque()
 
@@ -96,7 +97,8 @@ class Simulation:
     def _take_responses(self, _: int, timeout_seconds: float) -> list[tuple[int, ProduceResponse]]:
         self.time.seconds += timeout_seconds
         responses = [
-            (index, ProduceResponse(is_healthy=True)) for index in range(len(self.sources))
+            (index, ProduceResponse(is_healthy=True, is_throttled=source.is_throttled))
+            for index, source in enumerate(self.sources)
         ]
         for index, source in enumerate(self.sources):
             while source.commits and source.commits[0][0] <= self.time.seconds:
@@ -183,6 +185,48 @@ def test_throttled_producer_without_a_backlog_stays_on_its_source(
         simulation.time.seconds += idle_seconds
 
     assert simulation.sources[1].event_count == 0
+
+
+def test_producer_sends_nothing_to_another_source_while_a_slow_commit_is_reported_as_throttling(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    simulation = Simulation(monkeypatch, commit_seconds=0.2)
+    simulation.sources[0].is_throttled = True
+    simulation.send_input(end_seconds=30)
+
+    assert simulation.sources[1].event_count == 0
+
+
+@pytest.mark.parametrize(("event_count_increase", "idle_seconds"), [(0, 0), (1, 0.3)])
+def test_producer_sends_nothing_to_another_source_while_a_low_rate_is_reported_as_throttling(
+    monkeypatch: pytest.MonkeyPatch, event_count_increase: int, idle_seconds: float
+) -> None:
+    simulation = Simulation(monkeypatch, commit_seconds=0.01)
+    simulation.send_events(1000)
+    for source in simulation.sources:
+        source.events_per_second = 5000
+        source.is_throttled = True
+    for index in range(100):
+        simulation.send_events(1000 + index * event_count_increase)
+        simulation.time.seconds += idle_seconds
+
+    assert simulation.sources[1].event_count == 0
+
+
+@pytest.mark.parametrize(("event_count_increase", "idle_seconds"), [(0, 0), (1, 0.3)])
+def test_producer_without_a_backlog_meets_200_ms_if_only_its_own_link_is_slow(
+    monkeypatch: pytest.MonkeyPatch, event_count_increase: int, idle_seconds: float
+) -> None:
+    """Until its first request to source 1, the producer cannot tell this from two slow links."""
+    simulation = Simulation(monkeypatch, commit_seconds=0.01)
+    simulation.send_events(1000)
+    simulation.sources[0].events_per_second = 5000
+    for index in range(100):
+        start_seconds = simulation.time.seconds
+        simulation.send_events(1000 + index * event_count_increase)
+
+        assert simulation.time.seconds - start_seconds < 0.2
+        simulation.time.seconds += idle_seconds
 
 
 def test_producers_of_a_stalled_source_spread_over_the_others(

@@ -110,9 +110,9 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
     return new IOException(message + "; the end of " + logFile + ":\n" + readLastOutput(logFile));
   }
 
-  /** Throws if this sink answers, and {@code nodeIds} are not all in its cluster. */
+  /** Throws if this sink answers, and {@code nodeIds} are not all current or removed members. */
   void requireKnownNodes(List<String> nodeIds) throws IOException {
-    List<String> knownIds = monitoring.listKnownNodeIds(config);
+    List<String> knownIds = monitoring.listCurrentAndRemovedNodeIds(config);
     if (!knownIds.isEmpty() && !knownIds.containsAll(nodeIds)) {
       throw new IOException(
           "%s are in cluster.yaml, but are no members of the cluster; run 'ecstream cluster resize %s' to complete the change"

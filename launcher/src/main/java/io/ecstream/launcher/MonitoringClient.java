@@ -19,6 +19,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -84,7 +85,19 @@ public final class MonitoringClient {
 
   /** Returns the nodes in the configuration that {@code sink} uses; none if it is unreachable. */
   List<String> listKnownNodeIds(NodeConfig sink) {
-    return fetchStatus(sink).path("nodes").findValuesAsText("id");
+    return listNodeIds(fetchStatus(sink));
+  }
+
+  /** Like {@link #listKnownNodeIds}, but with the removed sources and sinks. */
+  List<String> listCurrentAndRemovedNodeIds(NodeConfig sink) {
+    JsonNode status = fetchStatus(sink);
+    List<String> nodeIds = new ArrayList<>(listNodeIds(status));
+    status.path("removed_ids").forEach(nodeId -> nodeIds.add(nodeId.asText()));
+    return nodeIds;
+  }
+
+  private static List<String> listNodeIds(JsonNode status) {
+    return status.path("nodes").findValuesAsText("id");
   }
 
   /** Returns the {@code /status} of {@code sink}, or a missing node if it is unreachable. */

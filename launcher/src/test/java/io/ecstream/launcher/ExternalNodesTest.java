@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +69,33 @@ class ExternalNodesTest {
                       processorStatusCode = 200;
                     }))
         .hasMessage("node controller-0 is not running");
+  }
+
+  /**
+   * A removed node that is still in the file is unhealthy until the controllers tell it to exit.
+   */
+  @Test
+  void theWaitReportsOnlyTheUnhealthyNodesThatWereNeverMembers() throws IOException {
+    List<String> unhealthyIds = List.of("source-0", "source-1", "sink-1");
+    for (NodeConfig node : cluster.getConfig().nodes()) {
+      startHealthServer(node, () -> unhealthyIds.contains(node.id()) ? 503 : 200);
+    }
+    byte[] status =
+        """
+        {"nodes": [{"id": "sink-0"}, {"id": "source-0"}], "removed_ids": ["sink-1"]}
+        """
+            .getBytes(StandardCharsets.UTF_8);
+    Objects.requireNonNull(healthServers.get("sink-0"))
+        .createContext(
+            "/status",
+            exchange -> {
+              exchange.sendResponseHeaders(200, status.length);
+              exchange.getResponseBody().write(status);
+              exchange.close();
+            });
+
+    assertThatThrownBy(() -> cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, _ -> {}))
+        .hasMessageStartingWith("[source-1] are in cluster.yaml, but are no members");
   }
 
   private void startHealthServer(NodeConfig node, IntSupplier statusCode) throws IOException {

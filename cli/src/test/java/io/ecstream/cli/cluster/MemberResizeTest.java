@@ -89,8 +89,7 @@ class MemberResizeTest {
         .contains("only while the cluster runs");
     addSourceToFile("source-9", firstConfig.getNode("source-0"));
     assertThat(getRunner().runExpectingFailure("cluster start cluster"))
-        // A removed sink is listed too until it has exited.
-        .containsPattern("\\[(sink-[01], )*source-9] are in cluster.yaml, but are no members");
+        .contains("[source-9] are in cluster.yaml, but are no members");
     getRunner().runSuccessfully("cluster resize cluster");
     assertThat(openCluster().getConfig().getNodeIds(NodeRole.SINK))
         .containsExactly("sink-2", "sink-3");

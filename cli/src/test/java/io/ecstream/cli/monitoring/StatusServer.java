@@ -163,6 +163,7 @@ final class StatusServer implements AutoCloseable {
         current.pendingAgeMs,
         current.latency,
         current.nodeIds.stream().map(id -> createNode(id, current)).toList(),
+        List.of(),
         createPairs(current),
         sources,
         1,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * observations is NaN, which is null in JSON.
  *
  * @param resultCount the offset that this sink and every other pair have reached
+ * @param removedIds the sources and sinks that have been removed
  * @param sinkPairs empty until this sink has the cluster's metadata
  * @param pendingAgeMs how long the oldest admitted event without a result has waited, or 0
  * @param latency of the events of the period, {@link Delays#periodMs}
@@ -34,6 +35,7 @@ public record ClusterStatus(
     double pendingAgeMs,
     Latency latency,
     List<Node> nodes,
+    List<String> removedIds,
     List<SinkPair> sinkPairs,
     List<Source> sources,
     int subscriptionCount,

@@ -253,6 +253,7 @@ public final class ObservedSink implements Role {
         computePendingAgeMs(sources, nowNanos),
         eventLatency.describeRecentPeriods(),
         nodes.describeNodes(state, nowNanos),
+        state.getMembers().getMembership().getRemovedIdsList(),
         state.getSinkPairs().listPairs().stream()
             .filter(pair -> pair.getSinkIdsCount() > 0)
             .map(pair -> pairs.describePair(pair, retainedOffset, nowNanos))

@@ -3,10 +3,14 @@ package io.ecstream.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeRole;
+import io.ecstream.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +61,28 @@ final class FloodTest {
     assertThat(throttledCount).isGreaterThan(run.countUnthrottledResults() * 7 / 10);
   }
 
+  @Test
+  void quietProducerKeepsItsLatencyUnderEachOf40Seeds() {
+    Map<Long, Long> latencyMillisBySeed =
+        LongStream.rangeClosed(1, 40)
+            .boxed()
+            .parallel()
+            .collect(Collectors.toMap(seed -> seed, FloodTest::measureSettledLatencyMillis));
+
+    assertThat(latencyMillisBySeed)
+        .allSatisfy((seed, millis) -> assertThat(millis).as("seed %d", seed).isBetween(1L, 200L));
+  }
+
+  @Test
+  @ExpectedFailure("a flood delays a quiet producer in its first seconds")
+  void quietProducerKeepsItsLatencyFromTheStartOfAFlood() {
+    for (long seed = 1; seed <= 10; seed++) {
+      FloodedCluster run = startFloodOfTheReplyLink(seed);
+
+      assertThat(run.maxResultNanos).as("seed %d", seed).isBetween(1L, 200_000_000L);
+    }
+  }
+
   /** The cluster first sustains the flood's whole rate, which then no longer exempts it. */
   @ParameterizedTest
   @CsvSource({"1200000, 1", "600000, 1", "600000, 6"})
@@ -88,6 +114,27 @@ final class FloodTest {
     long meanCount = (run.countResults() + run.countResults() + run.countResults()) / 3;
 
     assertThat(meanCount).isGreaterThan(run.countUnthrottledResults() * 7 / 10);
+  }
+
+  /** Returns the cluster after the first {@link #INTERVAL} of a flood. */
+  private static FloodedCluster startFloodOfTheReplyLink(long seed) {
+    FloodedCluster run = new FloodedCluster(seed, UNREACHED_BACKLOG_BYTES);
+    var _ =
+        new GrayFaults(run.cluster)
+            .limitLink(
+                (senderId, receiverId) ->
+                    senderId.startsWith("processor") && receiverId.startsWith("sink"),
+                300_000);
+    run.cluster.scheduler.runFor(INTERVAL);
+    return run;
+  }
+
+  private static long measureSettledLatencyMillis(long seed) {
+    FloodedCluster run = startFloodOfTheReplyLink(seed);
+    run.maxResultNanos = 0;
+    run.cluster.scheduler.runFor(INTERVAL);
+    assertThat(run.refusalCount).as("refusals under seed %d", seed).isZero();
+    return Math.ceilDiv(run.maxResultNanos, 1_000_000);
   }
 
   /** Records what the quiet producer observes. */
