@@ -95,17 +95,6 @@ final class NodeChannels implements AutoCloseable {
    */
   void setNodes(List<String> addresses) {
     LearnedAddresses.recordAddresses(configuredAddresses, addresses);
-    connectNodes(addresses);
-  }
-
-  /** For a client to which the nodes report no changes. */
-  void followOtherClients() {
-    schedulePeriodically(
-        () -> connectNodes(LearnedAddresses.getAddresses(configuredAddresses)),
-        RECONNECT_INTERVAL_MILLIS);
-  }
-
-  private void connectNodes(List<String> addresses) {
     if (isClosed) {
       return;
     }

@@ -23,7 +23,7 @@ public final class ProducerInspector implements AutoCloseable {
   public ProducerInspector(ClientConfig config) {
     this.channels = new NodeChannels("source", config.sourceAddresses(), config);
     this.caller = new UnaryCaller(channels, config.timeout(), 0);
-    channels.followOtherClients();
+    SourceWatcher.startWatching(channels);
   }
 
   public JobDescription fetchLatestJob() throws InterruptedException {

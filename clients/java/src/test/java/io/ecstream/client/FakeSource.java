@@ -1,5 +1,6 @@
 package io.ecstream.client;
 
+import io.ecstream.protocol.v1.ActiveNodes;
 import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.JobDescription;
@@ -11,9 +12,11 @@ import io.grpc.BindableService;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Serves Ingest from a {@link FakeOrder}, with switchable faults. */
 final class FakeSource extends FakeNode {
@@ -43,6 +46,9 @@ final class FakeSource extends FakeNode {
 
   /** Responses are withheld until this many further ones are bundled with the first. */
   volatile int bundledResponseCount;
+
+  /** Each heartbeat has this list, unless it is null. */
+  volatile @Nullable ActiveNodes activeSources;
 
   private final List<ProduceResponse> withheldResponses = new ArrayList<>();
   private final FakeOrder order;
@@ -132,7 +138,10 @@ final class FakeSource extends FakeNode {
           responses,
           25,
           () -> {
-            sendResponse(responses, ProduceResponse.newBuilder().setIsHealthy(isHealthy).build());
+            ProduceResponse.Builder heartbeat =
+                ProduceResponse.newBuilder().setIsHealthy(isHealthy);
+            Optional.ofNullable(activeSources).ifPresent(heartbeat::setSources);
+            sendResponse(responses, heartbeat.build());
             if (!delayedRequests.isEmpty()) {
               handleRequest(delayedRequests.remove(), responses);
             }
