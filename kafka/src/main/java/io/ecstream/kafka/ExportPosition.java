@@ -107,6 +107,10 @@ final class ExportPosition {
         .orElseThrow();
   }
 
+  boolean isReconciling() {
+    return records.values().stream().anyMatch(record -> record.history().isReconciling());
+  }
+
   boolean hasEveryShard() {
     return records.size() == SHARD_COUNT;
   }
@@ -148,7 +152,8 @@ final class ExportPosition {
                     1 << shard,
                     newWriterLimit,
                     getRecord(shard).lastResult(),
-                    getRecord(shard).owner()))
+                    getRecord(shard).owner(),
+                    getRecord(shard).history()))
         .toList();
   }
 

@@ -51,9 +51,7 @@ final class ExportRun implements AutoCloseable {
       return;
     }
     check.checkPosition(writer);
-    String name = check.subscription().getName();
-    try (Subscriber subscriber =
-        Subscriber.open(services.cluster(), name, position.getLowestNextOffset(share))) {
+    try (Subscriber subscriber = check.openSubscriber(share)) {
       copyResults(subscriber, position, check.owner(), compactionCheck);
     }
   }
@@ -126,7 +124,10 @@ final class ExportRun implements AutoCloseable {
         Thread.sleep(POLL_TIMEOUT);
       } else if (records.pollRecords(POLL_TIMEOUT)) {
         TransactionWriter.Transaction transaction =
-            writer.writeTransaction(records, last -> List.of(selection.createPositionRecord(last)));
+            writer.writeTransaction(
+                records,
+                last ->
+                    List.of(selection.createPositionRecord(last, subscriber.getHistoryToken())));
         nextOffset = ResultJson.decodeOffset(transaction.lastResult()) + 1;
         listener.onCommit(transaction.recordCount());
       }

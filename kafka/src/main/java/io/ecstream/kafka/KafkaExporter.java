@@ -113,7 +113,11 @@ public final class KafkaExporter implements AutoCloseable {
   /** Loads a run's classes before the other processes stop writing this one's shards. */
   private void prepareFirstRun(ExportServices services) throws InterruptedException {
     try (ExportRun run = new ExportRun(services, Assignment.ALL)) {
-      services.positionReader().readStablePosition();
+      ExportPosition position = services.positionReader().readStablePosition();
+      if (!options.reconciles()) {
+        // The first run would fence a running reconciliation before it checks this.
+        PositionCheck.checkReconciliation(options.topic(), position);
+      }
       run.loadMetadata();
     }
     Optional<Subscription> subscription = selector.findSubscription(client.listSubscriptions());

@@ -1,6 +1,7 @@
 package io.ecstream.kafka;
 
 import io.ecstream.client.ClientConfig;
+import io.ecstream.client.ClientException;
 import io.ecstream.client.ResultColumns;
 import io.ecstream.client.Subscriber;
 import io.ecstream.config.SubscriptionRequests;
@@ -86,9 +87,12 @@ record PositionCheck(
     if (position.isEmpty()) {
       checkFirstStart();
       byte[] lastResult = ResultJson.encodeOffset(getCommittedOffset() - 1);
-      position.applyRecord(new PositionRecord(ExportPosition.ALL_SHARDS, 1, lastResult, owner));
+      position.applyRecord(
+          new PositionRecord(
+              ExportPosition.ALL_SHARDS, 1, lastResult, owner, PositionHistory.UNKNOWN));
       return;
     }
+    checkReconciliation(topic, position);
     // The result that is furthest ahead shows a restore, whichever writer has its shard.
     PositionRecord highest = position.getHighestRecord();
     long lastOffset = highest.getNextOffset() - 1;
@@ -114,6 +118,35 @@ record PositionCheck(
     }
     if (position.assignOwner(owner, writer.getShare())) {
       writer.writePositions(position.copyRecords(writer.getShare(), position.getWriterLimit()));
+    }
+  }
+
+  /** Throws if the last reconciliation of {@code topic} has not ended. */
+  static void checkReconciliation(String topic, ExportPosition position) {
+    if (position.isReconciling()) {
+      throw new IllegalArgumentException(
+          "the reconciliation of topic '%s' is incomplete; unless it is still running, run the export again with --reconcile"
+              .formatted(topic));
+    }
+  }
+
+  /** Opens the subscription at the position of {@code share}, unless a restore has discarded it. */
+  Subscriber openSubscriber(Assignment share) throws InterruptedException {
+    PositionRecord highest = position.getHighestRecord();
+    try {
+      return Subscriber.open(
+          cluster,
+          subscription.getName(),
+          position.getLowestNextOffset(share),
+          highest.history().token());
+    } catch (ClientException e) {
+      if (!String.valueOf(e.getMessage()).contains("history_token")) {
+        throw e;
+      }
+      throw new IllegalArgumentException(
+          "topic '%s' has the results of subscription '%s' through offset %d, but the cluster's history differs from theirs. %s"
+              .formatted(
+                  topic, subscription.getName(), highest.getNextOffset() - 1, RESTORE_REMEDY));
     }
   }
 

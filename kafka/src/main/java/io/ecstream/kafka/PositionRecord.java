@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import io.ecstream.kafka.format.ResultJson;
 import java.util.Arrays;
 import java.util.Optional;
+import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,11 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record PositionRecord(
-    int shardMask, int writerLimit, byte[] lastResult, @Nullable PositionOwner owner) {
+    int shardMask,
+    int writerLimit,
+    byte[] lastResult,
+    @Nullable PositionOwner owner,
+    PositionHistory history) {
   /** Follows the name as a key while there are several writers. Earlier releases fail on it. */
   static final String SHARED_VALUE = "{\"shared\":true}";
 
@@ -34,11 +39,13 @@ record PositionRecord(
 
   /** Returns empty for a record of another name, and for {@link #SHARED_VALUE}. */
   static Optional<PositionRecord> decodeRecord(
-      byte[] name, byte[] key, byte[] value, @Nullable PositionOwner owner) {
+      byte[] name, byte[] key, byte[] value, Headers headers) {
+    PositionOwner owner = PositionOwner.decodeHeaders(headers);
+    PositionHistory history = PositionHistory.decodeHeaders(headers);
     if (Arrays.equals(key, name)) {
       return Arrays.equals(value, SHARED_VALUE.getBytes(UTF_8))
           ? Optional.empty()
-          : Optional.of(new PositionRecord(ExportPosition.ALL_SHARDS, 1, value, owner));
+          : Optional.of(new PositionRecord(ExportPosition.ALL_SHARDS, 1, value, owner, history));
     }
     int length = name.length;
     if (key.length < length + 2
@@ -52,7 +59,8 @@ record PositionRecord(
               .formatted(Byte.toUnsignedInt(key[length + 1])));
     }
     return Optional.of(
-        new PositionRecord(Byte.toUnsignedInt(key[length + 3]), key[length + 2], value, owner));
+        new PositionRecord(
+            Byte.toUnsignedInt(key[length + 3]), key[length + 2], value, owner, history));
   }
 
   byte[] encodeKey(byte[] name) {
@@ -62,7 +70,7 @@ record PositionRecord(
   }
 
   PositionRecord withOwner(PositionOwner newOwner) {
-    return new PositionRecord(shardMask, writerLimit, lastResult, newOwner);
+    return new PositionRecord(shardMask, writerLimit, lastResult, newOwner, history);
   }
 
   long getNextOffset() {

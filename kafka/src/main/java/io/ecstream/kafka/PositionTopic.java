@@ -93,6 +93,7 @@ final class PositionTopic {
     ProducerRecord<byte[], byte[]> encoded =
         createRecord(record.encodeKey(nameBytes), record.lastResult());
     Objects.requireNonNull(record.owner()).encodeHeaders().forEach(encoded.headers()::add);
+    record.history().encodeHeaders().forEach(encoded.headers()::add);
     return encoded;
   }
 
@@ -105,8 +106,7 @@ final class PositionTopic {
   Optional<PositionRecord> decodeRecord(ConsumerRecord<byte[], byte[]> record) {
     return record.key() == null || record.value() == null
         ? Optional.empty()
-        : PositionRecord.decodeRecord(
-            nameBytes, record.key(), record.value(), PositionOwner.decodeHeaders(record.headers()));
+        : PositionRecord.decodeRecord(nameBytes, record.key(), record.value(), record.headers());
   }
 
   private ProducerRecord<byte[], byte[]> createRecord(byte[] key, byte[] value) {

@@ -27,8 +27,8 @@ import org.apache.kafka.common.TopicPartition;
  * are compared by stream, id and label, with their multiplicity. The results of other clusters do
  * not count, since their offsets are unrelated.
  *
- * <p>The position in Kafka changes last. An interrupted run therefore finds its own records when it
- * is repeated, and the ordinary export refuses to start until a run is complete.
+ * <p>The subscription is committed last, so an interrupted run finds its own records when it is
+ * repeated. Until then each transaction marks the position, so that the ordinary export refuses it.
  */
 final class Reconciler {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
@@ -66,11 +66,13 @@ final class Reconciler {
       ResultRecords records = createRecords(subscriber, this::skipIfExported);
       while (!records.isExhausted()) {
         if (records.pollRecords(POLL_TIMEOUT)) {
-          listener.onCommit(writer.writeTransaction(records, _ -> List.of()).recordCount());
+          listener.onCommit(
+              writer
+                  .writeTransaction(records, last -> createPositions(last, subscriber, true))
+                  .recordCount());
         }
       }
-      writer.writePositions(
-          List.of(new PositionRecord(ExportPosition.ALL_SHARDS, 1, lastResult, owner)));
+      writer.writePositions(createPositions(lastResult, subscriber, false));
       subscriber.commit(ResultJson.decodeOffset(lastResult) + 1);
     }
     listener.onSkip(
@@ -84,6 +86,12 @@ final class Reconciler {
               topicCount - skippedCount,
               owner.subscription()));
     }
+  }
+
+  private List<PositionRecord> createPositions(
+      byte[] lastResult, Subscriber subscriber, boolean isReconciling) {
+    PositionHistory history = new PositionHistory(subscriber.getHistoryToken(), isReconciling);
+    return List.of(new PositionRecord(ExportPosition.ALL_SHARDS, 1, lastResult, owner, history));
   }
 
   private ResultRecords createRecords(Subscriber subscriber, Predicate<byte[]> isSkipped) {

@@ -28,13 +28,17 @@ final class ShardSelection {
    * Omits the shards that are still ahead of {@code lastResult}. The record of a sole writer that
    * has caught up with all shards resets the writer limit.
    */
-  PositionRecord createPositionRecord(byte[] lastResult) {
+  PositionRecord createPositionRecord(byte[] lastResult, String historyToken) {
     long nextOffset = ResultJson.decodeOffset(lastResult) + 1;
     int shardMask = 0;
     for (int shard = 0; shard < firstOffsets.length; shard++) {
       shardMask |= firstOffsets[shard] <= nextOffset ? 1 << shard : 0;
     }
     return new PositionRecord(
-        shardMask, shardMask == ExportPosition.ALL_SHARDS ? 1 : writerLimit, lastResult, owner);
+        shardMask,
+        shardMask == ExportPosition.ALL_SHARDS ? 1 : writerLimit,
+        lastResult,
+        owner,
+        new PositionHistory(historyToken, false));
   }
 }

@@ -14,10 +14,12 @@ import io.ecstream.client.Producer;
 import io.ecstream.client.Result;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.testing.ExpectedFailure;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** Topics, subscriptions and restores under which an export could lose or repeat results. */
@@ -131,6 +133,46 @@ abstract class ExportSafetyCases extends KafkaFixture {
     runSuccessfully(listImportArguments("--until-end", "--producer-id=" + outputTopic));
 
     assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(0L, 1L);
+  }
+
+  @Test
+  void refusesToContinueAfterAnInterruptedReconciliation() throws Exception {
+    produceEvents(5000, ByteString.EMPTY);
+    // The topic refuses this result, which follows the first transaction.
+    try (Producer client = cluster.openProducer(outputTopic)) {
+      client.send(Event.createUnlabelled("s".repeat(1000), 5000, 0, 0)).get();
+    }
+    setTopicConfig(outputTopic, Map.of("max.message.bytes", "1100"));
+    Path properties = Files.writeString(directory.resolve("small.properties"), "batch.size=1000");
+    runForFailure(listExportArguments("--reconcile", "--kafka-config=" + properties));
+    setTopicConfig(outputTopic, Map.of("max.message.bytes", "1000000"));
+    assertThat(readEventIds()).isNotEmpty();
+
+    assertThat(runForFailure(listExportArguments("--count=" + cluster.countEvents())))
+        .contains("is incomplete", "--reconcile");
+    runSuccessfully(listExportArguments("--reconcile"));
+
+    assertThat(listEventIds(exportRemainingResults())).hasSize(5001).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void refusesAnotherHistoryThatHasTheSameLastResult() throws Exception {
+    produceEvents(2, ByteString.EMPTY);
+    exportRemainingResults();
+    var position = readRecords(List.of(new TopicPartition(outputTopic + ".position", 0))).getLast();
+    // Each history that continues a backup has its own random token after the colon.
+    String token = new String(position.headers().lastHeader("ecstream.history").value(), UTF_8);
+    String otherToken = token.replaceFirst(":.*", ":0123456789abcdef");
+    var copy = new ProducerRecord<>(position.topic(), position.key(), position.value());
+    position.headers().forEach(copy.headers()::add);
+    copy.headers().add("ecstream.history", otherToken.getBytes(UTF_8));
+    producer.send(copy).get();
+
+    assertThat(runForFailure(listExportArguments("--count=" + cluster.countEvents())))
+        .contains("the cluster's history differs", "--reconcile");
+    runSuccessfully(listExportArguments("--reconcile"));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L);
   }
 
   @Test
