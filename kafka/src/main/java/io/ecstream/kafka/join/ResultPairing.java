@@ -19,8 +19,7 @@ record ResultPairing(
 
   void pairResults() {
     entries
-        .findEntries(
-            entry -> entry.kind() == Kind.UNSCORED_EVENT || entry.kind() == Kind.MISSING_RESULTS)
+        .findEntries(entry -> entry.kind() == Kind.UNSCORED_EVENT || entry.isMissingResultCount())
         .stream()
         .map(entry -> Objects.requireNonNull(entry.stream()))
         .distinct()
@@ -46,6 +45,9 @@ record ResultPairing(
     results.forEach(entries::removeEntry);
     missingResults.addCount(
         stream, eventCount - results.size(), eventCount == 0 ? null : events.get(eventCount - 1));
+    if (eventCount == results.size()) {
+      missingResults.recordEqualArrivals(stream);
+    }
   }
 
   private void pairStream(String stream) {
@@ -73,7 +75,7 @@ record ResultPairing(
   }
 
   private boolean hasIncompleteHistory(String stream) {
-    return !entries.findEntries(Kind.MISSING_RESULTS, stream).isEmpty()
+    return !missingResults.findCounts(stream).isEmpty()
         || !entries.findEntries(Kind.DROPPED_EVENT, stream).isEmpty();
   }
 

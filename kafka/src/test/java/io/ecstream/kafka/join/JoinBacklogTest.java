@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +72,66 @@ class JoinBacklogTest extends TopologyFixture {
     sendLabel("p", 1);
 
     assertThat(readOutput()).containsExactly(formatOutput("a", "p", 3, 1, 0.3));
+  }
+
+  @Test
+  void pairsResultsAgainAfterEveryIdHadAnUnscoredEvent() {
+    startJoin(1, false);
+    sendEvent("a", "p", 0);
+    for (int x = 1; x <= 3; x++) {
+      advanceClock(3 * WINDOW_SECONDS);
+      sendScoredEvent("a", "p", x);
+      sendLabel("p", 1);
+    }
+
+    assertThat(readOutput())
+        .containsExactly(
+            "a {'parcel':'p','x':1,'late':1}",
+            formatOutput("a", "p", 2, 1, 0.2),
+            formatOutput("a", "p", 3, 1, 0.3));
+  }
+
+  @Test
+  void pairsResultsAgainIfTheIdIsReusedWithinEachWindow() {
+    startJoin(1, false);
+    sendEvent("a", "p", 0);
+    sendLabel("p", 1);
+    for (int x = 1; x <= 20; x++) {
+      advanceClock(WINDOW_SECONDS / 3);
+      sendScoredEvent("a", "p", x);
+      sendLabel("p", 1);
+    }
+
+    assertThat(readOutput())
+        .contains(formatOutput("a", "p", 20, 1, 2))
+        .allMatch(
+            event ->
+                !event.contains("served_prediction")
+                    || IntStream.rangeClosed(1, 20)
+                        .anyMatch(x -> event.equals(formatOutput("a", "p", x, 1, x / 10.0))));
+  }
+
+  /** The backlog takes several windows, and the first result seems to be that of a new event. */
+  @Test
+  void givesTheResultsOfASlowBacklogToNoLaterEvent() {
+    startJoin(1, false);
+    int backlogCount = 8;
+    for (int x = 0; x < backlogCount; x++) {
+      sendEvent("a", "p", x);
+    }
+    advanceClock(3 * WINDOW_SECONDS);
+    for (int x = 0; x < backlogCount; x++) {
+      sendEvent("a", "p", backlogCount + x);
+      sendLabel("p", 1);
+      sendResult("a", "p", 2 * x / 10.0);
+      advanceClock(WINDOW_SECONDS / 3);
+      sendResult("a", "p", (2 * x + 1) / 10.0);
+      advanceClock(WINDOW_SECONDS / 3);
+    }
+
+    assertThat(readOutput())
+        .hasSize(backlogCount)
+        .noneMatch(event -> event.contains("served_prediction"));
   }
 
   @Test

@@ -92,20 +92,6 @@ class JoinKnownIssueTest extends TopologyFixture {
   }
 
   @Test
-  @ExpectedFailure("a result that never arrives looks like results that lag by one use of the id")
-  void pairsResultsAgainAfterEveryIdHadAnUnscoredEvent() {
-    startJoin(1, false);
-    sendEvent("a", "p", 0);
-    for (int x = 1; x <= 3; x++) {
-      advanceClock(3 * WINDOW_SECONDS);
-      sendScoredEvent("a", "p", x);
-      sendLabel("p", 1);
-    }
-
-    assertThat(readOutput()).contains(formatOutput("a", "p", 3, 1, 0.3));
-  }
-
-  @Test
   @ExpectedFailure(
       "a result counts as lost one window after a later event of its partition is scored")
   void givesAResultOfADelayedExportShardToNoLaterEvent() {
