@@ -1,11 +1,10 @@
 # Repeats that the Kafka connectors still allow
 
 - **Found by:** a review of this journal.
-- **Symptom:** A dead letter can be written twice. An event gets two results if it arrives during the overlap of a move, or is sent again only after `--reconcile`.
-- **Cause:** A letter and the position are in different systems. Two clusters share no state. An id may be reused.
+- **Symptom:** An event gets two results if it arrives during the overlap of a move, or is sent again only after `--reconcile`.
+- **Cause:** Two clusters share no state. An id may be reused.
 - **Fix:** None was built.
-  - Dead letters: a Kafka transaction per shard could store the last copied offset with the letter. It needs a transactional id and a group, which existing ACLs do not grant, and skipping by offset would drop a letter after a truncation or a job update. A repeat has the same `ecstream.offset` header.
   - The overlap: the old import would have to stop at offsets that are agreed beforehand, which a running earlier release cannot. Stopping it before `kafka offsets` is exact.
   - A late resend has the same stream, id and label as a new event with a reused id, so dropping one result would drop the other. No fix exists without unique ids. If the lost events are sent first, the comparison counts multiplicities, and a reused id keeps its result.
-- **Test:** Expected failures: `ImportOptionCases.writesADeadLetterOnceAcrossARestart`, `MoveCases.scoresAnEventOnceWhileBothImportsRun`, `ExportSafetyCases.writesNoSecondResultForAnEventThatIsSentAgainAfterTheReconciliation`.
+- **Test:** Expected failures: `MoveCases.scoresAnEventOnceWhileBothImportsRun`, `ExportSafetyCases.writesNoSecondResultForAnEventThatIsSentAgainAfterTheReconciliation`.
 - **Cost:** None.

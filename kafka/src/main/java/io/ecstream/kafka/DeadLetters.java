@@ -3,49 +3,45 @@ package io.ecstream.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies invalid records to the dead-letter topic, if there is one. No transaction covers both that
- * and the input's position, so the copy comes first, and a kill can repeat it. Thread-safe.
+ * Creates the records of a dead-letter topic. They are written in transactions, which a refused
+ * record would abort, so their size is checked beforehand.
+ *
+ * @param maxRecordBytes the lower of the topic's and the producer's limit
  */
-public final class DeadLetters implements AutoCloseable {
+public record DeadLetters(String topic, int maxRecordBytes) {
   /** An invalid record, with the bytes of its value. {@code problem} names it and its fault. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Letter(ConsumerRecord<byte[], ?> record, byte[] value, String problem) {}
 
   private static final int MAX_REFERENCE_ERROR_LENGTH = 1000;
 
-  private record Destination(Producer<byte[], byte[]> producer, String topic) {}
+  /** Bounds the headers of a batch and its only record, and the framing of a compression. */
+  private static final int BATCH_OVERHEAD_BYTES = 512;
 
-  private final @Nullable Destination destination;
-
-  private DeadLetters(@Nullable Destination destination) {
-    this.destination = destination;
-  }
+  /** Bounds the two lengths of a header. */
+  private static final int HEADER_OVERHEAD_BYTES = 10;
 
   /**
-   * Checks that {@code topic} exists.
+   * Returns null if {@code topic} is null, and throws if it does not exist.
    *
-   * @param topic null to discard the records
    * @param otherTopics the topics that the command reads or writes otherwise
+   * @param maxRequestBytes the max.request.size of the producer
    */
-  public static DeadLetters openTopic(
-      KafkaClients kafka, Admin admin, @Nullable String topic, List<String> otherTopics)
+  public static @Nullable DeadLetters openTopic(
+      Admin admin, @Nullable String topic, List<String> otherTopics, int maxRequestBytes)
       throws InterruptedException {
     if (topic == null) {
-      return new DeadLetters(null);
+      return null;
     }
     if (otherTopics.contains(topic)) {
       throw new IllegalArgumentException(
@@ -53,65 +49,46 @@ public final class DeadLetters implements AutoCloseable {
               .formatted(topic));
     }
     KafkaClients.describeTopic(admin, topic);
-    return new DeadLetters(new Destination(kafka.createProducer(), topic));
+    String limit =
+        KafkaClients.fetchTopicSetting(admin, topic, TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
+    return new DeadLetters(topic, Math.min(maxRequestBytes, Integer.parseInt(limit)));
   }
 
-  /** Returns once Kafka has acknowledged every letter. */
-  public void writeLetters(List<Letter> letters) throws InterruptedException {
-    if (destination == null) {
-      return;
-    }
-    for (int index = 0; index < letters.size(); ) {
-      index += writeFirstLetters(destination, letters.subList(index, letters.size()));
-    }
-  }
-
-  /** Returns how many of {@code letters} it has written, which is at least one. */
-  private static int writeFirstLetters(Destination destination, List<Letter> letters)
-      throws InterruptedException {
-    List<Future<RecordMetadata>> outcomes = new ArrayList<>();
-    for (Letter letter : letters) {
-      outcomes.add(destination.producer.send(createRecord(destination.topic, letter)));
-      // A send that has blocked for max.block.ms returns a failed future.
-      if (outcomes.getLast().state() == Future.State.FAILED) {
-        break;
-      }
-    }
-    for (int index = 0; index < outcomes.size(); index++) {
-      try {
-        try {
-          KafkaClients.awaitResult(outcomes.get(index));
-        } catch (RecordTooLargeException _) {
-          KafkaClients.awaitResult(
-              destination.producer.send(createReference(destination.topic, letters.get(index))));
-        }
-      } catch (KafkaException e) {
-        throw new KafkaException(
-            "cannot write to --dead-letter-topic '%s' (%s) the invalid record at %s"
-                .formatted(destination.topic, e.getMessage(), letters.get(index).problem),
-            e);
-      }
-    }
-    return outcomes.size();
-  }
-
-  @Override
-  public void close() {
-    if (destination != null) {
-      destination.producer.close(Duration.ZERO);
-    }
-  }
-
-  private static ProducerRecord<byte[], byte[]> createRecord(String topic, Letter letter) {
+  public ProducerRecord<byte[], byte[]> createRecord(Letter letter) {
     ConsumerRecord<byte[], ?> source = letter.record;
     ProducerRecord<byte[], byte[]> copy = new ProducerRecord<>(topic, source.key(), letter.value);
     source.headers().forEach(copy.headers()::add);
     addOrigin(copy, source, letter.problem);
-    return copy;
+    if (computeMaxBatchBytes(copy) <= maxRecordBytes) {
+      return copy;
+    }
+    ProducerRecord<byte[], byte[]> reference = createReference(letter);
+    long byteCount = computeMaxBatchBytes(reference);
+    if (byteCount > maxRecordBytes) {
+      throw new KafkaException(
+          "max.message.bytes of topic '%s' or max.request.size is %d, expected at least %d"
+              .formatted(topic, maxRecordBytes, byteCount));
+    }
+    return reference;
+  }
+
+  private static long computeMaxBatchBytes(ProducerRecord<byte[], byte[]> record) {
+    long byteCount = BATCH_OVERHEAD_BYTES + countBytes(record.key()) + countBytes(record.value());
+    for (Header header : record.headers()) {
+      byteCount +=
+          HEADER_OVERHEAD_BYTES
+              + countBytes(header.key().getBytes(UTF_8))
+              + countBytes(header.value());
+    }
+    return byteCount;
+  }
+
+  private static long countBytes(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
   }
 
   /** Returns a record that only locates the invalid one, which exceeds the limit of the topic. */
-  private static ProducerRecord<byte[], byte[]> createReference(String topic, Letter letter) {
+  private ProducerRecord<byte[], byte[]> createReference(Letter letter) {
     ProducerRecord<byte[], byte[]> reference =
         new ProducerRecord<>(topic, new byte[0], new byte[0]);
     reference.headers().add("ecstream.omitted", "true".getBytes(UTF_8));

@@ -1,9 +1,9 @@
 package io.ecstream.kafka;
 
-/** What the shards of an import process have in common. */
+/** What the reader of a shard uses. */
 record ImportServices(
     KafkaClients kafka,
     TopicInspector topic,
     ImportOptions options,
-    DeadLetters deadLetters,
+    DeadLetterWriter deadLetters,
     ConnectorListener listener) {}

@@ -1,5 +1,6 @@
 package io.ecstream.kafka;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,9 @@ import org.apache.kafka.common.serialization.Deserializer;
 public final class KafkaClients {
   /** Kafka's default of both transaction.timeout.ms and max.block.ms. */
   private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
+
+  /** Bounds the abort of an open transaction, which otherwise waits for a broker indefinitely. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
   private static final int FETCH_BYTES = 2 << 20;
 
@@ -97,6 +101,15 @@ public final class KafkaClients {
     return createConsumer(settings, new ByteBufferDeserializer());
   }
 
+  /** Returns a consumer that only reads the offsets of {@code groupId}, and never joins it. */
+  Consumer<byte[], byte[]> createOffsetConsumer(String groupId) {
+    Map<String, Object> settings = copyProperties();
+    settings.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
+    settings.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
+    settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
   /** Returns a consumer that seeks often. Each seek waits for the end of a pending fetch. */
   Consumer<byte[], byte[]> createSeekingConsumer() {
     Map<String, Object> settings = copyProperties();
@@ -148,12 +161,34 @@ public final class KafkaClients {
     return records;
   }
 
-  /** Returns a producer without transactions, which can copy any record that a broker accepted. */
+  /** Returns a producer without transactions. */
   public Producer<byte[], byte[]> createProducer() {
     Map<String, Object> settings = copyProperties();
-    settings.putIfAbsent(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_COPY_BYTES);
     settings.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
     return createDurableProducer(settings);
+  }
+
+  /** Returns a transactional producer of records of up to {@link #getMaxCopyBytes}. */
+  Producer<byte[], byte[]> createCopyingProducer(String transactionalId) {
+    Map<String, Object> settings = copyProperties();
+    settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, getMaxCopyBytes());
+    settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);
+    settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+    return createDurableProducer(settings);
+  }
+
+  int getMaxCopyBytes() {
+    String name = ProducerConfig.MAX_REQUEST_SIZE_CONFIG;
+    return (Integer)
+        ConfigDef.parseType(
+            name, properties.getOrDefault(name, MAX_COPY_BYTES), ConfigDef.Type.INT);
+  }
+
+  /** Aborts an open transaction. */
+  static void closeTransactionalProducer(Producer<?, ?> producer) {
+    // A rebalance interrupts this thread. The producer would then log an error, and skip the abort.
+    Uninterruptibles.joinUninterruptibly(
+        Thread.ofPlatform().name("kafka-close").start(() -> producer.close(CLOSE_TIMEOUT)));
   }
 
   Producer<byte[], byte[]> createTransactionalProducer(String transactionalId) {
@@ -225,21 +260,27 @@ public final class KafkaClients {
   }
 
   static Future<String> requestCleanupPolicy(Admin admin, String topic) {
+    return requestTopicSetting(admin, topic, TopicConfig.CLEANUP_POLICY_CONFIG);
+  }
+
+  private static Future<String> requestTopicSetting(Admin admin, String topic, String name) {
     return admin
         .describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)))
         .all()
-        .thenApply(
-            configs ->
-                configs.values().iterator().next().get(TopicConfig.CLEANUP_POLICY_CONFIG).value());
+        .thenApply(configs -> configs.values().iterator().next().get(name).value());
   }
 
   static String fetchCleanupPolicy(Admin admin, String topic) throws InterruptedException {
+    return fetchTopicSetting(admin, topic, TopicConfig.CLEANUP_POLICY_CONFIG);
+  }
+
+  static String fetchTopicSetting(Admin admin, String topic, String name)
+      throws InterruptedException {
     try {
-      return awaitResult(requestCleanupPolicy(admin, topic));
+      return awaitResult(requestTopicSetting(admin, topic, name));
     } catch (TopicAuthorizationException e) {
       throw new KafkaException(
-          "cannot read cleanup.policy of topic '%s'; grant DescribeConfigs on it".formatted(topic),
-          e);
+          "cannot read %s of topic '%s'; grant DescribeConfigs on it".formatted(name, topic), e);
     }
   }
 

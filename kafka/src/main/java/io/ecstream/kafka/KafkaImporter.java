@@ -5,6 +5,7 @@ import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerFencedException;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.client.ProducerOptions;
+import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.kafka.sharing.Assignment;
 import io.ecstream.kafka.sharing.ShardScheduler;
 import io.ecstream.kafka.sharing.ShardedTask;
@@ -15,6 +16,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process of an import, which sends the records of a topic as events, exactly once. Processes
@@ -53,15 +56,15 @@ public final class KafkaImporter implements AutoCloseable {
 
   /** Runs until the import fails or, if the options say so, has reached the end. */
   public void importTopic() throws InterruptedException {
-    try (DeadLetters deadLetters =
-        DeadLetters.openTopic(kafka, admin, options.deadLetterTopic(), List.of(options.topic()))) {
-      ImportOrigin origin = cursors.prepareOrigin(kafka, options.start(), listener);
-      // Loads the consumer's classes before the other processes stop reading this one's shards.
-      kafka.createConsumer().close();
-      List<Long> endOffsets = options.stopsAtEnd() ? cursors.fetchEndOffsets() : List.of();
-      new ShardScheduler(new Shards(origin, deadLetters, endOffsets), listener)
-          .runShards(cluster, cursors.getGroupId(origin));
-    }
+    DeadLetters deadLetters =
+        DeadLetters.openTopic(
+            admin, options.deadLetterTopic(), List.of(options.topic()), kafka.getMaxCopyBytes());
+    ImportOrigin origin = cursors.prepareOrigin(kafka, options.start(), listener);
+    // Loads the consumer's classes before the other processes stop reading this one's shards.
+    kafka.createConsumer().close();
+    List<Long> endOffsets = options.stopsAtEnd() ? cursors.fetchEndOffsets() : List.of();
+    new ShardScheduler(new Shards(origin, deadLetters, endOffsets), listener)
+        .runShards(cluster, cursors.getGroupId(origin));
   }
 
   /** Returns the progress of all processes of the import. Thread-safe. */
@@ -90,11 +93,11 @@ public final class KafkaImporter implements AutoCloseable {
 
   private final class Shards implements ShardedTask {
     private final ImportOrigin origin;
-    private final DeadLetters deadLetters;
+    private final @Nullable DeadLetters deadLetters;
     private final List<Long> initialEndOffsets;
     private final Set<String> reportedNotices = ConcurrentHashMap.newKeySet();
 
-    Shards(ImportOrigin origin, DeadLetters deadLetters, List<Long> initialEndOffsets) {
+    Shards(ImportOrigin origin, @Nullable DeadLetters deadLetters, List<Long> initialEndOffsets) {
       this.origin = origin;
       this.deadLetters = deadLetters;
       this.initialEndOffsets = initialEndOffsets;
@@ -133,6 +136,12 @@ public final class KafkaImporter implements AutoCloseable {
         }
       } catch (ProducerFencedException _) {
         return false;
+      } catch (KafkaException e) {
+        // Another run of the shard has written dead letters.
+        if (!TransactionWriter.isFencing(e)) {
+          throw e;
+        }
+        return false;
       }
     }
 
@@ -163,13 +172,19 @@ public final class KafkaImporter implements AutoCloseable {
         throws InterruptedException {
       TopicPosition position = cursors.loadShardPosition(origin, producer.getCursor());
       position.retainShard(shard);
-      StepDecoder decoder =
-          new StepDecoder(
-              producer, options.createFormat().apply(jobs), options, listener, reportedNotices);
+      EventFormat format = options.createFormat().apply(jobs);
+      StepDecoder decoder = new StepDecoder(producer, format, options, listener, reportedNotices);
       JobWatcher jobWatcher = new JobWatcher(latestJob, jobs.getLast(), listener);
+      DeadLetterWriter letterWriter =
+          new DeadLetterWriter(
+              kafka,
+              deadLetters,
+              cursors.getGroupId(origin).getShardProducerId(shard),
+              format.computeHash());
       ImportServices services =
-          new ImportServices(kafka, cursors.getTopic(), options, deadLetters, listener);
-      try (TopicReader reader = new TopicReader(services, shard, position, decoder, jobWatcher)) {
+          new ImportServices(kafka, cursors.getTopic(), options, letterWriter, listener);
+      try (letterWriter;
+          TopicReader reader = new TopicReader(services, shard, position, decoder, jobWatcher)) {
         reader.startReaders();
         new StepSender(producer, position, listener).sendRecords(reader, options.stopsAtEnd());
         return !reader.isJobOutdated();

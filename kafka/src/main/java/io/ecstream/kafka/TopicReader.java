@@ -27,7 +27,7 @@ final class TopicReader implements AutoCloseable {
   private final KafkaClients kafka;
   private final TopicInspector topic;
   private final ImportOptions options;
-  private final DeadLetters deadLetters;
+  private final DeadLetterWriter deadLetters;
   private final int shard;
   private final TopicPosition position;
   private final ConnectorListener listener;

@@ -1,7 +1,6 @@
 package io.ecstream.kafka;
 
 import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.ecstream.kafka.sharing.Assignment;
 import java.time.Duration;
 import java.util.List;
@@ -18,9 +17,6 @@ import org.apache.kafka.common.errors.TimeoutException;
 
 /** Writes results to a topic in transactions, each with its record in the {@link PositionTopic}. */
 final class TransactionWriter implements AutoCloseable {
-  /** Bounds the abort of an open transaction, which otherwise waits for a broker indefinitely. */
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
-
   /**
    * The least time from a commit to the next flush. A commit returns before the brokers have
    * written its markers, and by default they delay a write that arrives meanwhile by 20 ms. The
@@ -188,8 +184,6 @@ final class TransactionWriter implements AutoCloseable {
   @Override
   public void close() {
     sender.close();
-    // A rebalance interrupts this thread. The producer would then log an error, and skip the abort.
-    Uninterruptibles.joinUninterruptibly(
-        Thread.ofPlatform().name("kafka-close").start(() -> producer.close(CLOSE_TIMEOUT)));
+    KafkaClients.closeTransactionalProducer(producer);
   }
 }

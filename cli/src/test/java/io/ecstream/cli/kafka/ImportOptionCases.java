@@ -7,12 +7,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
@@ -108,7 +108,6 @@ abstract class ImportOptionCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("no transaction covers both a dead letter and the import's position")
   void writesADeadLetterOnceAcrossARestart() throws Exception {
     String deadLetterTopic = inputTopic + "-invalid";
     createTopic(deadLetterTopic);
@@ -130,6 +129,35 @@ abstract class ImportOptionCases extends KafkaFixture {
     assertThat(readRecords(listPartitions(deadLetterTopic)))
         .extracting(ConsumerRecord::value)
         .containsExactlyInAnyOrder("first", "second");
+  }
+
+  @Test
+  void writesNoDeadLetterAgainThatIsAheadOfTheCommittedPosition() throws Exception {
+    String deadLetterTopic = inputTopic + "-invalid";
+    createTopic(deadLetterTopic);
+    Object[] arguments =
+        listImportArguments("--until-end", "--dead-letter-topic=" + deadLetterTopic);
+    runSuccessfully(arguments);
+    String shardProducerId =
+        Pattern.compile(Pattern.quote(("kafka-" + inputTopic).substring(0, 55)) + "/\\w+/shard-0")
+            .matcher(runSuccessfully("producer", "list", cluster.getConfigOption()).output())
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group();
+    producer.send(new ProducerRecord<>(inputTopic, 0, "kiel", "first")).get();
+    runSuccessfully(arguments);
+    // A kill after the letter's transaction leaves the shard at its earlier position.
+    try (var shard = cluster.openProducer(shardProducerId)) {
+      shard.commitCursor(ByteString.EMPTY);
+    }
+    producer.send(new ProducerRecord<>(inputTopic, 0, "kiel", "second")).get();
+
+    assertThat(runSuccessfully(arguments).errors()).contains("offset 0", "offset 1");
+
+    assertThat(readRecords(listPartitions(deadLetterTopic)))
+        .extracting(ConsumerRecord::value)
+        .containsExactly("first", "second");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.ecstream.kafka.format;
 
+import com.google.common.hash.Hashing;
 import io.ecstream.config.fields.FieldNames;
 
 /**
@@ -14,4 +15,15 @@ public record EventFormat(
   public static final EventFormat DEFAULTS = new EventFormat(FieldNames.DEFAULTS, false, false);
 
   static final String SERVED_PREDICTION_FIELD = "served_prediction";
+
+  /** Returns a hash of the job and the options, which is the same in every process. */
+  public long computeHash() {
+    return Hashing.farmHashFingerprint64()
+        .newHasher()
+        .putBytes(names.getJob().toByteArray())
+        .putBoolean(allowsAbsentFeatures)
+        .putBoolean(allowsLabelsWithoutFeatures)
+        .hash()
+        .asLong();
+  }
 }

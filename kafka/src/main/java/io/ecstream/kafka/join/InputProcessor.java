@@ -8,9 +8,15 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.processor.api.RecordMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** Keys the records of the input topics by id, and reports the invalid ones. */
-final class InputProcessor extends ContextualProcessor<byte[], byte[], String, byte[]> {
+final class InputProcessor
+    extends ContextualProcessor<byte[], byte[], InputProcessor.OutputKey, byte[]> {
+  /** Has the id of a record for the join, or else the key of a dead letter. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record OutputKey(@Nullable String id, byte @Nullable [] letterKey) {}
+
   private final FormatCache<InputDecoder> decoders;
   private final boolean skipsInvalidRecords;
   private final JoinServices services;
@@ -55,17 +61,35 @@ final class InputProcessor extends ContextualProcessor<byte[], byte[], String, b
       if (!skipsInvalidRecords) {
         throw invalid.createException();
       }
-      var copy =
-          new ConsumerRecord<>(
-              source.topic(), source.partition(), source.offset(), record.key(), record.value());
-      record.headers().forEach(copy.headers()::add);
-      services
-          .onInvalidRecord()
-          .accept(new DeadLetters.Letter(copy, record.value(), invalid.describeProblem()));
+      forwardLetter(record, source, invalid.describeProblem());
+      services.onInvalidRecord().accept(invalid.describeProblem());
       input = decoder.createPlaceholder(source.topic(), origin);
     }
     if (id != null && input != null) {
-      context().forward(new Record<>(id, input.toBytes(), context().currentSystemTimeMs()));
+      context()
+          .forward(
+              new Record<>(
+                  new OutputKey(id, null), input.toBytes(), context().currentSystemTimeMs()));
     }
+  }
+
+  /** Kafka Streams commits the letter in one transaction with the offset of {@code record}. */
+  private void forwardLetter(Record<byte[], byte[]> record, RecordMetadata source, String problem) {
+    DeadLetters deadLetters = services.deadLetters();
+    if (deadLetters == null) {
+      return;
+    }
+    var copy =
+        new ConsumerRecord<>(
+            source.topic(), source.partition(), source.offset(), record.key(), record.value());
+    record.headers().forEach(copy.headers()::add);
+    var letter = deadLetters.createRecord(new DeadLetters.Letter(copy, record.value(), problem));
+    context()
+        .forward(
+            new Record<>(
+                new OutputKey(null, letter.key()),
+                letter.value(),
+                context().currentSystemTimeMs(),
+                letter.headers()));
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.kafka.join;
 
+import io.ecstream.kafka.DeadLetters;
 import java.util.Set;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.AutoOffsetReset;
@@ -29,12 +30,23 @@ final class JoinTopology {
     Set<StoreBuilder<?>> stores = JoinState.defineStores();
     stores.forEach(builder::addStateStore);
     // One source for all inputs makes a task read their backlogs in the order of the timestamps.
-    builder.stream(
-            topics.listInputs(),
-            Consumed.with(Serdes.ByteArray(), Serdes.ByteArray())
-                .withOffsetResetPolicy(AutoOffsetReset.earliest()) // InputConsumer needs this.
-                .withTimestampExtractor((record, _) -> Math.max(0, record.timestamp())))
-        .process(() -> new InputProcessor(options, services))
+    var inputs =
+        builder.stream(
+                topics.listInputs(),
+                Consumed.with(Serdes.ByteArray(), Serdes.ByteArray())
+                    .withOffsetResetPolicy(AutoOffsetReset.earliest()) // InputConsumer needs this.
+                    .withTimestampExtractor((record, _) -> Math.max(0, record.timestamp())))
+            .process(() -> new InputProcessor(options, services));
+    DeadLetters deadLetters = services.deadLetters();
+    if (deadLetters != null) {
+      inputs
+          .filter((key, _) -> key.id() == null)
+          .selectKey((key, _) -> key.letterKey())
+          .to(deadLetters.topic(), Produced.with(Serdes.ByteArray(), Serdes.ByteArray()));
+    }
+    inputs
+        .filter((key, _) -> key.id() != null)
+        .selectKey((key, _) -> key.id())
         .repartition(
             Repartitioned.with(Serdes.String(), Serdes.ByteArray())
                 .withName(REPARTITION_NAME)

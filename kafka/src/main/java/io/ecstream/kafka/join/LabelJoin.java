@@ -24,7 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsConfig;
@@ -80,10 +79,8 @@ public final class LabelJoin {
       JobTracker jobs, JoinOptions options, @Nullable String deadLetterTopic, JoinListener listener)
       throws IOException, InterruptedException {
     Admin admin = kafka.createAdmin();
-    List<String> topics = new ArrayList<>(options.topics().listInputs());
-    topics.add(options.topics().output());
-    try (DeadLetters deadLetters = DeadLetters.openTopic(kafka, admin, deadLetterTopic, topics)) {
-      runTopology(admin, jobs, options, deadLetters, listener);
+    try {
+      runTopology(admin, jobs, options, deadLetterTopic, listener);
     } finally {
       admin.close(Duration.ZERO); // Does not wait for a request of a background step.
     }
@@ -93,13 +90,18 @@ public final class LabelJoin {
       Admin admin,
       JobTracker jobs,
       JoinOptions options,
-      DeadLetters deadLetters,
+      @Nullable String deadLetterTopic,
       JoinListener listener)
       throws IOException, InterruptedException {
     int replicaCount =
         KafkaClients.countReplicas(KafkaClients.describeTopic(admin, options.topics().output()));
     StreamsConfig config =
         JoinSettings.createConfig(kafka, applicationId, stateDirectory, threadCount, replicaCount);
+    List<String> topics = new ArrayList<>(options.topics().listInputs());
+    topics.add(options.topics().output());
+    DeadLetters deadLetters =
+        DeadLetters.openTopic(
+            admin, deadLetterTopic, topics, JoinSettings.getMaxRecordBytes(config));
     boolean isFirstStart = new StartCheck(admin, applicationId, options).checkTopics();
     GroupInputs inputs =
         new GroupInputsTopic(
@@ -121,21 +123,12 @@ public final class LabelJoin {
             barriers::requestBarrier,
             counters,
             listener::onSkip,
-            letter -> skipInvalidRecord(letter, deadLetters, listener),
+            listener::onInvalidRecord,
+            deadLetters,
             System::nanoTime);
     KafkaStreams streams =
         new KafkaStreams(JoinTopology.createTopology(options, services), config, clients);
     runStreams(streams, clients, barriers, listener);
-  }
-
-  private static void skipInvalidRecord(
-      DeadLetters.Letter letter, DeadLetters deadLetters, JoinListener listener) {
-    try {
-      deadLetters.writeLetters(List.of(letter));
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
-    }
-    listener.onInvalidRecord(letter.problem());
   }
 
   private JoinClients createClients(

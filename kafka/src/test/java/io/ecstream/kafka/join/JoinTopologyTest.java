@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
@@ -207,6 +208,28 @@ class JoinTopologyTest extends TopologyFixture {
             problem -> assertThat(problem).contains("field 'x'"));
     advanceClock(WINDOW_SECONDS + 1);
     assertStoresAreEmpty();
+  }
+
+  /** The transaction of the input offsets covers only the records that the topology writes. */
+  @Test
+  void writesDeadLettersAsAnOutputOfTheTopology() {
+    startJoin(1, true);
+    sendRecord("labels", null, "late");
+    sendRecord("events", "a", "x".repeat(MAX_RECORD_BYTES));
+    sendEvent("a", "p", 1);
+
+    assertThat(
+            driver
+                .createOutputTopic("invalid", new StringDeserializer(), new StringDeserializer())
+                .readRecordsToList())
+        .extracting(
+            letter ->
+                "%s %s %b"
+                    .formatted(
+                        letter.key(),
+                        letter.value(),
+                        letter.headers().lastHeader("ecstream.omitted") != null))
+        .containsExactly("null late false", "  true");
   }
 
   @Test

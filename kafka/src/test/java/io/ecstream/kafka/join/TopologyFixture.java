@@ -3,6 +3,7 @@ package io.ecstream.kafka.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.fields.FieldNames;
+import io.ecstream.kafka.DeadLetters;
 import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.protocol.v1.JobDescription;
 import java.nio.file.Path;
@@ -75,7 +76,8 @@ abstract class TopologyFixture {
             requestedBarriers::add,
             counters,
             skippedRecords::add,
-            letter -> skippedRecords.add(letter.problem()),
+            skippedRecords::add,
+            new DeadLetters("invalid", MAX_RECORD_BYTES),
             () -> nowNanos += stepNanos);
     driver = new TopologyTestDriver(JoinTopology.createTopology(options, services), settings);
     advanceClock(1);
