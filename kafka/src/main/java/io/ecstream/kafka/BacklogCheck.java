@@ -21,13 +21,19 @@ record BacklogCheck(KafkaClients kafka, String topic, TopicPosition position, Lo
   void checkBacklog(int partition, OffsetAndMetadata observed) {
     OffsetAndMetadata end = position.getBacklogEnd(partition);
     if (end != null && TopicPosition.getEpoch(observed) > TopicPosition.getEpoch(end)) {
-      findDivergence(new TopicPartition(topic, partition), end)
+      findDivergence(
+              kafka, new TopicPartition(topic, partition), end, position.getNextOffset(partition))
           .ifPresent(offset -> losses.reportBacklogTruncation(partition, offset, end.offset()));
       position.removeBacklogEnd(partition);
     }
   }
 
-  private OptionalLong findDivergence(TopicPartition partition, OffsetAndMetadata end) {
+  /** Returns the offset below {@code end} to which the log was truncated, if it was. */
+  static OptionalLong findDivergence(
+      KafkaClients kafka,
+      TopicPartition partition,
+      OffsetAndMetadata end,
+      OffsetAndMetadata defaultOffset) {
     try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
       consumer.assign(List.of(partition));
       KafkaClients.loadLeaders(consumer, List.of(partition));
@@ -37,10 +43,7 @@ record BacklogCheck(KafkaClients kafka, String topic, TopicPosition position, Lo
     } catch (LogTruncationException e) {
       // Kafka gives no offset if it does not know the epoch.
       return OptionalLong.of(
-          Objects.requireNonNullElse(
-                  e.divergentOffsets().get(partition),
-                  position.getNextOffset(partition.partition()))
-              .offset());
+          Objects.requireNonNullElse(e.divergentOffsets().get(partition), defaultOffset).offset());
     }
   }
 }

@@ -1,10 +1,12 @@
 package io.ecstream.kafka;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * Writes a subscription's results of some shards to a topic, exactly once for {@code
@@ -51,8 +53,11 @@ final class ExportRun implements AutoCloseable {
       return;
     }
     check.checkPosition(writer);
-    try (Subscriber subscriber = check.openSubscriber(share)) {
-      copyResults(subscriber, position, check.owner(), compactionCheck);
+    ByteString endOffsets = position.getHighestRecord().history().endOffsets();
+    try (TruncationMonitor monitor =
+            new TruncationMonitor(services.kafka(), services.admin(), options.topic(), endOffsets);
+        Subscriber subscriber = check.openSubscriber(share)) {
+      copyResults(subscriber, position, check.owner(), compactionCheck, monitor);
     }
   }
 
@@ -92,7 +97,8 @@ final class ExportRun implements AutoCloseable {
       Subscriber subscriber,
       ExportPosition position,
       PositionOwner owner,
-      CompactionCheck compactionCheck)
+      CompactionCheck compactionCheck,
+      TruncationMonitor monitor)
       throws InterruptedException {
     ShardSelection selection = new ShardSelection(position, share, owner);
     ResultRecords records =
@@ -105,6 +111,13 @@ final class ExportRun implements AutoCloseable {
             _ -> false);
     long nextOffset = subscriber.getNextOffset();
     long committedOffset = -1;
+    BiFunction<byte[], ByteString, List<PositionRecord>> createPositions =
+        (result, endOffsets) ->
+            List.of(
+                selection.createPositionRecord(
+                    result, new PositionHistory(subscriber.getHistoryToken(), endOffsets, false)));
+    byte[] lastResult = null;
+    ByteString storedEndOffsets = ByteString.EMPTY;
     while (true) {
       // A commit defers an interrupt, and a poll with a backlog does not block.
       if (Thread.interrupted()) {
@@ -112,9 +125,14 @@ final class ExportRun implements AutoCloseable {
       }
       long lowestOffset = Math.min(nextOffset, readLowestOffset(position));
       if (records.isExhausted() && lowestOffset >= Math.min(nextOffset, options.endOffset())) {
+        if (lastResult != null) {
+          monitor.refreshEndOffsets();
+          writer.writePositions(createPositions.apply(lastResult, monitor.getEndOffsets()));
+        }
         subscriber.commit(Math.max(lowestOffset, committedOffset));
         return;
       }
+      ByteString endOffsets = monitor.getEndOffsets();
       if (lowestOffset > committedOffset) {
         committedOffset = lowestOffset;
         subscriber.commitAsync(committedOffset);
@@ -124,12 +142,15 @@ final class ExportRun implements AutoCloseable {
         Thread.sleep(POLL_TIMEOUT);
       } else if (records.pollRecords(POLL_TIMEOUT)) {
         TransactionWriter.Transaction transaction =
-            writer.writeTransaction(
-                records,
-                last ->
-                    List.of(selection.createPositionRecord(last, subscriber.getHistoryToken())));
-        nextOffset = ResultJson.decodeOffset(transaction.lastResult()) + 1;
+            writer.writeTransaction(records, last -> createPositions.apply(last, endOffsets));
+        lastResult = transaction.lastResult();
+        storedEndOffsets = endOffsets;
+        nextOffset = ResultJson.decodeOffset(lastResult) + 1;
         listener.onCommit(transaction.recordCount());
+      } else if (lastResult != null && !endOffsets.equals(storedEndOffsets)) {
+        // Without further results, no position would have the end offsets after the last ones.
+        writer.writePositions(createPositions.apply(lastResult, endOffsets));
+        storedEndOffsets = endOffsets;
       }
     }
   }

@@ -2,6 +2,7 @@ package io.ecstream.kafka;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
+import com.google.protobuf.ByteString;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.format.ResultJson;
@@ -90,7 +91,8 @@ final class Reconciler {
 
   private List<PositionRecord> createPositions(
       byte[] lastResult, Subscriber subscriber, boolean isReconciling) {
-    PositionHistory history = new PositionHistory(subscriber.getHistoryToken(), isReconciling);
+    PositionHistory history =
+        new PositionHistory(subscriber.getHistoryToken(), ByteString.EMPTY, isReconciling);
     return List.of(new PositionRecord(ExportPosition.ALL_SHARDS, 1, lastResult, owner, history));
   }
 

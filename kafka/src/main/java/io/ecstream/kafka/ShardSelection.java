@@ -28,7 +28,7 @@ final class ShardSelection {
    * Omits the shards that are still ahead of {@code lastResult}. The record of a sole writer that
    * has caught up with all shards resets the writer limit.
    */
-  PositionRecord createPositionRecord(byte[] lastResult, String historyToken) {
+  PositionRecord createPositionRecord(byte[] lastResult, PositionHistory history) {
     long nextOffset = ResultJson.decodeOffset(lastResult) + 1;
     int shardMask = 0;
     for (int shard = 0; shard < firstOffsets.length; shard++) {
@@ -39,6 +39,6 @@ final class ShardSelection {
         shardMask == ExportPosition.ALL_SHARDS ? 1 : writerLimit,
         lastResult,
         owner,
-        new PositionHistory(historyToken, false));
+        history);
   }
 }

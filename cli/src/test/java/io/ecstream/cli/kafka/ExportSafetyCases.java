@@ -18,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 /** Topics, subscriptions and restores under which an export could lose or repeat results. */
@@ -173,6 +175,34 @@ abstract class ExportSafetyCases extends KafkaFixture {
     runSuccessfully(listExportArguments("--reconcile"));
 
     assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void reportsResultsThatKafkaTruncated() throws Exception {
+    String stream =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "stream-" + index)
+            .filter(name -> Utils.toPositive(Utils.murmur2(name.getBytes(UTF_8))) % 3 == 0)
+            .findFirst()
+            .orElseThrow();
+    try (Producer client = cluster.openProducer(outputTopic)) {
+      client.send(Event.createUnlabelled(stream, 0, 0, 0)).get();
+      exportRemainingResults();
+      byte[] survivingBytes = Files.readAllBytes(findSegmentFile(outputTopic, "log"));
+      restartWithLog(outputTopic, survivingBytes); // A new leader epoch alone is no loss.
+      client.send(Event.createUnlabelled(stream, 1, 0, 0)).get();
+      exportRemainingResults();
+      restartWithLog(outputTopic, survivingBytes);
+      client.send(Event.createUnlabelled(stream, 2, 0, 0)).get();
+    }
+
+    for (int run = 0; run < 2; run++) {
+      assertThat(runForFailure(listExportArguments("--count=" + cluster.countEvents())))
+          .contains("partition 0: Kafka truncated the log to offset 2", "--reconcile");
+    }
+    runSuccessfully(listExportArguments("--reconcile"));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 2L);
   }
 
   @Test

@@ -74,10 +74,10 @@ abstract class ImportLossCases extends KafkaFixture {
   @ExpectedFailure("the new leader has no trace of the truncated record")
   void reportsATruncationOfRecordsThatItNeverSaw() throws Exception {
     sendEvent(0, 0);
-    byte[] survivingBytes = Files.readAllBytes(findSegmentFile("log"));
+    byte[] survivingBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
     runSuccessfully(listImportArguments("--until-end"));
     sendEvent(0, 1);
-    restartWithLog(survivingBytes);
+    restartWithLog(inputTopic, survivingBytes);
 
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("truncated the log");
   }
@@ -126,11 +126,11 @@ abstract class ImportLossCases extends KafkaFixture {
   @Test
   void reportsATruncatedLogAndContinuesAtTheDivergence() throws Exception {
     producer.send(createRecord(0, 0)).get();
-    byte[] survivingBytes = Files.readAllBytes(findSegmentFile("log"));
+    byte[] survivingBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
     sendEvent(0, 1);
     sendEvent(0, 2);
     runSuccessfully(listImportArguments("--until-end"));
-    restartWithLog(survivingBytes);
+    restartWithLog(inputTopic, survivingBytes);
     sendEvent(0, 3);
     sendEvent(0, 4);
 
@@ -144,10 +144,10 @@ abstract class ImportLossCases extends KafkaFixture {
   @Test
   void reportsATruncationBelowItsStartOffset() throws Exception {
     sendEvent(0, 0);
-    byte[] survivingBytes = Files.readAllBytes(findSegmentFile("log"));
+    byte[] survivingBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
     sendEvent(0, 1);
     runSuccessfully(listImportArguments("--until-end", "--from=latest"));
-    restartWithLog(survivingBytes);
+    restartWithLog(inputTopic, survivingBytes);
     sendEvent(0, 2);
     sendEvent(0, 3);
 
@@ -161,16 +161,16 @@ abstract class ImportLossCases extends KafkaFixture {
   void reportsATruncationOfUnreadRecordsButNoCleanElection() throws Exception {
     sendEvent(0, 0);
     producer.send(new ProducerRecord<>(inputTopic, 0, "key", "invalid")).get();
-    byte[] survivingBytes = Files.readAllBytes(findSegmentFile("log"));
+    byte[] survivingBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
     sendEvent(0, 1);
     sendEvent(0, 2);
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-invalid");
-    restartWithLog(Files.readAllBytes(findSegmentFile("log")));
+    restartWithLog(inputTopic, Files.readAllBytes(findSegmentFile(inputTopic, "log")));
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-invalid");
     createJoinTopics();
     assertThat(runJoinForFailure()).contains("--skip-invalid");
 
-    restartWithLog(survivingBytes);
+    restartWithLog(inputTopic, survivingBytes);
     sendEvent(0, 3);
     sendEvent(0, 4);
 
@@ -241,19 +241,5 @@ abstract class ImportLossCases extends KafkaFixture {
     Object[] arguments =
         listJoinArguments(inputTopic + "-labels", inputTopic + "-labelled", inputTopic + "-state");
     return runForFailure(Stream.concat(Stream.of(arguments), Stream.of(options)).toArray());
-  }
-
-  private Path findSegmentFile(String extension) {
-    return directory.resolve("data", inputTopic + "-0", "%020d.%s".formatted(0, extension));
-  }
-
-  /** Starts a new leader epoch, in which partition 0 consists of {@code segmentBytes}. */
-  private void restartWithLog(byte[] segmentBytes) throws Exception {
-    broker.shutDown();
-    Files.write(findSegmentFile("log"), segmentBytes);
-    // The broker recovers a segment that has no index.
-    Files.delete(findSegmentFile("index"));
-    broker = broker.restart();
-    waitForPartitions(inputTopic);
   }
 }

@@ -162,6 +162,20 @@ abstract class KafkaFixture {
         .get();
   }
 
+  static Path findSegmentFile(String topic, String extension) {
+    return directory.resolve("data", topic + "-0", "%020d.%s".formatted(0, extension));
+  }
+
+  /** Starts a new leader epoch, in which partition 0 consists of {@code segmentBytes}. */
+  static void restartWithLog(String topic, byte[] segmentBytes) throws Exception {
+    broker.shutDown();
+    Files.write(findSegmentFile(topic, "log"), segmentBytes);
+    // The broker recovers a segment that has no index.
+    Files.delete(findSegmentFile(topic, "index"));
+    broker = broker.restart();
+    waitForPartitions(topic);
+  }
+
   static void sendSignal(JavaProcess target, String signal) throws Exception {
     String command = "kill -%s %d".formatted(signal, target.process().pid());
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();

@@ -1,0 +1,119 @@
+package io.ecstream.kafka;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops an export whose committed results Kafka has truncated. It samples the end offsets of the
+ * topic on its own thread, and validates them against each later leader's log. The export stores
+ * the last valid sample with its position, so a restart reports the same loss.
+ */
+final class TruncationMonitor implements AutoCloseable {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+  /** Bounds the two varints of a partition in a {@link TopicPosition}, and its partition count. */
+  private static final int MAX_PARTITION_BYTES = 20;
+
+  private final KafkaClients kafka;
+  private final Admin admin;
+  private final String topic;
+  private final Lock refreshLock = new ReentrantLock();
+  private final Thread thread;
+  private volatile ByteString endOffsets;
+  private volatile @Nullable RuntimeException failure;
+
+  /** Validates {@code storedEndOffsets}, which is empty or a value of {@link #getEndOffsets}. */
+  TruncationMonitor(KafkaClients kafka, Admin admin, String topic, ByteString storedEndOffsets)
+      throws InterruptedException {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.topic = topic;
+    this.endOffsets = storedEndOffsets;
+    refreshEndOffsets();
+    this.thread = Thread.ofPlatform().daemon().name("kafka-truncation").start(this::repeatRefresh);
+  }
+
+  /** Returns the last sample as the cursor of a {@link TopicPosition}. Throws after a loss. */
+  ByteString getEndOffsets() {
+    RuntimeException refreshFailure = failure;
+    if (refreshFailure != null) {
+      throw refreshFailure;
+    }
+    return endOffsets;
+  }
+
+  /** Replaces the sample, unless the topic no longer has the records below it. */
+  void refreshEndOffsets() throws InterruptedException {
+    refreshLock.lockInterruptibly();
+    try {
+      var description = KafkaClients.describeTopic(admin, topic);
+      int partitionCount = description.partitions().size();
+      Map<Integer, OffsetAndMetadata> ends =
+          KafkaClients.awaitResult(
+              new TopicInspector(admin, topic, description.topicId())
+                  .requestEndOffsets(IntStream.range(0, partitionCount)));
+      TopicPosition sample = new TopicPosition(description.topicId());
+      sample.loadCursor(endOffsets); // A topic that was created again starts without a sample.
+      while (sample.getPartitionCount() < partitionCount) {
+        sample.addPartition(0);
+      }
+      ends.forEach((partition, end) -> advanceEndOffset(sample, partition, end));
+      endOffsets =
+          sample.toCursor(
+              TopicPosition.HEADER_BYTES + MAX_PARTITION_BYTES * sample.getPartitionCount());
+    } finally {
+      refreshLock.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void advanceEndOffset(TopicPosition sample, int partition, OffsetAndMetadata end) {
+    OffsetAndMetadata previous = sample.getNextOffset(partition);
+    int epochIncrease = TopicPosition.getEpoch(end) - TopicPosition.getEpoch(previous);
+    if (epochIncrease > 0 && previous.offset() > 0) {
+      OptionalLong divergence =
+          BacklogCheck.findDivergence(
+              kafka, new TopicPartition(topic, partition), previous, new OffsetAndMetadata(0));
+      if (divergence.isPresent()) {
+        throw new IllegalArgumentException(
+            "topic '%s', partition %d: Kafka truncated the log to offset %d, as an unclean leader election does; the exported results through at least its offset %d are lost. To continue without those that the subscription has released, run the export once with --reconcile"
+                .formatted(topic, partition, divergence.getAsLong(), previous.offset() - 1));
+      }
+    }
+    // A former leader can still answer.
+    if (epochIncrease >= 0) {
+      sample.setNextOffset(partition, end);
+    }
+  }
+
+  private void repeatRefresh() {
+    try {
+      while (true) {
+        Thread.sleep(SAMPLE_INTERVAL);
+        try {
+          refreshEndOffsets();
+        } catch (RetriableException _) {
+          // The writer and the connection probe report an outage.
+        }
+      }
+    } catch (InterruptedException _) {
+      // The monitor is closed.
+    } catch (RuntimeException e) {
+      failure = e;
+    }
+  }
+}
