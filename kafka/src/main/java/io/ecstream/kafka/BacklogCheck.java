@@ -2,7 +2,7 @@ package io.ecstream.kafka;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -23,13 +23,15 @@ record BacklogCheck(KafkaClients kafka, String topic, TopicPosition position, Lo
     if (end != null && TopicPosition.getEpoch(observed) > TopicPosition.getEpoch(end)) {
       findDivergence(
               kafka, new TopicPartition(topic, partition), end, position.getNextOffset(partition))
-          .ifPresent(offset -> losses.reportBacklogTruncation(partition, offset, end.offset()));
+          .ifPresent(
+              divergence ->
+                  losses.reportBacklogTruncation(partition, divergence.offset(), end.offset()));
       position.removeBacklogEnd(partition);
     }
   }
 
   /** Returns the offset below {@code end} to which the log was truncated, if it was. */
-  static OptionalLong findDivergence(
+  static Optional<OffsetAndMetadata> findDivergence(
       KafkaClients kafka,
       TopicPartition partition,
       OffsetAndMetadata end,
@@ -39,11 +41,11 @@ record BacklogCheck(KafkaClients kafka, String topic, TopicPosition position, Lo
       KafkaClients.loadLeaders(consumer, List.of(partition));
       consumer.seek(partition, end);
       consumer.position(partition);
-      return OptionalLong.empty();
+      return Optional.empty();
     } catch (LogTruncationException e) {
       // Kafka gives no offset if it does not know the epoch.
-      return OptionalLong.of(
-          Objects.requireNonNullElse(e.divergentOffsets().get(partition), defaultOffset).offset());
+      return Optional.of(
+          Objects.requireNonNullElse(e.divergentOffsets().get(partition), defaultOffset));
     }
   }
 }

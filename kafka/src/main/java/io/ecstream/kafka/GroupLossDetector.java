@@ -51,6 +51,12 @@ public final class GroupLossDetector {
     }
   }
 
+  /** Checks a poll from the group's position {@code previous} to {@code next}. */
+  public void checkEpoch(int partition, OffsetAndMetadata previous, OffsetAndMetadata next)
+      throws InterruptedException {
+    new EpochCheck(kafka, inspector, losses).checkEpoch(partition, previous, next);
+  }
+
   /** Validates the stored backlog ends, and then replaces them with the current end offsets. */
   public void refreshBacklogEnds() throws InterruptedException {
     // A topic name has no colon, so this is not the default group id of another topic.

@@ -79,6 +79,14 @@ public final class LossReporter {
         "without them");
   }
 
+  void reportReplacement(int partition, long nextOffset) {
+    reportLoss(
+        partition,
+        "Kafka replaced records below offset %d, which had been reached, as unclean leader elections do; the new ones were not read"
+            .formatted(nextOffset),
+        "without them");
+  }
+
   /** For a truncation to an unknown offset, after which no offset is safe to continue at. */
   KafkaException createTruncationException(int partition, long nextOffset) {
     return new KafkaException(

@@ -3,6 +3,7 @@ package io.ecstream.kafka;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,7 @@ final class PartitionReader implements AutoCloseable {
   private final Consumer<byte[], ByteBuffer> consumer;
   private final TopicInspector topic;
   private final LossReporter losses;
+  private final EpochCheck epochCheck;
   private final StepQueue queue;
   private final Queue<List<Assignment>> newAssignments = new ConcurrentLinkedQueue<>();
   private final ExecutorService executor =
@@ -41,16 +43,21 @@ final class PartitionReader implements AutoCloseable {
   /** The position after the queued steps. */
   private final long[] nextOffsets = new long[TopicPosition.MAX_PARTITION_COUNT];
 
+  /** The position before the next poll. */
+  private final Map<TopicPartition, OffsetAndMetadata> pollPositions = new HashMap<>();
+
   /** Starts the thread. The reader closes {@code consumer}. */
   PartitionReader(
       Consumer<byte[], ByteBuffer> consumer,
       TopicInspector topic,
       LossReporter losses,
+      EpochCheck epochCheck,
       StepQueue queue,
       List<Assignment> assignments) {
     this.consumer = consumer;
     this.topic = topic;
     this.losses = losses;
+    this.epochCheck = epochCheck;
     this.queue = queue;
     newAssignments.add(assignments);
     executor.execute(this::readRecords);
@@ -106,6 +113,13 @@ final class PartitionReader implements AutoCloseable {
 
   private void queueRecords(ConsumerRecords<byte[], ByteBuffer> polled)
       throws InterruptedException {
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> next : polled.nextOffsets().entrySet()) {
+      OffsetAndMetadata previous =
+          pollPositions.put(next.getKey(), TopicPosition.markAsRead(next.getValue()));
+      if (previous != null && TopicPosition.isRead(previous)) {
+        epochCheck.checkEpoch(next.getKey().partition(), previous, next.getValue());
+      }
+    }
     List<ConsumerRecord<byte[], ByteBuffer>> records = new ArrayList<>(polled.count());
     try {
       for (ConsumerRecord<byte[], ByteBuffer> record : polled) {
@@ -121,7 +135,7 @@ final class PartitionReader implements AutoCloseable {
     for (Map.Entry<TopicPartition, OffsetAndMetadata> next : polled.nextOffsets().entrySet()) {
       if (next.getValue().offset() != nextOffsets[next.getKey().partition()]) {
         checkGap(next.getKey().partition(), next.getValue().offset());
-        queueNextOffset(next.getKey(), next.getValue());
+        queueNextOffset(next.getKey(), TopicPosition.markAsRead(next.getValue()));
       }
     }
   }
@@ -129,6 +143,7 @@ final class PartitionReader implements AutoCloseable {
   private void queueNextOffset(TopicPartition partition, OffsetAndMetadata next)
       throws InterruptedException {
     nextOffsets[partition.partition()] = next.offset();
+    pollPositions.put(partition, next);
     queue.addStep(ImportStep.createAdvance(partition.partition(), next));
   }
 

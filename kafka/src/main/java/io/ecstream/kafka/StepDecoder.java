@@ -101,7 +101,8 @@ final class StepDecoder {
       if (index + 1 == records.size() || records.get(index + 1).partition() != record.partition()) {
         nextOffsets.put(
             record.partition(),
-            new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""));
+            TopicPosition.markAsRead(
+                new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), "")));
       }
     }
     return nextOffsets;

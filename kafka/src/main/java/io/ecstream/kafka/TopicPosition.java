@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  *   varint  partition
  *   varint  offset
  *   varint  leader epoch + 1
+ * for as many next offsets as fit whose epoch is that of a record that was read
+ *   varint  partition + 512
+ *   varint  next offset
+ *   varint  leader epoch + 1
  * </pre>
  *
  * Format 2 has only a big-endian int64 offset per partition.
@@ -45,6 +49,11 @@ final class TopicPosition {
   static final byte FORMAT_WITHOUT_EPOCHS = 2;
   static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
   private static final int MAX_BACKLOG_END_BYTES = 2 + 10 + 5;
+
+  private static final int READ_OFFSET_INDEX_BASE = 512;
+
+  /** The metadata of an offset whose epoch is that of a record that was read. */
+  private static final String READ_METADATA = "read";
 
   private final Uuid topicId;
   private final List<OffsetAndMetadata> nextOffsets = new ArrayList<>();
@@ -82,7 +91,14 @@ final class TopicPosition {
         nextOffsets.add(readOffset(input));
       }
       while (!input.isAtEnd()) {
-        backlogEnds.put(input.readUInt32(), readOffset(input));
+        int index = input.readUInt32();
+        OffsetAndMetadata offset = readOffset(input);
+        int readPartition = index - READ_OFFSET_INDEX_BASE;
+        if (readPartition < 0) {
+          backlogEnds.put(index, offset);
+        } else if (offset.equals(nextOffsets.get(readPartition))) {
+          nextOffsets.set(readPartition, markAsRead(offset));
+        }
       }
     } catch (IOException e) {
       throw new KafkaException(
@@ -114,6 +130,12 @@ final class TopicPosition {
         if (output.spaceLeft() >= MAX_BACKLOG_END_BYTES) {
           output.writeUInt32NoTag(end.getKey());
           writeOffset(output, end.getValue());
+        }
+      }
+      for (int partition = 0; partition < nextOffsets.size(); partition++) {
+        if (isRead(nextOffsets.get(partition)) && output.spaceLeft() >= MAX_BACKLOG_END_BYTES) {
+          output.writeUInt32NoTag(READ_OFFSET_INDEX_BASE + partition);
+          writeOffset(output, nextOffsets.get(partition));
         }
       }
     } catch (IOException e) {
@@ -184,6 +206,15 @@ final class TopicPosition {
 
   void removeBacklogEnd(int partition) {
     backlogEnds.remove(partition);
+  }
+
+  /** Distinguishes {@code next} from an offset with the epoch of {@link #addMissingEpoch}. */
+  static OffsetAndMetadata markAsRead(OffsetAndMetadata next) {
+    return new OffsetAndMetadata(next.offset(), next.leaderEpoch(), READ_METADATA);
+  }
+
+  static boolean isRead(OffsetAndMetadata next) {
+    return next.metadata().equals(READ_METADATA);
   }
 
   /** Returns the leader epoch, or -1 if it is unknown. */

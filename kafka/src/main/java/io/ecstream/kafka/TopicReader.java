@@ -200,7 +200,13 @@ final class TopicReader implements AutoCloseable {
     } else {
       readers.put(
           readerIndex,
-          new PartitionReader(kafka.createImportConsumer(), topic, losses, queue, assignments));
+          new PartitionReader(
+              kafka.createImportConsumer(),
+              topic,
+              losses,
+              new EpochCheck(kafka, topic, losses),
+              queue,
+              assignments));
     }
   }
 

@@ -3,7 +3,7 @@ package io.ecstream.kafka;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
@@ -85,13 +85,13 @@ final class TruncationMonitor implements AutoCloseable {
     OffsetAndMetadata previous = sample.getNextOffset(partition);
     int epochIncrease = TopicPosition.getEpoch(end) - TopicPosition.getEpoch(previous);
     if (epochIncrease > 0 && previous.offset() > 0) {
-      OptionalLong divergence =
+      Optional<OffsetAndMetadata> divergence =
           BacklogCheck.findDivergence(
               kafka, new TopicPartition(topic, partition), previous, new OffsetAndMetadata(0));
       if (divergence.isPresent()) {
         throw new IllegalArgumentException(
             "topic '%s', partition %d: Kafka truncated the log to offset %d, as an unclean leader election does; the exported results through at least its offset %d are lost. To continue without those that the subscription has released, run the export once with --reconcile"
-                .formatted(topic, partition, divergence.getAsLong(), previous.offset() - 1));
+                .formatted(topic, partition, divergence.get().offset(), previous.offset() - 1));
       }
     }
     // A former leader can still answer.

@@ -82,6 +82,48 @@ abstract class ImportLossCases extends KafkaFixture {
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("truncated the log");
   }
 
+  @Test
+  void reportsALongerLogThatLacksTheEpochOfItsLastRecord() throws Exception {
+    sendEvent(0, 0);
+    byte[] commonBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
+    sendEvent(0, 1);
+    sendEvent(0, 2);
+    byte[] firstLeaderBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
+    restartWithLog(inputTopic, commonBytes);
+    sendEvent(0, 3);
+    runSuccessfully(listImportArguments("--until-end"));
+    createJoinTopics();
+    Object[] joinArguments =
+        listJoinArguments(inputTopic + "-labels", inputTopic + "-labelled", inputTopic + "-state");
+    try (var join = MonitoredProcess.startCommand(joinArguments)) {
+      join.waitForMetric("position_records", "2");
+    }
+    // The broker derives the epochs from the segment again.
+    Files.delete(findSegmentFile(inputTopic, "log").resolveSibling("leader-epoch-checkpoint"));
+    restartWithLog(inputTopic, firstLeaderBytes);
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("Kafka replaced records below offset 2", "--skip-deleted");
+    runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 3L, 2L);
+    producer.send(new ProducerRecord<>(inputTopic, 0, "kiel", "invalid")).get();
+    assertThat(runJoinForFailure()).contains("Kafka replaced records below offset 2");
+  }
+
+  @Test
+  void acceptsALogThatOmitsALeaderEpochWithoutRecords() throws Exception {
+    sendEvent(0, 0);
+    byte[] segmentBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
+    restartWithLog(inputTopic, segmentBytes);
+    runSuccessfully(listImportArguments("--until-end", "--from=latest"));
+    restartWithLog(inputTopic, segmentBytes);
+    sendEvent(0, 1);
+
+    runSuccessfully(listImportArguments("--until-end"));
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(1L);
+  }
+
   /** Imports offset 0 of partition 0, which then has the offsets 2 and 3. */
   private void compactUnreadRecord() throws Exception {
     setTopicConfig(

@@ -37,6 +37,9 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
   /** The position after the last poll. A rebalance or an aborted transaction makes it stale. */
   private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
 
+  /** Like {@link #nextOffsets}, with the leader epoch of the last record. */
+  private final Map<TopicPartition, OffsetAndMetadata> readPositions = new HashMap<>();
+
   InputConsumer(
       Map<String, Object> settings,
       GroupInputs inputs,
@@ -76,6 +79,7 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
     try {
       ConsumerRecords<byte[], byte[]> records = super.poll(timeout);
       checkTopicIds(records.nextOffsets().keySet());
+      checkEpochs(records);
       checkGaps(records);
       // A record that was written after a job update must be decoded with the new job.
       if (records.partitions().stream()
@@ -91,6 +95,7 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
             lossesByTopic.apply(partition.topic()).reportMissingOffset(this, partition, e);
         seek(partition, next);
         nextOffsets.put(partition, next.offset());
+        readPositions.put(partition, new OffsetAndMetadata(next.offset()));
       }
       return ConsumerRecords.empty();
     }
@@ -110,6 +115,28 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
         return;
       } catch (RetriableException _) {
         // The request timed out. The join waits for the brokers, as Kafka Streams does.
+      }
+    }
+  }
+
+  private void checkEpochs(ConsumerRecords<byte[], byte[]> records) throws InterruptedException {
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> next : records.nextOffsets().entrySet()) {
+      TopicPartition partition = next.getKey();
+      GroupLossDetector detector = detectorsByTopic.get(partition.topic());
+      while (detector != null) {
+        try {
+          OffsetAndMetadata previous = readPositions.get(partition);
+          if (previous == null) {
+            previous = committed(Set.of(partition)).get(partition);
+          }
+          if (previous != null) {
+            detector.checkEpoch(partition.partition(), previous, next.getValue());
+          }
+          readPositions.put(partition, next.getValue());
+          break;
+        } catch (RetriableException _) {
+          // Kafka Streams would continue after the records of this poll.
+        }
       }
     }
   }
