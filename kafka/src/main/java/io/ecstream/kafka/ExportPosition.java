@@ -157,7 +157,7 @@ final class ExportPosition {
         .toList();
   }
 
-  private PositionRecord getRecord(int shard) {
+  PositionRecord getRecord(int shard) {
     return Objects.requireNonNull(records.get(shard), "the position topic lacks a shard's record");
   }
 }

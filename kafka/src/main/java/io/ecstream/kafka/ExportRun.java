@@ -53,10 +53,11 @@ final class ExportRun implements AutoCloseable {
       return;
     }
     check.checkPosition(writer);
-    ByteString endOffsets = position.getHighestRecord().history().endOffsets();
+    ByteString endOffsets = position.getHighestRecord().history().sample().endOffsets();
     try (TruncationMonitor monitor =
             new TruncationMonitor(services.kafka(), services.admin(), options.topic(), endOffsets);
         Subscriber subscriber = check.openSubscriber(share)) {
+      new AbortedResults(services, check, share).rewriteResults(writer, monitor.getSample());
       copyResults(subscriber, position, check.owner(), compactionCheck, monitor);
     }
   }
@@ -111,13 +112,13 @@ final class ExportRun implements AutoCloseable {
             _ -> false);
     long nextOffset = subscriber.getNextOffset();
     long committedOffset = -1;
-    BiFunction<byte[], ByteString, List<PositionRecord>> createPositions =
-        (result, endOffsets) ->
+    BiFunction<byte[], TopicSample, List<PositionRecord>> createPositions =
+        (result, sample) ->
             List.of(
                 selection.createPositionRecord(
-                    result, new PositionHistory(subscriber.getHistoryToken(), endOffsets, false)));
+                    result, new PositionHistory(subscriber.getHistoryToken(), sample, false)));
     byte[] lastResult = null;
-    ByteString storedEndOffsets = ByteString.EMPTY;
+    TopicSample storedSample = TopicSample.EMPTY;
     while (true) {
       // A commit defers an interrupt, and a poll with a backlog does not block.
       if (Thread.interrupted()) {
@@ -127,12 +128,12 @@ final class ExportRun implements AutoCloseable {
       if (records.isExhausted() && lowestOffset >= Math.min(nextOffset, options.endOffset())) {
         if (lastResult != null) {
           monitor.refreshEndOffsets();
-          writer.writePositions(createPositions.apply(lastResult, monitor.getEndOffsets()));
+          writer.writePositions(createPositions.apply(lastResult, monitor.getSample()));
         }
         subscriber.commit(Math.max(lowestOffset, committedOffset));
         return;
       }
-      ByteString endOffsets = monitor.getEndOffsets();
+      TopicSample sample = monitor.getSample();
       if (lowestOffset > committedOffset) {
         committedOffset = lowestOffset;
         subscriber.commitAsync(committedOffset);
@@ -142,15 +143,15 @@ final class ExportRun implements AutoCloseable {
         Thread.sleep(POLL_TIMEOUT);
       } else if (records.pollRecords(POLL_TIMEOUT)) {
         TransactionWriter.Transaction transaction =
-            writer.writeTransaction(records, last -> createPositions.apply(last, endOffsets));
+            writer.writeTransaction(records, last -> createPositions.apply(last, sample));
         lastResult = transaction.lastResult();
-        storedEndOffsets = endOffsets;
+        storedSample = sample;
         nextOffset = ResultJson.decodeOffset(lastResult) + 1;
         listener.onCommit(transaction.recordCount());
-      } else if (lastResult != null && !endOffsets.equals(storedEndOffsets)) {
+      } else if (lastResult != null && !sample.equals(storedSample)) {
         // Without further results, no position would have the end offsets after the last ones.
-        writer.writePositions(createPositions.apply(lastResult, endOffsets));
-        storedEndOffsets = endOffsets;
+        writer.writePositions(createPositions.apply(lastResult, sample));
+        storedSample = sample;
       }
     }
   }

@@ -2,7 +2,6 @@ package io.ecstream.kafka;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
-import com.google.protobuf.ByteString;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.format.ResultJson;
@@ -92,7 +91,7 @@ final class Reconciler {
   private List<PositionRecord> createPositions(
       byte[] lastResult, Subscriber subscriber, boolean isReconciling) {
     PositionHistory history =
-        new PositionHistory(subscriber.getHistoryToken(), ByteString.EMPTY, isReconciling);
+        new PositionHistory(subscriber.getHistoryToken(), TopicSample.EMPTY, isReconciling);
     return List.of(new PositionRecord(ExportPosition.ALL_SHARDS, 1, lastResult, owner, history));
   }
 

@@ -107,6 +107,18 @@ final class TopicPosition {
     return true;
   }
 
+  /** Decodes a result of {@link #toCursor}, whichever topic it has. */
+  static TopicPosition decodeCursor(ByteString cursor) {
+    ByteBuffer id = cursor.substring(1).asReadOnlyByteBuffer();
+    TopicPosition position = new TopicPosition(new Uuid(id.getLong(), id.getLong()));
+    position.loadCursor(cursor);
+    return position;
+  }
+
+  Uuid getTopicId() {
+    return topicId;
+  }
+
   static IllegalArgumentException createFormatException(long format) {
     return new IllegalArgumentException(
         "the producer id has a cursor of format version %d, which this release of kafka import cannot read, so it is unknown which records are committed. Nothing was sent. Continue with the release or program that wrote the cursor"

@@ -115,6 +115,13 @@ final class TransactionWriter implements AutoCloseable {
     producer.commitTransaction();
   }
 
+  /** Commits {@code records} in one transaction, without a position. */
+  void writeRecords(List<ProducerRecord<byte[], byte[]>> records) {
+    producer.beginTransaction();
+    records.forEach(record -> ParallelSender.sendRecord(producer, record));
+    commitUninterruptibly();
+  }
+
   /** Throws if a later writer has fenced this one. It changes nothing that is committed. */
   void checkFencing() throws InterruptedException {
     writeMarker(positionTopic.getPartition(), false);

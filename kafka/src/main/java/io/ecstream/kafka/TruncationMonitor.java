@@ -2,6 +2,7 @@ package io.ecstream.kafka;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
@@ -29,27 +30,27 @@ final class TruncationMonitor implements AutoCloseable {
   private final String topic;
   private final Lock refreshLock = new ReentrantLock();
   private final Thread thread;
-  private volatile ByteString endOffsets;
+  private volatile TopicSample sample;
   private volatile @Nullable RuntimeException failure;
 
-  /** Validates {@code storedEndOffsets}, which is empty or a value of {@link #getEndOffsets}. */
+  /** Validates {@code storedEndOffsets}, which are those of an earlier {@link TopicSample}. */
   TruncationMonitor(KafkaClients kafka, Admin admin, String topic, ByteString storedEndOffsets)
       throws InterruptedException {
     this.kafka = kafka;
     this.admin = admin;
     this.topic = topic;
-    this.endOffsets = storedEndOffsets;
+    this.sample = new TopicSample(storedEndOffsets, ByteString.EMPTY);
     refreshEndOffsets();
     this.thread = Thread.ofPlatform().daemon().name("kafka-truncation").start(this::repeatRefresh);
   }
 
-  /** Returns the last sample as the cursor of a {@link TopicPosition}. Throws after a loss. */
-  ByteString getEndOffsets() {
+  /** Returns the last sample. Throws after a loss. */
+  TopicSample getSample() {
     RuntimeException refreshFailure = failure;
     if (refreshFailure != null) {
       throw refreshFailure;
     }
-    return endOffsets;
+    return sample;
   }
 
   /** Replaces the sample, unless the topic no longer has the records below it. */
@@ -58,19 +59,27 @@ final class TruncationMonitor implements AutoCloseable {
     try {
       var description = KafkaClients.describeTopic(admin, topic);
       int partitionCount = description.partitions().size();
+      TopicInspector inspector = new TopicInspector(admin, topic, description.topicId());
       Map<Integer, OffsetAndMetadata> ends =
-          KafkaClients.awaitResult(
-              new TopicInspector(admin, topic, description.topicId())
-                  .requestEndOffsets(IntStream.range(0, partitionCount)));
-      TopicPosition sample = new TopicPosition(description.topicId());
-      sample.loadCursor(endOffsets); // A topic that was created again starts without a sample.
-      while (sample.getPartitionCount() < partitionCount) {
-        sample.addPartition(0);
-      }
-      ends.forEach((partition, end) -> advanceEndOffset(sample, partition, end));
-      endOffsets =
-          sample.toCursor(
-              TopicPosition.HEADER_BYTES + MAX_PARTITION_BYTES * sample.getPartitionCount());
+          KafkaClients.awaitResult(inspector.requestEndOffsets(IntStream.range(0, partitionCount)));
+      List<Long> lastStableOffsets = inspector.fetchStableOffsets(partitionCount);
+      TopicPosition endOffsets = loadOffsets(inspector, sample.endOffsets(), partitionCount);
+      TopicPosition stableOffsets = loadOffsets(inspector, sample.stableOffsets(), partitionCount);
+      ends.forEach(
+          (partition, end) -> {
+            OffsetAndMetadata previous = endOffsets.getNextOffset(partition);
+            advanceEndOffset(endOffsets, partition, end);
+            long lastStableOffset = lastStableOffsets.get(partition);
+            // Before its first transaction, the writer has no open one.
+            if (sample.stableOffsets().isEmpty() || lastStableOffset >= end.offset()) {
+              stableOffsets.setNextOffset(partition, end);
+            } else if (lastStableOffset >= previous.offset()) {
+              stableOffsets.setNextOffset(partition, previous);
+            }
+          });
+      int maxBytes =
+          TopicPosition.HEADER_BYTES + MAX_PARTITION_BYTES * endOffsets.getPartitionCount();
+      sample = new TopicSample(endOffsets.toCursor(maxBytes), stableOffsets.toCursor(maxBytes));
     } finally {
       refreshLock.unlock();
     }
@@ -81,8 +90,18 @@ final class TruncationMonitor implements AutoCloseable {
     thread.interrupt();
   }
 
-  private void advanceEndOffset(TopicPosition sample, int partition, OffsetAndMetadata end) {
-    OffsetAndMetadata previous = sample.getNextOffset(partition);
+  /** A topic that was created again starts without offsets. */
+  static TopicPosition loadOffsets(TopicInspector topic, ByteString cursor, int partitionCount) {
+    TopicPosition offsets = new TopicPosition(topic.getTopicId());
+    offsets.loadCursor(cursor);
+    while (offsets.getPartitionCount() < partitionCount) {
+      offsets.addPartition(0);
+    }
+    return offsets;
+  }
+
+  private void advanceEndOffset(TopicPosition offsets, int partition, OffsetAndMetadata end) {
+    OffsetAndMetadata previous = offsets.getNextOffset(partition);
     int epochIncrease = TopicPosition.getEpoch(end) - TopicPosition.getEpoch(previous);
     if (epochIncrease > 0 && previous.offset() > 0) {
       Optional<OffsetAndMetadata> divergence =
@@ -96,7 +115,7 @@ final class TruncationMonitor implements AutoCloseable {
     }
     // A former leader can still answer.
     if (epochIncrease >= 0) {
-      sample.setNextOffset(partition, end);
+      offsets.setNextOffset(partition, end);
     }
   }
 

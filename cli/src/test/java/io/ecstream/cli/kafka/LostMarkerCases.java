@@ -34,6 +34,8 @@ import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,8 +107,42 @@ abstract class LostMarkerCases extends JoinFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      "the next abort marker of the transactional id also aborts the committed results")
+  void writesResultsAgainThatTheFirstTransactionAfterTheOutageHasAborted() throws Exception {
+    String topic = outputTopic + "0";
+    NewTopic positionTopic = createExportTopics(topic, 1);
+    runSuccessfully(listTopicArguments(topic, "--count=" + (firstOffset + 1)));
+    Headers headers =
+        readRecords(List.of(new TopicPartition(positionTopic.name(), 0))).getLast().headers();
+    byte[] key = results.getFirst().stream().getBytes(UTF_8);
+    List<Header> resultHeaders = List.of(headers.lastHeader("ecstream.cluster"));
+    try (var writer = createInitializedProducer("ecstream-export:" + topic + ":" + topic)) {
+      writer.beginTransaction();
+      for (Result result : results.subList(1, 3)) {
+        byte[] value = ResultJson.encodeResult(result);
+        writer.send(new ProducerRecord<>(topic, 0, key, value, resultHeaders)).get();
+        writer
+            .send(
+                new ProducerRecord<>(
+                    positionTopic.name(), 0, topic.getBytes(UTF_8), value, headers))
+            .get();
+      }
+      runWithoutSecondBroker(List.of(writer::commitTransaction));
+      writer.beginTransaction();
+      byte[] lastResult = ResultJson.encodeResult(results.getLast());
+      writer.send(new ProducerRecord<>(topic, 0, key, lastResult, resultHeaders)).get();
+      writer.abortTransaction();
+    }
+
+    // The first run stores no position, so the second checks the same offsets.
+    assertThat(runSuccessfully(listTopicArguments(topic, "--count=" + (firstOffset + 3))).errors())
+        .contains("aborted 2 results");
+    runSuccessfully(listTopicArguments(topic, getCountOption()));
+
+    assertThat(readIds(topic)).isEqualTo(EVENT_IDS);
+  }
+
+  @Test
+  @ExpectedFailure("a position of an earlier release has no offsets from which to check the topic")
   void keepsCommittedResultsIfTheFirstTransactionAfterTheOutageIsAborted() throws Exception {
     String topic = outputTopic + "0";
     try (var writer = beginTransaction(topic, "", 1)) {
@@ -205,9 +241,8 @@ abstract class LostMarkerCases extends JoinFixture {
         .until(() -> admin.listPartitionReassignments().reassignments().get().isEmpty());
   }
 
-  /** Creates {@code topic} on the second broker. Commits one result, and writes two more. */
-  private KafkaProducer<byte[], byte[]> beginTransaction(
-      String topic, String idSuffix, int positionBrokerId) throws Exception {
+  /** Creates a subscription, and {@code topic} on the second broker. Returns the position topic. */
+  private NewTopic createExportTopics(String topic, int positionBrokerId) throws Exception {
     runSuccessfully("subscription", "create", cluster.getConfigOption(), topic);
     runSuccessfully(
         "consume", cluster.getConfigOption(), "--subscription", topic, "--count", firstOffset);
@@ -218,6 +253,13 @@ abstract class LostMarkerCases extends JoinFixture {
         .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(2))), positionTopic))
         .all()
         .get();
+    return positionTopic;
+  }
+
+  /** Creates {@code topic} on the second broker. Commits one result, and writes two more. */
+  private KafkaProducer<byte[], byte[]> beginTransaction(
+      String topic, String idSuffix, int positionBrokerId) throws Exception {
+    NewTopic positionTopic = createExportTopics(topic, positionBrokerId);
     var writer = createInitializedProducer("ecstream-export:" + topic + ":" + topic + idSuffix);
     // The position covers all shards, and has a writer limit of 2.
     byte[] positionKey = (topic + "\0\1\2\u00ff").getBytes(ISO_8859_1);

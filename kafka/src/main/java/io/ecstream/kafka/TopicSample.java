@@ -1,0 +1,13 @@
+package io.ecstream.kafka;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * Offsets of an export's topic, with the leader epochs at their time. Each is empty or the cursor
+ * of a {@link TopicPosition}.
+ *
+ * @param stableOffsets earlier end offsets, below which the writer has no open transaction
+ */
+record TopicSample(ByteString endOffsets, ByteString stableOffsets) {
+  static final TopicSample EMPTY = new TopicSample(ByteString.EMPTY, ByteString.EMPTY);
+}
