@@ -12,14 +12,16 @@ different correct outputs, so no rule is right for both. Only a further field, s
 | R, E | R overtook its event | R's event was never read | Pairs them, unless E's own result has arrived too |
 | E1, L, E2, L | Two equal labels | A duplicate of the first | Labels both |
 | E1, E2, L1, L2 | Each has its own label | L2 corrects the label of repeated scans | Drops both |
+| E1, then over two windows with other ids' results, E2, R | E1 was never scored, and R is E2's | The export of this stream lagged, and R is E1's | Pairs R with E2 |
+| E1, R, E2 by their timestamps | R is E1's, and E2's result is still due | E1 was never scored, and R is E2's, from a slow clock | Pairs R with E1 |
 
 Likewise, results do not name their input partition, so concurrent events of one id in several partitions get no prediction.
 A written label cannot be corrected, because the model's update cannot be withdrawn.
 
 | Still open, without such a proof | Reason |
 | --- | --- |
-| Nothing is written during a backlog or an open transaction | An unread record can be an earlier event or label of any id. For an open transaction, waiting is the only safe choice. For a backlog, barriers at intermediate timestamps could help if each partition's timestamps were ordered; that was not attempted |
-| A backlog with over 900 records of one id evicts the oldest | An id's entries are one Kafka record, and none is resolved before the barrier. A fix needs one record per entry; that was not attempted |
+| Nothing is written during a backlog or an open transaction | An unread record can be an earlier event or label of any id. For an open transaction, waiting is the only safe choice. So it is for a backlog: producers choose the timestamps, so the last unread record of a partition can have the earliest |
+| A backlog with over 900 records of one id evicts the oldest | An id's entries are one Kafka record, and none is resolved before the barrier. A fix needs one record per entry, and a grouping that is not quadratic in them, since a tick must end within the transaction timeout; that was not attempted |
 
 Kafka 4.4 can also lose a transaction marker of a partition without a leader (KAFKA-20734). The join then wrote events twice and
 stalled, in one run. The export repairs its own transactions; those of Kafka Streams are not repaired. Expected failure: `LostMarkerCases.joinsAnEventOnceAlthoughAnAbortMarkerIsLost`.
