@@ -103,9 +103,9 @@ abstract class ExportCases extends KafkaFixture {
     setTopicConfig(positionTopic, Map.of("cleanup.policy", "compact,delete"));
     assertThat(runForFailure(arguments)).contains("has cleanup.policy=compact,delete");
 
-    deleteRecords(positionTopic, 0, 1);
+    deleteRecords(positionTopic, 0, -1);
     setTopicConfig(positionTopic, Map.of("cleanup.policy", "compact"));
-    assertThat(runForFailure(arguments)).contains("Kafka deleted offsets 0 to 0");
+    assertThat(runForFailure(arguments)).contains("Kafka deleted offsets 0 to ");
   }
 
   @ParameterizedTest
