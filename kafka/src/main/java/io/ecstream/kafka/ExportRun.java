@@ -87,6 +87,7 @@ final class ExportRun implements AutoCloseable {
             services.cluster(),
             check.owner(),
             options.topic(),
+            services.positionTopic(),
             check.getCommittedOffset(),
             check.resultCount())
         .reconcileTopic(services.kafka(), services.admin(), writer, listener);

@@ -140,7 +140,7 @@ record PositionCheck(
           position.getLowestNextOffset(share),
           highest.history().token());
     } catch (ClientException e) {
-      if (!String.valueOf(e.getMessage()).contains("history_token")) {
+      if (!PositionHistory.isTokenRejection(e)) {
         throw e;
       }
       throw new IllegalArgumentException(

@@ -1,6 +1,7 @@
 package io.ecstream.kafka;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.client.ClientException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,11 @@ record PositionHistory(String token, TopicSample sample, boolean isReconciling) 
         new TopicSample(
             readHeader(headers, END_OFFSETS_HEADER), readHeader(headers, STABLE_OFFSETS_HEADER)),
         headers.lastHeader(RECONCILING_HEADER) != null);
+  }
+
+  /** Returns whether {@code failure} shows that a restore has discarded a token's results. */
+  static boolean isTokenRejection(ClientException failure) {
+    return String.valueOf(failure.getMessage()).contains("history_token");
   }
 
   List<Header> encodeHeaders() {

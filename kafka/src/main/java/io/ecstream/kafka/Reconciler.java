@@ -36,22 +36,29 @@ final class Reconciler {
   private final ClientConfig cluster;
   private final PositionOwner owner;
   private final String topic;
+  private final MatchedRecords matchedRecords;
   private final long firstOffset;
   private final long endOffset;
 
   /** The hashes of the events of the cluster's results, sorted. */
   private long[] eventHashes = {};
 
-  /** How many results in the topic have each hash, at the index that a binary search finds. */
+  /** How many of the results with each hash the topic has, at the index of the first. */
   private int[] exportedCounts = {};
 
   private long skippedCount;
 
   Reconciler(
-      ClientConfig cluster, PositionOwner owner, String topic, long firstOffset, long endOffset) {
+      ClientConfig cluster,
+      PositionOwner owner,
+      String topic,
+      PositionTopic positionTopic,
+      long firstOffset,
+      long endOffset) {
     this.cluster = cluster;
     this.owner = owner;
     this.topic = topic;
+    this.matchedRecords = new MatchedRecords(cluster, owner.subscription(), positionTopic);
     this.firstOffset = firstOffset;
     this.endOffset = endOffset;
   }
@@ -61,7 +68,10 @@ final class Reconciler {
       throws InterruptedException {
     byte[] lastResult = hashClusterResults();
     // A cluster without events is new, so none of the topic's results are its own.
-    long topicCount = endOffset == 0 ? 0 : countExportedResults(kafka, admin);
+    long topicCount =
+        endOffset == 0
+            ? 0
+            : countExportedResults(kafka, admin, ResultJson.decodeOffset(lastResult));
     try (Subscriber subscriber = Subscriber.open(cluster, owner.subscription(), firstOffset)) {
       ResultRecords records = createRecords(subscriber, this::skipIfExported);
       while (!records.isExhausted()) {
@@ -72,8 +82,10 @@ final class Reconciler {
                   .recordCount());
         }
       }
+      long nextOffset = ResultJson.decodeOffset(lastResult) + 1;
+      matchedRecords.storeRecords(writer, nextOffset, subscriber.getHistoryToken());
       writer.writePositions(createPositions(lastResult, subscriber, false));
-      subscriber.commit(ResultJson.decodeOffset(lastResult) + 1);
+      subscriber.commit(nextOffset);
     }
     listener.onSkip(
         String.format(Locale.ROOT, "%,d results, whose events have one in Kafka", skippedCount));
@@ -120,7 +132,9 @@ final class Reconciler {
   }
 
   /** Reads the whole topic, and returns how many results pass {@link #isComparable}. */
-  private long countExportedResults(KafkaClients kafka, Admin admin) throws InterruptedException {
+  private long countExportedResults(KafkaClients kafka, Admin admin, long lastOffset)
+      throws InterruptedException {
+    matchedRecords.loadRecords(kafka, admin, firstOffset);
     int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
     var ends =
         KafkaClients.fetchOffsets(
@@ -137,9 +151,9 @@ final class Reconciler {
             KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
           if (isComparable(record)) {
             resultCount++;
-            int index = Arrays.binarySearch(eventHashes, hashEvent(record.value()));
-            if (index >= 0) {
-              exportedCounts[index]++;
+            if (matchResult(record.value())
+                && ResultJson.decodeOffset(record.value()) > lastOffset) {
+              matchedRecords.addRecord(record);
             }
           }
         }
@@ -149,17 +163,51 @@ final class Reconciler {
     return resultCount;
   }
 
-  /** Returns whether {@code record} is a result of this cluster, at or after firstOffset. */
+  /** Returns whether {@code record} stands for a result of this cluster from firstOffset on. */
   private boolean isComparable(ConsumerRecord<byte[], byte[]> record) {
     if (!ResultJson.isResult(record.value())) {
       return false;
     }
     long offset = ResultJson.decodeOffset(record.value());
-    return offset >= firstOffset && owner.isOwnResult(record.headers(), offset);
+    return offset >= firstOffset
+        && owner.isOwnResult(record.headers(), offset)
+        && !matchedRecords.isLoaded(record);
+  }
+
+  /** Returns whether the cluster has a result of this event that no other record stands for. */
+  private boolean matchResult(byte[] result) {
+    long hash = hashEvent(result);
+    int index = findFirstIndex(hash);
+    if (index == eventHashes.length) {
+      return false;
+    }
+    int unmatchedIndex = index + exportedCounts[index];
+    if (eventHashes[index] != hash
+        || unmatchedIndex == eventHashes.length
+        || eventHashes[unmatchedIndex] != hash) {
+      return false;
+    }
+    exportedCounts[index]++;
+    return true;
+  }
+
+  /** Returns the number of {@link #eventHashes} below {@code hash}. */
+  private int findFirstIndex(long hash) {
+    int startIndex = 0;
+    int endIndex = eventHashes.length;
+    while (startIndex < endIndex) {
+      int middleIndex = (startIndex + endIndex) >>> 1;
+      if (eventHashes[middleIndex] < hash) {
+        startIndex = middleIndex + 1;
+      } else {
+        endIndex = middleIndex;
+      }
+    }
+    return startIndex;
   }
 
   private boolean skipIfExported(byte[] result) {
-    int index = Arrays.binarySearch(eventHashes, hashEvent(result));
+    int index = findFirstIndex(hashEvent(result));
     if (exportedCounts[index] == 0) {
       return false;
     }

@@ -206,6 +206,23 @@ abstract class ExportSafetyCases extends KafkaFixture {
   }
 
   @Test
+  void matchesARecordInOnlyOneReconciliation() throws Exception {
+    // A restore has discarded these results, and the offsets before them.
+    for (long id = 0; id < 3; id++) {
+      sendResultOfEarlierRelease(
+          outputTopic, new Result(firstOffset + 100 + id, 0, 0, "stream-0", id, Double.NaN, 0.5));
+    }
+    produceEvents(2, ByteString.EMPTY);
+    runSuccessfully(listExportArguments("--reconcile"));
+    // The ids 0 and 1 are reused, and event 2 is sent again late.
+    produceEvents(3, ByteString.EMPTY);
+
+    runSuccessfully(listExportArguments("--reconcile"));
+
+    assertThat(readEventIds()).containsExactly(0L, 1L, 2L, 0L, 1L);
+  }
+
+  @Test
   void refusesToReconcileOnlySomeResults() throws Exception {
     produceEvents(3, ByteString.EMPTY);
 
