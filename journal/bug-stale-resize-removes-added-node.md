@@ -5,4 +5,4 @@
 - **Cause:** The saved request had the count, which was applied to the new file.
 - **Fix:** Once the file lists the added members, the saved request has the ids to remove instead of the counts of sources and sinks.
 - **Test:** `PendingResizeTest.keepsANodeThatIsAddedToTheFileAfterAnInterruption`.
-- **Cost:** None. A saved `--processors` is still a count.
+- **Cost:** None.

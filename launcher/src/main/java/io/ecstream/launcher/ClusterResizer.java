@@ -4,14 +4,13 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.ClusterConfigValidator;
 import io.ecstream.config.ConfigException;
+import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.CertificateGenerator;
-import io.ecstream.launcher.process.DetachedProcess;
+import io.ecstream.launcher.PendingResize.Steps;
 import io.ecstream.launcher.process.ExclusiveFileLock;
-import io.ecstream.launcher.process.ProcessSet;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +29,6 @@ import java.util.stream.Stream;
 public final class ClusterResizer {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(30);
-  private static final String PID_SUFFIX = ".pid";
 
   private final ClusterDirectory directory;
   private final PendingResize pending;
@@ -57,17 +55,23 @@ public final class ClusterResizer {
         getCount(config, request, NodeRole.SOURCE), getCount(config, request, NodeRole.SINK));
 
     try (var _ = ExclusiveFileLock.acquire(directory.getRunDirectory().resolve("resize.lock"))) {
+      Steps earlier =
+          pending
+              .findSteps()
+              .orElse(new Steps(ResizeRequest.createRemainder(List.of()), List.of()));
       applyRequest(
-          request.hasOptions() ? request : pending.findRequest().orElse(request),
+          request.hasOptions() || !earlier.request().hasOptions() ? request : earlier.request(),
+          earlier,
           !isOnlyForProcessors(request),
           progress);
     }
   }
 
   private void applyRequest(
-      ResizeRequest request, boolean includesMembers, Consumer<String> progress)
+      ResizeRequest request, Steps earlier, boolean includesMembers, Consumer<String> progress)
       throws IOException, InterruptedException {
     LocalCluster cluster = openCluster();
+    ClusterConfig config = cluster.getConfig();
     List<NodeStatus> statuses = cluster.getStatus();
     boolean isRunning =
         statuses.stream()
@@ -75,34 +79,58 @@ public final class ClusterResizer {
                 status ->
                     status.state() != NodeState.STOPPED && status.state() != NodeState.REMOVED);
     MemberResizer memberResizer = null;
-    if (!isRunning) {
-      requireSameMembers(cluster.getConfig(), request);
+    if (includesMembers && isRunning) {
+      memberResizer = new MemberResizer(directory, config, request, progress);
     } else if (includesMembers) {
-      memberResizer = new MemberResizer(directory, cluster.getConfig(), request, progress);
+      requireSameMembers(config, request, earlier.addedIds());
     }
     ResizeRequest remainder =
-        request.createRemainder(memberResizer == null ? List.of() : memberResizer.getRemovedIds());
-    if (pending
-        .findRequest()
-        .filter(
-            earlier ->
-                earlier.hasOptions() && !earlier.equals(request) && !earlier.equals(remainder))
-        .isPresent()) {
-      progress.accept("note: this request replaces the remaining steps of an interrupted one");
-    }
-    if (memberResizer != null) {
-      memberResizer.resizeMembers(statuses);
-    }
+        ResizeRequest.createRemainder(
+            memberResizer == null ? List.of() : memberResizer.getRemovedIds());
     Integer processorCount = request.nodeCounts().get(NodeRole.PROCESSOR);
     if (processorCount != null) {
-      writeConfig(openCluster().getConfig(), processorCount, request.createRemainder(List.of()));
-      cluster = openCluster();
-      if (cluster.getStatus().stream().anyMatch(status -> status.pid() != null)) {
-        cluster.startNodes(cluster.getConfig().getNodeIds(NodeRole.PROCESSOR));
+      // An added processor can have the id of one that an interrupted run has not stopped.
+      stopRemovedNodes(config, remainder.removedIds());
+    }
+
+    ClusterConfig resizedConfig;
+    List<String> addedIds;
+    try (LoopbackPlacement placement = new LoopbackPlacement(directory.getConfigFile())) {
+      resizedConfig = memberResizer == null ? config : memberResizer.addNodes(placement);
+      if (processorCount != null) {
+        resizedConfig = resizeProcessors(resizedConfig, processorCount, placement);
+      }
+      addedIds =
+          resizedConfig.nodes().stream()
+              .filter(
+                  node -> earlier.addedIds().contains(node.id()) || !config.nodes().contains(node))
+              .map(NodeConfig::id)
+              .toList();
+      if (!resizedConfig.equals(config)) {
+        writeConfig(resizedConfig, new Steps(request, addedIds));
       }
     }
-    stopRemovedNodes(openCluster().getConfig());
-    pending.deleteRequest();
+    pending.saveSteps(new Steps(remainder, addedIds));
+    if (earlier.request().hasOptions()
+        && !earlier.request().equals(request)
+        && !earlier.request().equals(remainder)) {
+      progress.accept("note: this request replaces the remaining steps of an interrupted one");
+    }
+
+    if (statuses.stream().anyMatch(status -> status.pid() != null)) {
+      List<String> startedIds =
+          resizedConfig.getNodeIds(NodeRole.PROCESSOR).stream()
+              .filter(id -> processorCount != null || addedIds.contains(id))
+              .toList();
+      if (!startedIds.isEmpty()) {
+        openCluster().startNodes(startedIds);
+      }
+    }
+    if (memberResizer != null) {
+      memberResizer.resizeMembers(resizedConfig, statuses);
+    }
+    stopRemovedNodes(openCluster().getConfig(), List.of());
+    pending.deleteSteps();
   }
 
   private LocalCluster openCluster() {
@@ -119,8 +147,11 @@ public final class ClusterResizer {
         && request.removedIds().isEmpty();
   }
 
-  private void requireSameMembers(ClusterConfig config, ResizeRequest request) {
+  private void requireSameMembers(
+      ClusterConfig config, ResizeRequest request, List<String> addedIds) {
     if (!request.removedIds().isEmpty()
+        || Members.listMembers(config).stream()
+            .anyMatch(member -> addedIds.contains(member.getId()))
         || Stream.of(NodeRole.SOURCE, NodeRole.SINK)
             .anyMatch(role -> getCount(config, request, role) != config.getNodes(role).size())) {
       throw new ConfigException(
@@ -142,8 +173,8 @@ public final class ClusterResizer {
   }
 
   /** Removes the groups with the highest numbers, or appends groups. */
-  private void writeConfig(ClusterConfig config, int processorCount, ResizeRequest remainder)
-      throws IOException {
+  private ClusterConfig resizeProcessors(
+      ClusterConfig config, int processorCount, LoopbackPlacement placement) {
     List<NodeConfig> processors =
         config.getNodes(NodeRole.PROCESSOR).stream()
             .sorted(Comparator.comparingInt(ClusterResizer::getGroup))
@@ -151,36 +182,37 @@ public final class ClusterResizer {
             .collect(Collectors.toCollection(ArrayList::new));
     Set<String> usedIds = config.nodes().stream().map(NodeConfig::id).collect(Collectors.toSet());
     int groupSize = config.getGroupSize();
-    try (LoopbackPlacement placement = new LoopbackPlacement(directory.getConfigFile())) {
-      for (int index = 0; processors.size() < processorCount; index++) {
-        if (!usedIds.contains(ConfigGenerator.formatNodeId(NodeRole.PROCESSOR, index))) {
-          int group = getGroup(processors.getLast()) + (processors.size() % groupSize == 0 ? 1 : 0);
-          processors.add(
-              ConfigGenerator.createNode(
-                  NodeRole.PROCESSOR, index, group, placement, directory.getDataRoot()));
-        }
+    for (int index = 0; processors.size() < processorCount; index++) {
+      if (!usedIds.contains(ConfigGenerator.formatNodeId(NodeRole.PROCESSOR, index))) {
+        int group = getGroup(processors.getLast()) + (processors.size() % groupSize == 0 ? 1 : 0);
+        processors.add(
+            ConfigGenerator.createNode(
+                NodeRole.PROCESSOR, index, group, placement, directory.getDataRoot()));
       }
-      ClusterConfig resizedConfig = config.withProcessors(processors);
-      if (config.tlsDirectory() != null) {
-        CertificateGenerator.writeCertificates(resizedConfig);
-      }
-      pending.saveRequest(remainder);
-      ClusterConfigFile.write(resizedConfig, directory.getConfigFile());
     }
+    ClusterConfig resizedConfig = config.withProcessors(processors);
+    if (resizedConfig.nodes().size() > config.nodes().size()) {
+      JvmOptions.requireMemory(resizedConfig.nodes());
+    }
+    return resizedConfig;
   }
 
-  /** Finds them by their pid files, because the configuration no longer names them. */
-  private void stopRemovedNodes(ClusterConfig config) throws IOException, InterruptedException {
-    List<String> removedIds;
-    try (Stream<Path> files = Files.list(directory.getRunDirectory())) {
-      removedIds =
-          files
-              .map(file -> file.getFileName().toString())
-              .filter(name -> name.endsWith(PID_SUFFIX))
-              .map(name -> name.substring(0, name.length() - PID_SUFFIX.length()))
-              .filter(id -> config.nodes().stream().noneMatch(node -> node.id().equals(id)))
-              .toList();
+  /** Makes the last checks that can refuse the request, and then its first change. */
+  private void writeConfig(ClusterConfig config, Steps steps) throws IOException {
+    ClusterConfigValidator.validate(config);
+    if (config.tlsDirectory() != null) {
+      CertificateGenerator.writeCertificates(config);
     }
+    pending.saveSteps(steps);
+    ClusterConfigFile.write(config, directory.getConfigFile());
+  }
+
+  /** Waits until no sink uses them. {@code leavingIds} must run until their removal. */
+  private void stopRemovedNodes(ClusterConfig config, List<String> leavingIds)
+      throws IOException, InterruptedException {
+    UnlistedNodes unlistedNodes = new UnlistedNodes(directory, config);
+    List<String> removedIds =
+        unlistedNodes.listIds().stream().filter(id -> !leavingIds.contains(id)).toList();
     long startNanos = System.nanoTime();
     while (!removedIds.isEmpty() && isAnyInUse(config, removedIds)) {
       if (System.nanoTime() - startNanos > RELOAD_TIMEOUT.toNanos()) {
@@ -190,11 +222,7 @@ public final class ClusterResizer {
       }
       Thread.sleep(POLL_INTERVAL);
     }
-    new ProcessSet(
-            removedIds.stream()
-                .flatMap(id -> DetachedProcess.find(directory.getPidFile(id)).stream())
-                .toList())
-        .terminate();
+    unlistedNodes.stopNodes(removedIds);
   }
 
   private static boolean isAnyInUse(ClusterConfig config, List<String> nodeIds) {

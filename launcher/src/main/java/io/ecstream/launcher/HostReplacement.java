@@ -7,9 +7,6 @@ import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.CertificateGenerator;
-import io.ecstream.config.certificates.TlsFiles;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -23,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record HostReplacement(ClusterConfig config, String newHost) {
 
   /** Rewrites {@code cluster.yaml} and the moved nodes' certificates. Starts and stops no node. */
-  public static HostReplacement replaceHost(Path directory, String oldHost, String newHost)
-      throws IOException {
+  public static HostReplacement replaceHost(Path directory, String oldHost, String newHost) {
     LocalCluster cluster = LocalCluster.open(directory).selectHost(oldHost);
     ClusterConfig oldConfig = cluster.getConfig();
     validateNewHost(oldConfig, newHost);
@@ -72,13 +68,10 @@ public record HostReplacement(ClusterConfig config, String newHost) {
     return node.getHost().equals(newHost);
   }
 
-  private void reissueCertificates() throws IOException {
-    Path tlsDirectory = config.tlsDirectory();
-    if (tlsDirectory != null) {
-      for (NodeConfig node : getMovedNodes()) {
-        Files.deleteIfExists(TlsFiles.locate(tlsDirectory, node.id()).certificateFile());
-      }
-      CertificateGenerator.writeCertificates(config);
+  private void reissueCertificates() {
+    if (config.tlsDirectory() != null) {
+      CertificateGenerator.writeCertificates(
+          config, getMovedNodes().stream().map(NodeConfig::id).toList());
     }
   }
 

@@ -3,13 +3,11 @@ package io.ecstream.launcher;
 import io.ecstream.client.AdminClient;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
-import io.ecstream.config.ClusterConfigValidator;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.EnumNames;
 import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.launcher.process.DetachedProcess;
 import io.ecstream.protocol.v1.ChangeMembersRequest;
 import io.ecstream.protocol.v1.Member;
@@ -37,7 +35,6 @@ final class MemberResizer {
   private static final int MAX_START_ATTEMPT_COUNT = 3;
 
   private final ClusterDirectory directory;
-  private final PendingResize pending;
   private final ResizeRequest request;
   private final Consumer<String> progress;
   private final MemberPlan plan;
@@ -59,7 +56,6 @@ final class MemberResizer {
     this.config = config;
     this.request = request;
     this.progress = progress;
-    pending = new PendingResize(directory);
     isLocal =
         config.nodes().stream().allMatch(node -> node.getHost().equals(LoopbackPlacement.HOST))
             && request.roleHosts().values().stream().allMatch(List::isEmpty);
@@ -81,11 +77,27 @@ final class MemberResizer {
     return plan.getRemovedIds();
   }
 
-  void resizeMembers(List<NodeStatus> statuses) throws IOException, InterruptedException {
-    if (plan.countAddedNodes(NodeRole.SOURCE) + plan.countAddedNodes(NodeRole.SINK) > 0) {
-      writeAddedNodes();
+  /** Returns the configuration with the added members, which still has the removed ones. */
+  ClusterConfig addNodes(LoopbackPlacement localPlacement) {
+    if (plan.countAddedNodes(NodeRole.SOURCE) + plan.countAddedNodes(NodeRole.SINK) == 0) {
+      return config;
     }
-    pending.saveRequest(request.createRemainder(plan.getRemovedIds()));
+    if (isLocal) {
+      ClusterConfig extended = plan.addNodes(localPlacement);
+      JvmOptions.requireMemory(extended.nodes());
+      return extended;
+    }
+    ClusterConfig extended =
+        plan.addNodes(
+            HostPlacement.extendCluster(config, request.roleHosts(), request.firstPort()));
+    HostPlacement.findRisks(extended).forEach(risk -> progress.accept("warning: " + risk));
+    return extended;
+  }
+
+  /** {@code writtenConfig} is the content of the file, with the members of {@link #addNodes}. */
+  void resizeMembers(ClusterConfig writtenConfig, List<NodeStatus> statuses)
+      throws IOException, InterruptedException {
+    config = writtenConfig;
     try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {
       withdrawFailedPairs(admin, statuses);
       addMembers(admin);
@@ -118,31 +130,6 @@ final class MemberResizer {
     if (!withdrawnIds.isEmpty() && !withdrawnIds.containsAll(activeSinkIds)) {
       admin.changeMembers(ChangeMembersRequest.newBuilder().addAllRemovedIds(withdrawnIds).build());
     }
-  }
-
-  private void writeAddedNodes() throws IOException {
-    if (isLocal) {
-      try (LoopbackPlacement placement = new LoopbackPlacement(directory.getConfigFile())) {
-        ClusterConfig extended = plan.addNodes(placement);
-        JvmOptions.requireMemory(extended.nodes());
-        writeConfig(extended);
-      }
-    } else {
-      writeConfig(
-          plan.addNodes(
-              HostPlacement.extendCluster(config, request.roleHosts(), request.firstPort())));
-      HostPlacement.findRisks(config).forEach(risk -> progress.accept("warning: " + risk));
-    }
-  }
-
-  private void writeConfig(ClusterConfig extended) throws IOException {
-    ClusterConfigValidator.validate(extended);
-    if (extended.tlsDirectory() != null) {
-      CertificateGenerator.writeCertificates(extended);
-    }
-    pending.saveRequest(request);
-    ClusterConfigFile.write(extended, directory.getConfigFile());
-    config = extended;
   }
 
   private void addMembers(AdminClient admin) throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import io.ecstream.files.FileReplacement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -13,17 +14,20 @@ import java.util.Optional;
  * saved only after every check that can refuse it.
  */
 record PendingResize(ClusterDirectory directory) {
-  Optional<ResizeRequest> findRequest() throws IOException {
+  /** {@code addedIds} are the nodes that the resize adds to the file, which may not run yet. */
+  record Steps(ResizeRequest request, List<String> addedIds) {}
+
+  Optional<Steps> findSteps() throws IOException {
     return Files.exists(getFile())
-        ? Optional.of(new ObjectMapper().readValue(getFile().toFile(), ResizeRequest.class))
+        ? Optional.of(new ObjectMapper().readValue(getFile().toFile(), Steps.class))
         : Optional.empty();
   }
 
-  void saveRequest(ResizeRequest request) throws IOException {
-    FileReplacement.replaceText(getFile(), new ObjectMapper().writeValueAsString(request));
+  void saveSteps(Steps steps) throws IOException {
+    FileReplacement.replaceText(getFile(), new ObjectMapper().writeValueAsString(steps));
   }
 
-  void deleteRequest() throws IOException {
+  void deleteSteps() throws IOException {
     Files.deleteIfExists(getFile());
   }
 

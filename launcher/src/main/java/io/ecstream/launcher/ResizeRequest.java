@@ -22,16 +22,11 @@ public record ResizeRequest(
   }
 
   /**
-   * Returns the rest of this request once the file lists its added members. It names the removed
-   * ones, because a count would also remove members that are added to the file later.
+   * Returns the rest of a request once the file has its processors and added members. It has no
+   * counts, because those would also remove nodes that are added to the file later.
    */
-  ResizeRequest createRemainder(List<String> remainingRemovedIds) {
-    Integer processorCount = nodeCounts.get(NodeRole.PROCESSOR);
-    return new ResizeRequest(
-        processorCount == null ? Map.of() : Map.of(NodeRole.PROCESSOR, processorCount),
-        remainingRemovedIds,
-        Map.of(),
-        HostPlacement.DEFAULT_FIRST_PORT);
+  static ResizeRequest createRemainder(List<String> removedIds) {
+    return new ResizeRequest(Map.of(), removedIds, Map.of(), HostPlacement.DEFAULT_FIRST_PORT);
   }
 
   boolean hasOptions() {

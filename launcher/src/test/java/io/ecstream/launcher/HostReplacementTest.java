@@ -70,6 +70,7 @@ class HostReplacementTest {
     assertRefusal("in0", "in1", "'in1' already has nodes");
     assertRefusal("in0", "new", "ca.key");
     assertThat(LocalCluster.open(directory).getConfig()).isEqualTo(config);
+    assertThat(directory.resolve("tls/source-0.pem")).exists();
   }
 
   @Test

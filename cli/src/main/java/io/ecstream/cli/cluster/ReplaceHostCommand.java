@@ -3,7 +3,6 @@ package io.ecstream.cli.cluster;
 import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.launcher.HostReplacement;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +35,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
   private String newHost;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() {
     HostReplacement replacement =
         HostReplacement.replaceHost(
             directory, HostPort.stripBrackets(oldHost), HostPort.stripBrackets(newHost));

@@ -1,6 +1,8 @@
 package io.ecstream.cli.cluster;
 
+import io.ecstream.launcher.ClusterDirectory;
 import io.ecstream.launcher.LocalCluster;
+import io.ecstream.launcher.UnlistedNodes;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -19,7 +21,10 @@ final class StopCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalCluster cluster = selection.openCluster();
-    int stoppedCount = cluster.stop();
+    int stoppedCount =
+        cluster.stop()
+            + new UnlistedNodes(new ClusterDirectory(selection.directory), cluster.getConfig())
+                .stopNodes();
     spec.commandLine().getErr().println("Stopped " + stoppedCount + " nodes.");
     cluster.requireStopped();
     return 0;

@@ -3,6 +3,8 @@ package io.ecstream.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClusterResizer;
 import io.ecstream.launcher.HostPlacement;
@@ -28,10 +30,11 @@ class PendingResizeTest {
 
   @Test
   void doesNotApplyARefusedRequest() throws Exception {
-    CommandRunner runner = startCluster("--tls");
+    CommandRunner runner = startCluster("--tls --sources 3");
     String configText = Files.readString(openCluster().getConfigFile());
     Path keyFile = directory.resolve("cluster/tls/ca.key");
-    for (String options : List.of("--remove source-0 --sources 2", "--processors 2")) {
+    for (String options :
+        List.of("--remove source-0 --sources 3", "--processors 2", "--sources 2 --processors 2")) {
       Path offlineKeyFile = Files.move(keyFile, directory.resolve("ca.key"));
       assertThat(runner.runExpectingFailure("cluster resize cluster " + options))
           .contains("ca.key");
@@ -46,18 +49,7 @@ class PendingResizeTest {
   @Test
   void keepsANodeThatIsAddedToTheFileAfterAnInterruption() throws Exception {
     CommandRunner runner = startCluster("--sources 3");
-    ResizeRequest request =
-        new ResizeRequest(
-            Map.of(NodeRole.SOURCE, 2), List.of(), Map.of(), HostPlacement.DEFAULT_FIRST_PORT);
-    ClusterResizer resizer = new ClusterResizer(directory.resolve("cluster"));
-    assertThatThrownBy(
-            () ->
-                resizer.resizeCluster(
-                    request,
-                    line -> {
-                      throw new CancellationException(line);
-                    }))
-        .hasMessage("Removing source-2.");
+    interruptResize(Map.of(NodeRole.SOURCE, 2), "Removing source-2.");
     // source-7 reuses the ports of source-2.
     openCluster().killNodes(List.of("source-2"));
     Path configFile = openCluster().getConfigFile();
@@ -67,6 +59,75 @@ class PendingResizeTest {
 
     assertThat(openCluster().getConfig().getNodeIds(NodeRole.SOURCE))
         .containsExactly("source-0", "source-1", "source-7");
+  }
+
+  @Test
+  void keepsAProcessorThatIsAddedToTheFileAfterAnInterruption() throws Exception {
+    CommandRunner runner = startCluster("--sources 3");
+    runner.runSuccessfully("cluster resize cluster --processors 2");
+    ClusterConfig config = openCluster().getConfig();
+    interruptResize(Map.of(NodeRole.SOURCE, 2, NodeRole.PROCESSOR, 1), "Removing source-2.");
+    ClusterConfigFile.write(config, openCluster().getConfigFile());
+
+    runner.runSuccessfully("cluster resize cluster");
+
+    assertThat(openCluster().getConfig().getNodeIds(NodeRole.SOURCE)).hasSize(2);
+    assertThat(openCluster().getConfig().getNodeIds(NodeRole.PROCESSOR)).hasSize(2);
+  }
+
+  @Test
+  void addsAProcessorWithTheIdOfARemovedOneThatStillRuns() throws Exception {
+    CommandRunner runner = startCluster("");
+    startUnlistedProcessor(runner);
+
+    runner.runSuccessfully("cluster resize cluster --processors 2");
+
+    runner.runSuccessfully("cluster status cluster --wait");
+  }
+
+  @Test
+  void refusesToCompleteAnAdditionInAStoppedCluster() throws Exception {
+    CommandRunner runner = startCluster("");
+    interruptResize(Map.of(NodeRole.SOURCE, 3), "Adding source-2.");
+    openCluster().stop();
+
+    assertThat(runner.runExpectingFailure("cluster resize cluster"))
+        .contains("only while the cluster runs");
+  }
+
+  @Test
+  void stopsARemovedProcessorWithTheCluster() throws Exception {
+    CommandRunner runner = startCluster("");
+    LocalCluster earlierCluster = startUnlistedProcessor(runner);
+
+    runner.runSuccessfully("cluster stop cluster");
+
+    assertThat(earlierCluster.stop()).isZero();
+  }
+
+  /** Creates the state after an interrupted {@code --processors 1}; returns the earlier cluster. */
+  private LocalCluster startUnlistedProcessor(CommandRunner runner) throws Exception {
+    runner.runSuccessfully("cluster resize cluster --processors 2");
+    LocalCluster cluster = openCluster();
+    ClusterConfig config = cluster.getConfig();
+    ClusterConfigFile.write(
+        config.withProcessors(List.of(config.getNode("processor-0"))), cluster.getConfigFile());
+    return cluster;
+  }
+
+  /** Ends the resize at its first status line, which must be {@code expectedLine}. */
+  private void interruptResize(Map<NodeRole, Integer> nodeCounts, String expectedLine) {
+    ResizeRequest request =
+        new ResizeRequest(nodeCounts, List.of(), Map.of(), HostPlacement.DEFAULT_FIRST_PORT);
+    ClusterResizer resizer = new ClusterResizer(directory.resolve("cluster"));
+    assertThatThrownBy(
+            () ->
+                resizer.resizeCluster(
+                    request,
+                    line -> {
+                      throw new CancellationException(line);
+                    }))
+        .hasMessage(expectedLine);
   }
 
   private CommandRunner startCluster(String options) throws Exception {

@@ -25,6 +25,11 @@ public final class CertificateGenerator {
    * @throws ConfigException if a certificate is missing and so is a file of the authority
    */
   public static void writeCertificates(ClusterConfig config) {
+    writeCertificates(config, List.of());
+  }
+
+  /** Also replaces the certificates and keys of the nodes {@code reissuedIds}. */
+  public static void writeCertificates(ClusterConfig config, List<String> reissuedIds) {
     Path directory = config.tlsDirectory();
     if (directory == null) {
       throw new ConfigException("cannot write certificates: tls_directory is not set");
@@ -34,7 +39,8 @@ public final class CertificateGenerator {
         .keySet()
         .removeIf(
             identity ->
-                Files.exists(TlsFiles.locate(directory, identity.name()).certificateFile()));
+                !reissuedIds.contains(identity.name())
+                    && Files.exists(TlsFiles.locate(directory, identity.name()).certificateFile()));
     if (missingIdentities.isEmpty()) {
       return;
     }
@@ -42,9 +48,11 @@ public final class CertificateGenerator {
       Files.createDirectories(directory);
       CertificateAuthority authority = openAuthority(directory, config.clusterId());
       for (Map.Entry<Identity, List<String>> entry : missingIdentities.entrySet()) {
-        authority
-            .issueCredential(entry.getKey(), entry.getValue())
-            .write(TlsFiles.locate(directory, entry.getKey().name()));
+        Credential credential = authority.issueCredential(entry.getKey(), entry.getValue());
+        TlsFiles files = TlsFiles.locate(directory, entry.getKey().name());
+        // An interruption must not leave the old certificate beside the new key.
+        Files.deleteIfExists(files.certificateFile());
+        credential.write(files);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write certificates to " + directory + ": " + e, e);

@@ -8,13 +8,13 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.server.consensus.Consensus;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
-import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.wire.FollowMetadata;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.Pong;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.RemovalNotice;
 import io.ecstream.server.wire.StartSegment;
@@ -97,7 +97,8 @@ public final class ControllerRole implements Role {
     } else if (message.hasConsensusControl() && isPeer) {
       consensus.handleControlMessage(senderId, message.getConsensusControl());
     } else if (message.hasPing()) {
-      environment.getNetwork().send(senderId, PeerMonitor.PONG);
+      Pong.Builder pong = Pong.newBuilder().setIsOutsideQuorum(!consensus.isInQuorum());
+      environment.getNetwork().send(senderId, NodeMessage.newBuilder().setPong(pong).build());
     }
   }
 

@@ -73,9 +73,11 @@ public final class MemberDependencies {
 
   private static Optional<String> findRetainedPayload(BatchOrder order, List<String> nodeIds) {
     for (long batch = order.getCheckpoint().getNextBatch(); batch < order.getNextBatch(); batch++) {
-      if (!Collections.disjoint(order.getBatch(batch).getRecord().getHolderIdsList(), nodeIds)) {
+      List<String> holderIds = order.getBatch(batch).getRecord().getHolderIdsList();
+      if (!Collections.disjoint(holderIds, nodeIds)) {
         return Optional.of(
-            "it holds events that await their results; check that the processors and sinks are running");
+            "it holds events that await their results; check that the processors, the sinks and one of the holders %s are running"
+                .formatted(holderIds.stream().sorted().toList()));
       }
     }
     return Optional.empty();

@@ -9,6 +9,12 @@ import java.util.concurrent.TimeUnit;
  * never advances faster than real time.
  */
 public final class UptimeClock {
+  /**
+   * Release 0.2.0 recorded no time, so its run counts as a day. From 0, the versions after an
+   * upgrade would pass for the cluster's first ones.
+   */
+  private static final long UNTIMED_RUN_MILLIS = TimeUnit.DAYS.toMillis(1);
+
   private long offsetMillis = Long.MIN_VALUE;
 
   /**
@@ -16,7 +22,12 @@ public final class UptimeClock {
    */
   public long readMillis(Checkpoint clusterCheckpoint, long nowNanos) {
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
-    offsetMillis = Math.max(offsetMillis, getUptimeMillis(clusterCheckpoint) - nowMillis);
+    boolean isUntimed =
+        clusterCheckpoint.getNextBatch() > 0
+            && !clusterCheckpoint.hasUptimeMillis()
+            && clusterCheckpoint.getTimeMillis() == 0;
+    long checkpointMillis = isUntimed ? UNTIMED_RUN_MILLIS : getUptimeMillis(clusterCheckpoint);
+    offsetMillis = Math.max(offsetMillis, checkpointMillis - nowMillis);
     return nowMillis + offsetMillis;
   }
 

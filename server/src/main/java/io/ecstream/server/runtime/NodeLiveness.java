@@ -16,6 +16,8 @@ import java.util.Map;
 public final class NodeLiveness {
   public enum State {
     UP,
+    /** A controller that answers but is outside the others' quorum. Only a sink's status has it. */
+    UNHEALTHY,
     /** Connected but unresponsive: paused, overloaded or cut off. */
     UNRESPONSIVE,
     /** Not connected. */

@@ -1,15 +1,20 @@
 package io.ecstream.server.status;
 
+import static io.ecstream.server.runtime.Timeouts.LIVENESS_TIMEOUT_NANOS;
+
 import io.ecstream.config.EnumNames;
 import io.ecstream.config.Members;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Interval;
 import io.ecstream.server.runtime.NodeLiveness;
 import io.ecstream.server.wire.NodeMessage;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** What a sink knows of the state and the response time of every node. */
 final class NodeObserver {
@@ -18,6 +23,9 @@ final class NodeObserver {
   private final ResponseTimes responseTimes;
   private final Interval repeatInterval = Interval.ofMillis(250);
   private final Interval roundInterval = Interval.ofMillis(250);
+
+  /** For each controller that reports being outside a quorum, the time of its first such report. */
+  private final Map<String, Long> quorumLossNanosByNode = new HashMap<>();
 
   NodeObserver(Environment environment) {
     this.environment = environment;
@@ -34,6 +42,11 @@ final class NodeObserver {
     liveness.recordMessage(senderId, lastPollNanos);
     if (message.hasPong()) {
       responseTimes.recordPong(senderId, environment.getNanoTime());
+    }
+    if (message.getPong().getIsOutsideQuorum()) {
+      quorumLossNanosByNode.putIfAbsent(senderId, lastPollNanos);
+    } else {
+      quorumLossNanosByNode.remove(senderId);
     }
   }
 
@@ -52,6 +65,27 @@ final class NodeObserver {
     return liveness.getNodes().stream().map(node -> describeNode(node, state, nowNanos)).toList();
   }
 
+  private NodeLiveness.State getState(String nodeId, long nowNanos) {
+    NodeLiveness.State state = liveness.getState(nodeId, nowNanos);
+    // Without any quorum, the remaining controller is not the cause.
+    return state == NodeLiveness.State.UP
+            && nowNanos - quorumLossNanosByNode.getOrDefault(nodeId, nowNanos)
+                >= LIVENESS_TIMEOUT_NANOS
+            && isAnyControllerInQuorum(nowNanos)
+        ? NodeLiveness.State.UNHEALTHY
+        : state;
+  }
+
+  private boolean isAnyControllerInQuorum(long nowNanos) {
+    return liveness.getNodes().stream()
+        .filter(node -> node.role() == NodeRole.CONTROLLER)
+        .map(NodeConfig::id)
+        .anyMatch(
+            id ->
+                !quorumLossNanosByNode.containsKey(id)
+                    && liveness.isReachableBothWays(id, nowNanos));
+  }
+
   private ClusterStatus.Node describeNode(NodeConfig node, MetadataState state, long nowNanos) {
     Member member = state.getMembers().findMember(node.id());
     return new ClusterStatus.Node(
@@ -60,7 +94,7 @@ final class NodeObserver {
         node.group(),
         node.getHost(),
         node.httpAddress(),
-        EnumNames.format(liveness.getState(node.id(), nowNanos)),
+        EnumNames.format(getState(node.id(), nowNanos)),
         member == null ? null : Members.formatState(member),
         responseTimes.getMaxMs(node.id(), nowNanos));
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.FatalNodeException;
+import io.ecstream.server.runtime.PeerMonitor;
 import io.ecstream.server.runtime.RecordingNetwork;
 import io.ecstream.server.simulation.Scheduler;
 import io.ecstream.server.simulation.SimulatedDisk;
@@ -144,6 +145,18 @@ class ControllerRoleTest {
     assertThat(sendFollowRequest(9, false)).isEmpty();
     assertThat(consensus.witnessedCounts).containsExactly(Map.entry(SOURCE_ID, 9L));
     assertThat(role.isHealthy()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsItsQuorumInAPong(boolean isInQuorum) {
+    consensus.isInQuorum = isInQuorum;
+
+    role.handleMessage(SOURCE_ID, PeerMonitor.PING);
+
+    assertThat(network.takeMessages(SOURCE_ID))
+        .extracting(message -> message.getPong().getIsOutsideQuorum())
+        .containsExactly(!isInQuorum);
   }
 
   @ParameterizedTest

@@ -43,6 +43,8 @@ final class ResizeScenarioTest {
         run.getOrder().getBatch(run.getOrder().getNextBatch() - 1).getRecord().getHolderIds(0);
 
     assertRemovalWaits(List.of(holderId), "await their results");
+    assertThat(MemberDependencies.findDependency(state, holderId).orElseThrow())
+        .contains("one of the holders", holderId);
     processors.forEach(SimulatedNode::start);
     verifyResults();
   }
