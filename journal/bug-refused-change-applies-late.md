@@ -17,5 +17,5 @@
   the call with the epoch of the response. A deletion raises that epoch, so no earlier attempt matches.
 - **Test:** `DelayedCommandTest`.
 - **Cost:** up to 8 MB of metadata. One more call for a new id, in a cluster that has deleted an id and has had 4,096 openings.
-- **Remains:** a `CreateSubscription` without `min_creation_count` that is 4,096 creations late restores a deleted subscription, which loses nothing. An opening that was refused at the limit of
+- **Remains:** a `CreateSubscription` without `min_creation_count` that is 4,096 creations late restores a deleted subscription, which loses nothing. Keeping its token for good would fix that, and was not built; `DelayedCommandTest` has the expected failure. An opening that was refused at the limit of
   ids can create its empty id that late. Beyond the 1,000,000 tokens, a refused job update can apply after 1,024 further refusals, if its `expected_job_epoch` still holds.

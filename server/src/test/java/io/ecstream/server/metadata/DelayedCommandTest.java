@@ -17,6 +17,7 @@ import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.OrderedBatch;
+import io.ecstream.testing.ExpectedFailure;
 import io.grpc.Status;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -72,6 +73,20 @@ class DelayedCommandTest {
         .setCreationToken(5000)
         .setMinCreationCount(driver.state.getSubscriptions().getCreationCount());
     assertThat(createSubscription(creation)).isInstanceOf(Outcome.Answered.class);
+  }
+
+  @Test
+  @ExpectedFailure("a call without min_creation_count gets the count at its arrival")
+  void creationWithoutMinCountDoesNotRestoreASubscriptionAfterTheEvictionOfItsToken() {
+    var creation = CreateSubscriptionRequest.newBuilder().setName("north").setCreationToken(1);
+    createSubscription(creation.setMinCreationCount(0));
+    deleteSubscription("north");
+    LongStream.rangeClosed(2, 4097).forEach(token -> createSubscription("south", token));
+
+    createSubscription(
+        creation.setMinCreationCount(driver.state.getSubscriptions().getCreationCount()));
+
+    assertThat(listSubscriptions()).extracting(Subscription::getName).containsExactly("south");
   }
 
   @Test
