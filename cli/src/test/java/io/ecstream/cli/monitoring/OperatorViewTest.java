@@ -45,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OperatorViewTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final long PAUSE_MILLIS = 800;
   private static final List<String> PROCESSOR_IDS =
       List.of("processor-0", "processor-1", "processor-2");
 
@@ -137,6 +138,7 @@ class OperatorViewTest {
   @Order(3)
   void namesSlowControllersAndNotADeadProcessor() throws Exception {
     cluster.killNodes(List.of("processor-2"));
+    waitForDelaysBelow(PAUSE_MILLIS / 2);
     delayEvent(List.of("controller-0", "controller-1", "controller-2"));
     browser.waitForText(
         "#output", "Results are late", "slow stage is commit", "controller-0 on 127.0.0.1 took");
@@ -147,6 +149,7 @@ class OperatorViewTest {
   @Test
   @Order(4)
   void aPausedSinkReportsItselfAsSlow() throws Exception {
+    waitForDelaysBelow(PAUSE_MILLIS * 2);
     delayEvent(List.of("sink-0"));
     browser.waitForText("#output[data-severity=warning]", "sink-0 is slow");
     assertThat(browser.countElements("#summary [data-severity=error]")).isZero();
@@ -185,11 +188,30 @@ class OperatorViewTest {
     assertThat(consume).succeedsWithin(TIMEOUT).isEqualTo(0);
   }
 
+  /**
+   * The dashboard names only the dominant delay of the last seconds, so an earlier one could hide a
+   * pause until both have expired. A starting sink measures no delay.
+   */
+  private void waitForDelaysBelow(long limitMillis) {
+    ClusterConfig config = cluster.getConfig();
+    MonitoringClient monitoring = new MonitoringClient(config);
+    waitUntilAsserted(
+        () -> {
+          JsonNode delays = monitoring.fetchStatus(config.getNode("sink-0")).path("delays");
+          assertThat(delays.path("is_starting").asBoolean(true)).as("%s", delays).isFalse();
+          assertThat(delays.path("is_recovering").asBoolean()).as("%s", delays).isFalse();
+          assertThat(delays.path("pause_ms").asLong()).as("%s", delays).isLessThan(limitMillis);
+          assertThat(delays.findValues("max_ms"))
+              .as("%s", delays)
+              .allMatch(millis -> millis.asLong() < limitMillis);
+        });
+  }
+
   /** Sends an event while {@code nodeIds} are paused for longer than the latency target. */
   private void delayEvent(List<String> nodeIds) throws IOException, InterruptedException {
     cluster.pauseNodes(nodeIds);
     CompletableFuture<Long> acknowledgement = producer.send(createEvent(0));
-    Thread.sleep(800);
+    Thread.sleep(PAUSE_MILLIS);
     cluster.resumeNodes(nodeIds);
     assertThat(acknowledgement).succeedsWithin(TIMEOUT);
   }
