@@ -135,7 +135,10 @@ record ArchiveFinder(OutputState state, Subscription subscription) {
     }
   }
 
-  /** Returns whether {@code path} has a fitting name, the header, and no bytes but {@code head}. */
+  /**
+   * Returns whether {@code path} has a fitting name, and starts like {@code head} beyond the
+   * header.
+   */
   private boolean isCandidate(Path path, byte[] head) {
     try {
       if (!Files.isRegularFile(path)
@@ -145,7 +148,7 @@ record ArchiveFinder(OutputState state, Subscription subscription) {
       }
       try (InputStream content = openContent(path)) {
         byte[] start = content.readNBytes(head.length);
-        return start.length >= state.getFormat().getHeaderLine().length()
+        return start.length > state.getFormat().getHeaderLine().length()
             && Arrays.equals(start, Arrays.copyOf(head, start.length));
       }
     } catch (IOException _) {

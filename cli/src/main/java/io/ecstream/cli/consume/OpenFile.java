@@ -4,12 +4,14 @@ import io.ecstream.files.FileIdentity;
 import io.ecstream.files.FileLostException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A file that is open for reading and writing, and that another process may rotate at any time. */
@@ -48,6 +50,19 @@ record OpenFile(FileChannel channel, FileIdentity identity, Path realPath, long 
       return identity.verifyPath().size();
     } catch (FileLostException _) {
       return -1;
+    }
+  }
+
+  /**
+   * Cuts the file off at zeros that replace or follow {@code header}. A write that races with a
+   * truncation leaves them, followed by its uncommitted rows.
+   */
+  void dropHole(byte[] header) throws IOException {
+    ByteBuffer start = ByteBuffer.allocate(header.length + 1);
+    int length = Math.max(0, channel.read(start, 0));
+    int mismatch = Arrays.mismatch(start.array(), 0, length, header, 0, header.length);
+    if (mismatch >= 0 && mismatch < length && start.get(mismatch) == 0) {
+      channel.truncate(mismatch);
     }
   }
 

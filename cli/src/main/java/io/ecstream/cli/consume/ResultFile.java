@@ -218,6 +218,9 @@ final class ResultFile implements ResultOutput, Closeable {
     // A write after a truncation leaves a hole in place of the preceding line break.
     ByteBuffer precedingByte = ByteBuffer.allocate(1);
     isTruncated = channel.read(precedingByte, startBytes - 1) < 1 || precedingByte.get(0) == 0;
+    if (isTruncated) {
+      openFile.dropHole(format.getHeaderLine().getBytes(StandardCharsets.UTF_8));
+    }
     long size = openFile.readSizeAtPath();
     if (size < 0) {
       channel.truncate(startBytes);

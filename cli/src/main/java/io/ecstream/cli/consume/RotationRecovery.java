@@ -130,14 +130,12 @@ final class RotationRecovery {
     return position;
   }
 
-  /** A write that raced with a truncation has left zeros, followed by its uncommitted rows. */
+  /** A run may have been killed before it could cut off a hole. */
   private void dropHole() throws IOException {
-    byte[] start = readStart(header.length + 1);
-    int mismatch = Arrays.mismatch(start, header);
-    if (mismatch >= 0 && mismatch < start.length && start[mismatch] == 0) {
+    if (state.hasInodeOf(file)) {
       try (OpenFile output = openOutput()) {
         if (state.hasInode(output.inode()) && output.channel().size() <= state.getEndBytes()) {
-          output.channel().truncate(mismatch);
+          output.dropHole(header);
         }
       }
     }

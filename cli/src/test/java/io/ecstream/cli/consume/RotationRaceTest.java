@@ -77,10 +77,23 @@ class RotationRaceTest extends RotationFixture {
   void restoresTheRowsAfterAWriteHasLeftAHole(boolean keepsHeader) throws Exception {
     writeCopy("results.csv.1", joinRows(1));
     raceLastRow(_ -> Files.writeString(file, keepsHeader ? joinRows(0) : ""));
+    // A kill before the hole is cut off leaves this content.
+    String start = keepsHeader ? joinRows(0) : "";
+    Files.writeString(
+        file, start + "\0".repeat(joinRows(3).length() - start.length()) + ROWS.get(3));
 
     assertThat(completeRotation(3)).isEqualTo(3);
     assertThat(Files.readString(file))
         .isEqualTo(joinRows(0) + COMPLETE.substring(joinRows(1).length()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesNoHoleForTheNextRotationToArchive(boolean keepsHeader) throws Exception {
+    String truncated = keepsHeader ? joinRows(0) : "";
+    raceLastRow(_ -> Files.writeString(file, truncated));
+
+    assertThat(Files.readString(file)).isEqualTo(truncated);
   }
 
   @Test

@@ -175,6 +175,16 @@ class RotationRecoveryTest extends RotationFixture {
     assertThat(file).hasContent(joinRows(0) + ROWS.get(3));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true"})
+  void countsOnlyAFileWithRowsAsACopy(int rowCount, boolean expected) throws Exception {
+    writeCopy("results.csv.1", joinRows(rowCount));
+    writeRows(_ -> {});
+    try (OutputState state = OutputState.open(file)) {
+      assertThat(new ArchiveFinder(state, createSubscription(4)).hasCopy()).isEqualTo(expected);
+    }
+  }
+
   @Test
   void refusesAStateOfAnUnknownVersion() throws Exception {
     overwriteState(0, 3L << 32);

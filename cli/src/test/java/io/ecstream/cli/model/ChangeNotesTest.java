@@ -115,6 +115,13 @@ class ChangeNotesTest {
                 writeFile(job.formatted("grade", 2, 1))))
         .contains("other class");
     updateJob(job.formatted("outcome", "ok", "late"));
+    assertThat(
+            runForFailure(
+                "job",
+                "update",
+                CLUSTER.getConfigOption(),
+                writeFile(job.formatted("grade", 2, 1))))
+        .contains("other class");
 
     produceRows("outcome,x,y\nLate,4,4\nok,5,5\n");
     produceRows("grade,x,y\n1,6,6\n2,7,7\n");

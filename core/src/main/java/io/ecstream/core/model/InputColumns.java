@@ -4,6 +4,7 @@ import java.text.Normalizer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,7 @@ public record InputColumns(
   }
 
   /** Throws {@link IllegalArgumentException} if a label value has another class in {@code next}. */
-  void validateSuccessor(InputColumns next) {
+  public void validateSuccessor(InputColumns next) {
     if (!normalizeColumnName(label).equals(normalizeColumnName(next.label))) {
       return;
     }
@@ -65,6 +66,11 @@ public record InputColumns(
         }
       }
     }
+  }
+
+  /** Returns whether {@code other} has the same label column and label values. */
+  public boolean hasSameLabels(InputColumns other) {
+    return label.equals(other.label) && Objects.equals(labelValues, other.labelValues);
   }
 
   private List<LabelValues> listSpellings() {

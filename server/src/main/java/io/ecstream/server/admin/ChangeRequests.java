@@ -185,6 +185,13 @@ public final class ChangeRequests {
 
     Job previous = getLatestLearner().getJob();
     previous.validateSuccessor(job);
+    if (!previous.columns().hasSameLabels(job.columns())) {
+      // A producer may still use the columns of any earlier job.
+      for (long earlierEpoch = jobs.getFeaturesEpoch(epoch); earlierEpoch > 0; ) {
+        earlierEpoch = jobs.getFeaturesEpoch(earlierEpoch - 1);
+        jobs.getLearner(earlierEpoch).getJob().columns().validateSuccessor(job.columns());
+      }
+    }
     boolean keepsNames = previous.hasSameInputs(job);
     // Sources join requests up to the first job's limit. The request size never rises, so that a
     // job

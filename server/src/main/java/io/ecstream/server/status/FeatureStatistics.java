@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moving averages of the standardized features of one job, over about {@link #WINDOW_ROW_COUNT}
@@ -21,7 +22,7 @@ final class FeatureStatistics {
   private static final double MIN_ROW_COUNT = 100;
 
   /** Bounds the effect of one outlier on the drift. */
-  private static final double MAX_MAGNITUDE = 100;
+  static final double MAX_MAGNITUDE = 100;
 
   /** {@code clippedEventRatio} is the share of rows with a feature beyond the gradient clip. */
   record Summary(List<FeatureFigures> features, double clippedEventRatio) {
@@ -32,6 +33,7 @@ final class FeatureStatistics {
   private final double[] sums;
   private final double[] presentCounts;
   private final double[] clippedCounts;
+  private final @Nullable UnscaledReference[] references;
   private double rowCount;
   private double clippedRowCount;
 
@@ -40,6 +42,13 @@ final class FeatureStatistics {
     sums = new double[job.getFeatureCount()];
     presentCounts = new double[sums.length];
     clippedCounts = new double[sums.length];
+    references = new UnscaledReference[sums.length];
+    for (int column = 0; column < sums.length; column++) {
+      Feature feature = job.features().get(column);
+      if (feature.offset() == 0 && feature.scale() == 1) {
+        references[column] = new UnscaledReference();
+      }
+    }
   }
 
   /** Returns the features that are among the {@code count} highest by one of their figures. */
@@ -66,7 +75,9 @@ final class FeatureStatistics {
         double value = (rows.get() - feature.offset()) / feature.scale();
         if (!Double.isNaN(value)) {
           presentCounts[column]++;
-          sums[column] += Math.clamp(value, -MAX_MAGNITUDE, MAX_MAGNITUDE);
+          UnscaledReference reference = references[column];
+          double distance = reference == null ? value : reference.addValue(value);
+          sums[column] += Math.clamp(distance, -MAX_MAGNITUDE, MAX_MAGNITUDE);
         }
         if (Math.abs(value) > gradientClip) {
           clippedCounts[column]++;

@@ -6,30 +6,50 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.server.wire.FeatureFigures;
-import io.ecstream.testing.ExpectedFailure;
 import java.nio.DoubleBuffer;
 import java.util.List;
+import java.util.Random;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FeatureStatisticsTest {
-  @Test
-  @ExpectedFailure("drift is measured from the job's offset, not from earlier values")
-  void aStationaryFeatureWithoutAnOffsetHasNoDrift() {
-    FeatureStatistics statistics =
-        new FeatureStatistics(Job.withDefaults(List.of(new Feature("a", 0, 1))));
-    statistics.addRows(
-        DoubleBuffer.wrap(
-            IntStream.range(0, 10_000).mapToDouble(index -> 4 + index % 3).toArray()));
+  @ParameterizedTest
+  @CsvSource({"4, 1", "800, 300", "-1e6, 0", "0, 1e6"})
+  void aStationaryFeatureWithoutScalingHasNoDrift(double mean, double deviation) {
+    FeatureStatistics statistics = createUnscaledStatistics();
+    Random random = new Random(1);
+    for (int request = 0; request < 300; request++) {
+      addValues(statistics, 101, _ -> mean + deviation * Math.abs(random.nextGaussian()));
+      assertThat(getDrift(statistics)).isBetween(-1.0, 1.0);
+    }
+  }
 
-    assertThat(statistics.createSummary().features().getFirst().getDrift()).isBetween(-1.0, 1.0);
+  @Test
+  void aFeatureWithoutScalingDriftsFromItsEarlierValues() {
+    FeatureStatistics statistics = createUnscaledStatistics();
+    addValues(statistics, 1_000_000, index -> 800 + index % 100);
+    addValues(statistics, 30_000, index -> 1300 + index % 100);
+
+    assertThat(getDrift(statistics)).isGreaterThan(2);
+  }
+
+  @Test
+  void aFeatureThatArrivesStandardizedKeepsTheReferenceOfTheJob() {
+    FeatureStatistics statistics = createUnscaledStatistics();
+    addValues(statistics, 1000, index -> index % 3 - 1);
+    addValues(statistics, 200_000, _ -> 5);
+
+    assertThat(getDrift(statistics)).isBetween(4.9, 5.0);
   }
 
   @Test
   void reportsDriftAndTheSharesOfClippedAndMissingValues() {
     FeatureStatistics statistics =
         new FeatureStatistics(
-            Job.withDefaults(List.of(new Feature("a", 10, 2), new Feature("b", 0, 1))));
+            Job.withDefaults(List.of(new Feature("a", 10, 2), new Feature("b", 0, 2))));
     double[] fourRows = {16, -1e300, 16, 0, 16, Double.NaN, 16, Double.NaN};
     statistics.addRows(
         DoubleBuffer.wrap(
@@ -56,7 +76,7 @@ class FeatureStatisticsTest {
         new FeatureStatistics(
             Job.withDefaults(
                 IntStream.range(0, Job.MAX_FEATURES)
-                    .mapToObj(index -> new Feature("f" + index, 0, 1))
+                    .mapToObj(index -> new Feature("f" + index, 0, 2))
                     .toList()));
     double[] row = new double[Job.MAX_FEATURES];
     row[9000] = -3;
@@ -69,5 +89,24 @@ class FeatureStatisticsTest {
         .extracting(FeatureFigures::getName)
         .contains("f9000", "f16383")
         .hasSizeLessThanOrEqualTo(3 * FeatureStatistics.MAX_RANKED_FEATURE_COUNT);
+  }
+
+  private static FeatureStatistics createUnscaledStatistics() {
+    return new FeatureStatistics(Job.withDefaults(List.of(new Feature("a", 0, 1))));
+  }
+
+  private static void addValues(
+      FeatureStatistics statistics, int count, IntToDoubleFunction computeValue) {
+    for (int start = 0; start < count; start += 500) {
+      statistics.addRows(
+          DoubleBuffer.wrap(
+              IntStream.range(start, Math.min(count, start + 500))
+                  .mapToDouble(computeValue)
+                  .toArray()));
+    }
+  }
+
+  private static double getDrift(FeatureStatistics statistics) {
+    return statistics.createSummary().features().getFirst().getDrift();
   }
 }
