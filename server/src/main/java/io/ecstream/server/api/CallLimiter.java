@@ -13,7 +13,6 @@ import io.grpc.Status;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Bounds a node's open calls of each method. gRPC itself bounds only those of one connection. */
@@ -25,8 +24,11 @@ public final class CallLimiter implements ServerInterceptor {
   /** The buffer, and the response that exceeds it. */
   private static final int MAX_BYTES_PER_FILTERED_SUBSCRIBER = 1 << 20;
 
-  /** A Subscribe call keeps only one of these if it has a stripe, a filter or notices. */
-  private static final int PERMITS_PER_CALL =
+  /**
+   * Any other call has one permit, as does a stripe. A call with a filter or notices keeps only one
+   * from its first response on.
+   */
+  private static final int PERMITS_PER_SUBSCRIBER =
       ResultsService.MAX_BYTES_PER_SUBSCRIBER / MAX_BYTES_PER_FILTERED_SUBSCRIBER;
 
   private final int maxSubscribeCount;
@@ -43,43 +45,62 @@ public final class CallLimiter implements ServerInterceptor {
       Metadata headers,
       ServerCallHandler<RequestT, ResponseT> next) {
     String method = call.getMethodDescriptor().getFullMethodName();
-    int limit =
-        method.equals(ResultsGrpc.getSubscribeMethod().getFullMethodName())
-            ? maxSubscribeCount
-            : MAX_CALL_COUNT;
+    boolean isSubscribe = method.equals(ResultsGrpc.getSubscribeMethod().getFullMethodName());
+    int limit = isSubscribe ? maxSubscribeCount : MAX_CALL_COUNT;
     Semaphore permits =
-        permitsByMethod.computeIfAbsent(method, _ -> new Semaphore(limit * PERMITS_PER_CALL));
-    if (!permits.tryAcquire(PERMITS_PER_CALL)) {
-      call.close(
-          Status.RESOURCE_EXHAUSTED.withDescription(
-              "this node has its limit of %d open calls of %s; close other clients or retry"
-                  .formatted(limit, method)),
-          new Metadata());
+        permitsByMethod.computeIfAbsent(
+            method, _ -> new Semaphore(isSubscribe ? limit * PERMITS_PER_SUBSCRIBER : limit));
+    if (!permits.tryAcquire()) {
+      refuseCall(call, limit);
       return new ServerCall.Listener<>() {};
     }
-    AtomicInteger heldCount = new AtomicInteger(PERMITS_PER_CALL);
-    AtomicBoolean hasStripe = new AtomicBoolean();
+    AtomicInteger heldCount = new AtomicInteger(1);
     ServerCall<RequestT, ResponseT> limitedCall =
         new SimpleForwardingServerCall<>(call) {
+          private boolean hasSmallBuffer;
+
           @Override
           public void sendMessage(ResponseT message) {
-            if (message instanceof SubscribeResponse response
-                && (response.hasFiltered() || response.getIsNotice() || hasStripe.get())
-                && heldCount.compareAndSet(PERMITS_PER_CALL, 1)) {
-              call.setOnReadyThreshold(FILTERED_BUFFER_BYTES);
-              permits.release(PERMITS_PER_CALL - 1);
+            if (message instanceof SubscribeResponse response && !hasSmallBuffer) {
+              if ((response.hasFiltered() || response.getIsNotice())
+                  && heldCount.compareAndSet(PERMITS_PER_SUBSCRIBER, 1)) {
+                permits.release(PERMITS_PER_SUBSCRIBER - 1);
+              }
+              hasSmallBuffer = heldCount.get() == 1;
+              if (hasSmallBuffer) {
+                call.setOnReadyThreshold(FILTERED_BUFFER_BYTES);
+              }
             }
             super.sendMessage(message);
           }
         };
-    // gRPC calls exactly one of these, once it has released the buffers of the call.
     return new SimpleForwardingServerCallListener<>(next.startCall(limitedCall, headers)) {
+      private boolean isRefused;
+
       @Override
       public void onMessage(RequestT message) {
-        hasStripe.set(message instanceof SubscribeRequest request && request.getStripeCount() > 1);
+        if (isRefused) {
+          return;
+        }
+        if (message instanceof SubscribeRequest request && request.getStripeCount() <= 1) {
+          isRefused = !permits.tryAcquire(PERMITS_PER_SUBSCRIBER - 1);
+          if (isRefused) {
+            refuseCall(call, limit);
+            return;
+          }
+          heldCount.addAndGet(PERMITS_PER_SUBSCRIBER - 1);
+        }
         super.onMessage(message);
       }
 
+      @Override
+      public void onHalfClose() {
+        if (!isRefused) {
+          super.onHalfClose();
+        }
+      }
+
+      // gRPC calls exactly one of these two, once it has released the buffers of the call.
       @Override
       public void onCancel() {
         permits.release(heldCount.getAndSet(0));
@@ -92,5 +113,13 @@ public final class CallLimiter implements ServerInterceptor {
         super.onComplete();
       }
     };
+  }
+
+  private static void refuseCall(ServerCall<?, ?> call, int limit) {
+    call.close(
+        Status.RESOURCE_EXHAUSTED.withDescription(
+            "this node has its limit of %d open calls of %s; close other clients or retry"
+                .formatted(limit, call.getMethodDescriptor().getFullMethodName())),
+        new Metadata());
   }
 }

@@ -51,6 +51,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many calls on a real gRPC server, whose role thread runs only when the test says so. */
 class ApiMemoryTest {
@@ -145,6 +147,36 @@ class ApiMemoryTest {
     waitUntil("the fourth call is accepted", () -> acceptedCount.get() == 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void countsEachStripeAsAQuarterOfASubscriber(int stripeCallCount) throws IOException {
+    ManagedChannel channel =
+        startServer(
+            new ResultsGrpc.ResultsImplBase() {
+              @Override
+              public void subscribe(
+                  SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
+                observer.onNext(SubscribeResponse.getDefaultInstance());
+              }
+            });
+    startSubscriber(channel);
+    waitUntil("the first call is accepted", () -> responses.size() == 1);
+
+    for (int index = 0; index < stripeCallCount; index++) {
+      int outcomeCount = responses.size() + 1;
+      startSubscriber(
+          channel, SubscribeRequest.newBuilder().setStripeCount(4).setStripeIndex(index).build());
+      waitUntil(
+          "the call has an outcome", () -> responses.size() + closeCodes.size() == outcomeCount);
+      assertThat(closeCodes).isEmpty();
+    }
+    startSubscriber(channel);
+
+    waitUntil("a further subscriber is refused", () -> !closeCodes.isEmpty());
+    assertThat(closeCodes).containsExactly(Status.Code.RESOURCE_EXHAUSTED);
+    assertThat(responses).hasSize(1 + stripeCallCount);
+  }
+
   @Test
   void answersBundledRequestsInOrderWithOneMessage() throws IOException {
     Semaphore budget = new Semaphore(BUDGET_BYTES);
@@ -202,8 +234,12 @@ class ApiMemoryTest {
   }
 
   private ClientCall<?, ?> startSubscriber(ManagedChannel channel) {
+    return startSubscriber(channel, SubscribeRequest.getDefaultInstance());
+  }
+
+  private ClientCall<?, ?> startSubscriber(ManagedChannel channel, SubscribeRequest request) {
     ClientCall<SubscribeRequest, ?> call = startCall(channel, ResultsGrpc.getSubscribeMethod());
-    call.sendMessage(SubscribeRequest.getDefaultInstance());
+    call.sendMessage(request);
     call.halfClose();
     return call;
   }
