@@ -25,6 +25,7 @@ final class CreditWindow {
   /** Eight of a source's runs, whose interval grows with the sources, up to six of them. */
   private static final double MIN_TARGET_NANOS_PER_SOURCE = 40e6;
 
+  private static final double SHORTEST_TARGET_NANOS = 2 * MIN_TARGET_NANOS_PER_SOURCE;
   private static final int MAX_COUNTED_SOURCES = 6;
   private static final double MAX_TARGET_NANOS = 1e9;
 
@@ -33,12 +34,20 @@ final class CreditWindow {
 
   private static final double MAX_STALL_NANOS = 100e6;
 
-  private static final double RATE_TIME_CONSTANT_NANOS = 250e6;
+  /**
+   * The rate is a mean over this multiple of the scoring latency beyond {@link
+   * #PROMPT_LATENCY_NANOS}. Queued results can leave a whole window at a time, and a shorter mean
+   * would take such a burst for a higher capacity. Without a queue, the window grows quickly.
+   */
+  private static final int RATE_TIME_CONSTANT_PER_LATENCY = 8;
+
+  private static final double PROMPT_LATENCY_NANOS = 20e6;
+  private static final double MIN_RATE_TIME_CONSTANT_NANOS = 50e6;
 
   /** The memory of the peak rate, and the period of the probes, in multiples of the target. */
   private static final int MEMORY_TARGETS = 10;
 
-  /** The window of an idle cluster is the larger of these, for each sink pair. */
+  /** An idle cluster's window is the larger of these, per sink pair and 80 ms of its target. */
   private static final int MIN_BATCH_COUNT = 8;
 
   private static final int MIN_EVENT_COUNT = 160;
@@ -68,10 +77,11 @@ final class CreditWindow {
   private long periodStartNanos;
   private double periodMinLatencyNanos;
   private long pollNanos;
+  private double rateTimeConstantNanos;
   private double eventsPerNano;
   private double peakEventsPerNano;
   private double baseLatencyNanos;
-  private double minTargetNanos = 2 * MIN_TARGET_NANOS_PER_SOURCE;
+  private double minTargetNanos = SHORTEST_TARGET_NANOS;
   private double stallNanos;
   private double limitCount;
 
@@ -163,9 +173,17 @@ final class CreditWindow {
   private void updateRates(long scoredCount, long nowNanos) {
     double elapsedNanos = (double) (nowNanos - pollNanos);
     pollNanos = nowNanos;
+    long latencyNanos = commits.isEmpty() ? 0 : nowNanos - commits.element().timeNanos();
+    rateTimeConstantNanos =
+        Math.clamp(
+            Math.max(
+                RATE_TIME_CONSTANT_PER_LATENCY * ((double) latencyNanos - PROMPT_LATENCY_NANOS),
+                rateTimeConstantNanos - elapsedNanos),
+            MIN_RATE_TIME_CONSTANT_NANOS,
+            MEMORY_TARGETS * minTargetNanos);
     eventsPerNano =
-        eventsPerNano * StrictMath.exp(-elapsedNanos / RATE_TIME_CONSTANT_NANOS)
-            + (double) scoredCount / RATE_TIME_CONSTANT_NANOS;
+        eventsPerNano * StrictMath.exp(-elapsedNanos / rateTimeConstantNanos)
+            + (double) scoredCount / rateTimeConstantNanos;
     double decay = StrictMath.exp(-elapsedNanos / (MEMORY_TARGETS * getTargetNanos()));
     peakEventsPerNano = Math.max(eventsPerNano, peakEventsPerNano * decay);
     long idleNanos = Math.min(nowNanos - progressNanos, nowNanos - replyNanos);
@@ -180,7 +198,7 @@ final class CreditWindow {
     }
     if ((double) (nowNanos - periodStartNanos) > MEMORY_TARGETS * getTargetNanos()) {
       if (Double.isInfinite(probeLimitCount)
-          && periodMinLatencyNanos > minTargetNanos
+          && periodMinLatencyNanos > computeUsableTargetNanos()
           && (double) (endOffset - scoredOffset) > FULL_FRACTION * computeWindowCount()) {
         probeLimitCount = DRAINED_FRACTION * computeWindowCount();
       }
@@ -200,8 +218,14 @@ final class CreditWindow {
         MAX_TARGET_NANOS);
   }
 
+  /** Sources take credit gradually, and so leave more of the window unused the more they are. */
+  private double computeUsableTargetNanos() {
+    return SHORTEST_TARGET_NANOS + FULL_FRACTION * (minTargetNanos - SHORTEST_TARGET_NANOS);
+  }
+
   private double computeWindowCount() {
-    return Math.max(minEventsPerPair * pairCount, peakEventsPerNano * getTargetNanos());
+    double idleCount = minEventsPerPair * pairCount * minTargetNanos / SHORTEST_TARGET_NANOS;
+    return Math.max(idleCount, peakEventsPerNano * getTargetNanos());
   }
 
   /** Returns the value toward which the limit falls. */

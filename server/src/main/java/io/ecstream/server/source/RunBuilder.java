@@ -48,6 +48,7 @@ final class RunBuilder {
 
   void setSourceCount(int sourceCount) {
     pacedSourceCount = Math.min(sourceCount, MAX_PACED_SOURCE_COUNT);
+    credit.setPacedSourceCount(pacedSourceCount);
   }
 
   void addRequest(PendingRequest request) {
@@ -61,6 +62,7 @@ final class RunBuilder {
    * not do, because a throttled queue is always long.
    */
   List<List<PendingRequest>> takeRuns(long endOffset, boolean isUpdateChainBehind, long nowNanos) {
+    credit.updateMeans(nowNanos);
     boolean hasIntervalElapsed = nowNanos - closeNanos >= getIntervalNanos(isUpdateChainBehind);
     if (queue.findFirst() == null || (!hasIntervalElapsed && arrivedBytes < FULL_RUN_BYTES)) {
       return List.of();
@@ -93,7 +95,7 @@ final class RunBuilder {
       int payloadBytes = request.prepared().getPayloadBytes();
       if (!tryDiscard.test(request)) {
         if (!credit.tryTakeEvents(request.getRange().getEventCount(), request.isSparse())) {
-          wasThrottled = true;
+          wasThrottled |= !credit.isLimitedBySyncs();
           break;
         }
         run.add(request);

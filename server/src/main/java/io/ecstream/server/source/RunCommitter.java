@@ -15,6 +15,7 @@ import io.ecstream.server.wire.RecordReference;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Takes a run through its two syncs and its commit. */
 final class RunCommitter {
@@ -29,17 +30,21 @@ final class RunCommitter {
   private final Environment environment;
   private final MetadataReplica replica;
   private final RecordReplicator replicator;
+  private final IntConsumer syncListener;
   private final StageTimers stages;
   private final int maxBatchEvents;
 
+  /** {@code syncListener} gets the event count of each run whose syncs have ended. */
   RunCommitter(
       Environment environment,
       ClusterConfig config,
       MetadataReplica replica,
-      RecordReplicator replicator) {
+      RecordReplicator replicator,
+      IntConsumer syncListener) {
     this.environment = environment;
     this.replica = replica;
     this.replicator = replicator;
+    this.syncListener = syncListener;
     stages = new StageTimers(environment.getMeterRegistry());
     maxBatchEvents = config.job().getBatchEventLimit();
   }
@@ -63,6 +68,7 @@ final class RunCommitter {
       Consumer<RunOutcome> completion) {
     record.setRowCount(
         requests.stream().mapToInt(request -> request.getRange().getEventCount()).sum());
+    syncListener.accept(record.getRowCount());
     CommitRecord.Builder command =
         CommitRecord.newBuilder()
             .setRecord(record)

@@ -66,9 +66,14 @@ public final class SourceRole implements Role {
     resultBackup = new ResultBackup(environment, config, services, storage);
     preparer = new RequestPreparer(replica.getJobs());
     jobDescriber = new JobDescriber(replica);
-    credit = new CreditBalance(config.job().getBatchEventLimit(), environment.getNanoTime());
+    CompetingSources competitors = new CompetingSources(environment.getNanoTime());
+    replica.addProposalListener(
+        proposal -> competitors.recordProposal(proposal, environment.getNanoTime()));
+    credit =
+        new CreditBalance(
+            config.job().getBatchEventLimit(), competitors, environment.getNanoTime());
     runs = new RunBuilder(sourceCount, credit, this::tryDiscardRequest, environment.getNanoTime());
-    committer = new RunCommitter(environment, config, replica, replicator);
+    committer = new RunCommitter(environment, config, replica, replicator, credit::recordSync);
     heartbeats = new HeartbeatSender(environment, services.getView(), runs);
     services.getView().addListener(this::replaceConfig);
   }

@@ -21,8 +21,11 @@ final class ScaledCluster {
     PROCESSOR_OUTPUT
   }
 
-  /** {@code quietLatencyMillis} is the longest time from a quiet request to its results. */
-  record Figures(long resultsPerSecond, long quietLatencyMillis) {}
+  /**
+   * {@code quietLatencyMillis} is the longest time from a quiet request to its results, and {@code
+   * busyLatencyMillis} that of the other producers' requests.
+   */
+  record Figures(long resultsPerSecond, long quietLatencyMillis, long busyLatencyMillis) {}
 
   private record Commit(long endOffset, long sentNanos) {}
 
@@ -31,7 +34,9 @@ final class ScaledCluster {
   private final ModelSubscriber subscriber;
   private final List<ModelProducer> producers = new ArrayList<>();
   private final Queue<Commit> quietCommits = new ArrayDeque<>();
+  private final Queue<Commit> busyCommits = new ArrayDeque<>();
   private long maxQuietLatencyNanos;
+  private long maxBusyLatencyNanos;
 
   ScaledCluster(long seed, int sourceCount, int delayMillis, Link link, long bytesPerSecond) {
     ClusterConfig config =
@@ -55,7 +60,11 @@ final class ScaledCluster {
     subscriber = new ModelSubscriber(cluster, "default", this::recordOutput);
     var _ =
         new ModelProducer(
-            cluster, "quiet", generator, this::recordQuietCommit, QUIET_REQUEST_GAP_NANOS);
+            cluster,
+            "quiet",
+            generator,
+            latencyNanos -> quietCommits.add(createCommit(latencyNanos)),
+            QUIET_REQUEST_GAP_NANOS);
     cluster.getAllNodes().forEach(SimulatedNode::start);
     cluster.scheduler.runFor(Duration.ofSeconds(2));
   }
@@ -65,17 +74,23 @@ final class ScaledCluster {
     while (producers.size() < producerCount) {
       producers.add(
           new ModelProducer(
-              cluster, "producer-" + producers.size(), generator, _ -> {}, 10_500_000));
+              cluster,
+              "producer-" + producers.size(),
+              generator,
+              latencyNanos -> busyCommits.add(createCommit(latencyNanos)),
+              10_500_000));
     }
   }
 
   Figures measureInterval(int durationSeconds) {
     long startOffset = subscriber.getDurableOffset();
     maxQuietLatencyNanos = 0;
+    maxBusyLatencyNanos = 0;
     cluster.scheduler.runFor(Duration.ofSeconds(durationSeconds));
     return new Figures(
         (subscriber.getDurableOffset() - startOffset) / durationSeconds,
-        maxQuietLatencyNanos / 1_000_000);
+        maxQuietLatencyNanos / 1_000_000,
+        maxBusyLatencyNanos / 1_000_000);
   }
 
   private void limitLinks(Link link, long bytesPerSecond) {
@@ -98,14 +113,18 @@ final class ScaledCluster {
     }
   }
 
-  private void recordQuietCommit(long latencyNanos) {
-    quietCommits.add(
-        new Commit(
-            cluster.history.getExpectedResults().getEndOffset(),
-            cluster.scheduler.getNowNanos() - latencyNanos));
+  private Commit createCommit(long latencyNanos) {
+    return new Commit(
+        cluster.history.getExpectedResults().getEndOffset(),
+        cluster.scheduler.getNowNanos() - latencyNanos);
   }
 
   private void recordOutput() {
+    while (!busyCommits.isEmpty()
+        && busyCommits.element().endOffset() <= subscriber.getDurableOffset()) {
+      long latencyNanos = cluster.scheduler.getNowNanos() - busyCommits.remove().sentNanos();
+      maxBusyLatencyNanos = Math.max(maxBusyLatencyNanos, latencyNanos);
+    }
     quietCommits.removeIf(commit -> commit.endOffset() <= subscriber.getDurableOffset());
     Commit oldest = quietCommits.peek();
     if (oldest != null) {

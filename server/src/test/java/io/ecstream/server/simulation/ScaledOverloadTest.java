@@ -3,17 +3,15 @@ package io.ecstream.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.server.simulation.ScaledCluster.Link;
-import io.ecstream.testing.ExpectedFailure;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** P9 and P7 with 4 and 8 sources, on rate-limited links with a round trip of 6 ms. */
+/** P9 and P7 with 3 to 8 sources, on rate-limited links with a round trip of 6 ms. */
 final class ScaledOverloadTest {
   private static final int DELAY_MILLIS = 3;
 
-  @ExpectedFailure("an overload of the sources' links lowers the output")
   @ParameterizedTest
-  @CsvSource({"4, 2000000, 10", "8, 1000000, 6"})
+  @CsvSource({"3, 3000000, 10", "4, 2000000, 10", "8, 1000000, 6"})
   void anOverloadDoesNotLowerTheOutput(int sourceCount, long bytesPerSecond, int producerCount) {
     ScaledCluster run =
         new ScaledCluster(1, sourceCount, DELAY_MILLIS, Link.SOURCE_OUTPUT, bytesPerSecond);
@@ -27,7 +25,6 @@ final class ScaledOverloadTest {
     assertThat(run.measureInterval(4).resultsPerSecond()).isGreaterThanOrEqualTo(sustainedRate);
   }
 
-  @ExpectedFailure("from 4 sources on, a flood delays a quiet producer by more than 240 ms")
   @ParameterizedTest
   @CsvSource({"4", "8"})
   void aFloodDelaysAQuietProducerByAtMost240Millis(int sourceCount) {

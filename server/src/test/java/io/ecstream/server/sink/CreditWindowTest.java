@@ -17,6 +17,7 @@ final class CreditWindowTest {
   private long offeredPerMilli = FLOOD_PER_MILLI;
   private long capacityPerMilli = 1000;
   private int delayMillis = 10;
+  private int refillMillis = 1;
   private long nowMillis;
   private long offeredCount;
   private long endOffset;
@@ -64,6 +65,18 @@ final class CreditWindowTest {
   }
 
   @Test
+  void aDelayInThePartOfTheWindowThatManySourcesLeaveUnusedDoesNotLowerASteadyRate() {
+    window.setSourceCount(16);
+    refillMillis = 65;
+    offeredPerMilli = 500;
+    runFor(3000);
+    delayMillis = 210;
+    runFor(20_000);
+
+    assertThat(runFor(10_000)).isEqualTo(10_000 * offeredPerMilli);
+  }
+
+  @Test
   void repeatedStallsOfScoringDoNotDelayProducers() {
     offeredPerMilli = 1000;
     capacityPerMilli = 2200;
@@ -103,7 +116,8 @@ final class CreditWindowTest {
     maxWaitingCount = 0;
     for (int step = 0; step < durationMillis; step++) {
       offeredCount += offeredPerMilli;
-      endOffset = Math.max(endOffset, Math.min(offeredCount, window.getCreditEndOffset()));
+      long unusedCount = Math.max(0, window.getCreditEndOffset() - endOffset);
+      endOffset += Math.min(offeredCount - endOffset, Math.ceilDiv(unusedCount, refillMillis));
       servedOffset = Math.min(endOffset, servedOffset + capacityPerMilli);
       delayedOffsets.add(servedOffset);
       while (delayedOffsets.size() > delayMillis) {
