@@ -94,6 +94,8 @@ final class SimulationTest {
       isDeterministic = false)
   void acknowledgementsHaveNoPauseThroughProcessorFaultsUnderTheCodedPlan() {
     assertThat(new Simulation(3449).run().longestGapNanos()).isLessThan(50_000_000);
+    assertThat(new Simulation(1409, Scenario.Kind.PROCESSOR_FAULTS).run().longestGapNanos())
+        .isLessThan(50_000_000);
   }
 
   private static void runSeeds(String defaultSeeds, LongFunction<Simulation> createSimulation)
