@@ -47,7 +47,7 @@ final class KeptModels {
             .setState(latest.toBuilder().clearChangeModels())
             .setReason(Reason.REASON_LATEST)
             .build());
-    orderTimes(checkpoint.getNextBatch(), nowMillis);
+    orderTimes(checkpoint, nowMillis);
   }
 
   List<ModelSummary> listSummaries() {
@@ -127,15 +127,20 @@ final class KeptModels {
    * later. The predecessor existed when a checkpoint reached the version, so a time beyond that
    * report shows a wrong clock, and stays out of order.
    */
-  private void orderTimes(long checkpointBatch, long nowMillis) {
+  private void orderTimes(Checkpoint checkpoint, long nowMillis) {
     long previousMillis = 0;
     for (Map.Entry<Long, SavedModel> entry : modelsByBatch.entrySet()) {
       Checkpoint state = entry.getValue().getState();
-      long reportMillis =
-          state.hasReportTimeMillis() || entry.getKey() < checkpointBatch
-              ? state.getReportTimeMillis()
-              : nowMillis;
-      long timeMillis = Math.max(state.getTimeMillis(), Math.min(previousMillis, reportMillis));
+      long maxMillis;
+      if (state.hasReportTimeMillis() || state.getNextBatch() < checkpoint.getNextBatch()) {
+        maxMillis = state.getReportTimeMillis();
+      } else if (state.getNextBatch() == checkpoint.getNextBatch()) {
+        maxMillis = checkpoint.getReportTimeMillis();
+      } else {
+        // No report exists yet. Raised to nowMillis, the version would be after every past time.
+        maxMillis = previousMillis <= nowMillis ? nowMillis : 0;
+      }
+      long timeMillis = Math.max(state.getTimeMillis(), Math.min(previousMillis, maxMillis));
       if (state.getTimeMillis() != 0) {
         entry.setValue(
             entry.getValue().toBuilder()

@@ -2,6 +2,8 @@ package io.ecstream.server.source;
 
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.server.metadata.MetadataReplica;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.metadata.SinkPairTable;
 import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.runtime.Interval;
 import io.micrometer.core.instrument.Gauge;
@@ -62,8 +64,12 @@ final class ResultIndexLimit {
 
   /** Returns the micro-batches that {@code nodeId} can index, or 0 if its session does not say. */
   private long computeCapacity(String nodeId) {
-    // The count covers all pairs: one pair may have every micro-batch, and a source may copy them.
-    return replica.getState().getSession(nodeId).getMaxResultIndexBytes()
+    MetadataState state = replica.getState();
+    SinkPairTable pairs = state.getSinkPairs();
+    // A source may copy every pair, and each pair has results or a placeholder per micro-batch.
+    int storeCount = pairs.findPairOf(nodeId) == null ? Math.max(1, pairs.listPairs().size()) : 1;
+    return state.getSession(nodeId).getMaxResultIndexBytes()
+        / storeCount
         / ResultStore.INDEX_BYTES_PER_BATCH;
   }
 }

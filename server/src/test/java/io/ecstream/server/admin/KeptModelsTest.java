@@ -6,9 +6,11 @@ import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Learner;
 import io.ecstream.protocol.v1.ExportModelRequest;
+import io.ecstream.protocol.v1.ModelSummary.Reason;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.SavedModel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +34,26 @@ final class KeptModelsTest {
     assertThat(selectBatch(2_000, 9 * dayMillis, 9 * dayMillis, dayMillis)).isEmpty();
     assertThat(selectBatch(2_000, 9 * dayMillis, 9 * dayMillis, 1_000)).contains(0L);
     assertThat(selectBatch(400 * dayMillis, 9 * dayMillis, 9 * dayMillis, dayMillis)).isEmpty();
+  }
+
+  @Test
+  void aPredecessorWithAFutureTimeDoesNotHideAVersionBeyondTheCheckpoint() {
+    Checkpoint ahead = Checkpoint.newBuilder().setNextBatch(1).setTimeMillis(9_000).build();
+    Checkpoint latest = Checkpoint.newBuilder().setNextBatch(2).setTimeMillis(2_000).build();
+    MetadataSnapshot snapshot =
+        MetadataSnapshot.newBuilder()
+            .setCheckpoint(ahead)
+            .addSavedModels(SavedModel.newBuilder().setState(ahead).setReason(Reason.REASON_EXPORT))
+            .build();
+    Learner learner = new Learner(Job.withDefaults(List.of(new Feature("x", 0, 1))));
+
+    KeptModels models =
+        new KeptModels(
+            MetadataState.fromSnapshot(snapshot), latest, learner, /* nowMillis= */ 4_000);
+
+    assertThat(models.findModel(ExportModelRequest.newBuilder().setTimeMillis(3_000).build()))
+        .contains(latest);
+    assertThat(models.findConflictingVersion(latest, 3_000)).isPresent();
   }
 
   private static Optional<Long> selectBatchBeforeFirstEvent(Duration uptimeAtFirstEvent) {

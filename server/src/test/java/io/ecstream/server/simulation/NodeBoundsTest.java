@@ -53,17 +53,20 @@ final class NodeBoundsTest {
   }
 
   @Test
-  void moreSinkPairsDoNotLowerTheIndexLimit() {
+  void aSourceCanIndexTheResultsAndPlaceholdersOfEveryPair() {
+    int pairCount = 3;
     ScriptedRun run =
-        new ScriptedRun(1, Scenario.replaceSinks(ScriptedRun.createNodes(2), 3), 20_000_000);
-    int capacityCount = 400;
+        new ScriptedRun(
+            1, Scenario.replaceSinks(ScriptedRun.createNodes(2), pairCount), 20_000_000);
+    int capacityCount = 1200;
     restartWithIndexCapacity(run.cluster.getNode("source-0"), capacityCount);
     long startBatch = run.getOrder().getNextBatch();
     run.subscriber.setReading(false);
 
     run.runForMillis(15_000);
 
-    assertThat(run.getOrder().getNextBatch() - startBatch).isBetween(100L, (long) capacityCount);
+    long entryCount = pairCount * (run.getOrder().getNextBatch() - startBatch);
+    assertThat(entryCount).isBetween(300L, (long) capacityCount);
   }
 
   @Test

@@ -87,6 +87,22 @@ final class WallClockTest {
         .contains("a sink's clock was wrong");
   }
 
+  @Test
+  void anIdleClusterDoesNotHideItsLatestVersionAfterAClockThatWasAheadIsCorrected() {
+    setClockError(Duration.ofSeconds(30));
+    run.runForMillis(2 * INTERVAL_MILLIS + 1_000);
+    setClockError(Duration.ZERO);
+    run.runForMillis(1_000);
+    run.finishInput();
+    run.runForMillis(5_000);
+    long idleMillis = run.getOrder().getCheckpoint().getTimeMillis() + 4_000;
+
+    assertThat(exportModel(idleMillis).toString()).contains("a sink's clock was wrong");
+    // From now on, no version has a future time.
+    run.runForMillis(4 * INTERVAL_MILLIS);
+    assertThat(exportModel(idleMillis).toString()).contains("a sink's clock was wrong");
+  }
+
   private Stream<SimulatedNode> streamSinks() {
     return run.cluster.getAllNodes().stream().filter(node -> node.config.role() == NodeRole.SINK);
   }
