@@ -36,6 +36,12 @@ final class KafkaOptions {
   KafkaClients createClients() throws IOException {
     // At the default level, each client logs its whole configuration.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
+    // This class warns of a truncation at each check of a leader epoch. The commands report real
+    // ones.
+    System.getProperties()
+        .putIfAbsent(
+            "org.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.SubscriptionState",
+            "error");
     NativeCodecs.selectLibraries(System.getProperties());
     Map<String, String> settings = new HashMap<>();
     if (propertiesFile != null) {

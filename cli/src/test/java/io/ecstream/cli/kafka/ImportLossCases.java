@@ -111,6 +111,21 @@ abstract class ImportLossCases extends KafkaFixture {
   }
 
   @Test
+  void logsNoTruncationAfterACleanChangeOfTheLeader() throws Exception {
+    sendEvent(0, 0);
+    runSuccessfully(listImportArguments("--until-end"));
+    restartWithLog(inputTopic, Files.readAllBytes(findSegmentFile(inputTopic, "log")));
+    sendEvent(0, 1);
+    Path log = directory.resolve("clean-election.log");
+
+    try (var importer = JavaProcess.startCommand(log, listImportArguments("--until-end"))) {
+      assertThat(importer.process().waitFor()).isZero();
+    }
+
+    assertThat(log).content().doesNotContain("Truncation detected");
+  }
+
+  @Test
   void acceptsALogThatOmitsALeaderEpochWithoutRecords() throws Exception {
     sendEvent(0, 0);
     byte[] segmentBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
