@@ -45,6 +45,8 @@ public final class KafkaClients {
   /** Bounds the abort of an open transaction, which otherwise waits for a broker indefinitely. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration PROBE_HEDGE_DELAY = Duration.ofSeconds(1);
+
   private static final int FETCH_BYTES = 2 << 20;
 
   /** A poll decompresses this many records, which should still be cached when they are decoded. */
@@ -243,7 +245,8 @@ public final class KafkaClients {
   /** Returns once a broker has answered, and throws after default.api.timeout.ms. */
   static void checkConnection(Admin admin) throws InterruptedException {
     try {
-      awaitResult(admin.describeCluster().nodes());
+      HedgedCall.awaitFirstOutcome(
+          () -> admin.describeCluster().nodes().toCompletionStage(), PROBE_HEDGE_DELAY);
     } catch (TimeoutException e) {
       throw createUnreachableException(e);
     }
