@@ -10,8 +10,8 @@
 ## Refusals
 
 The reserve is now what the producer occupies, which only a release reduces. Every source derives that
-from the commits of all sources, because a refused client moves to another source after 400 ms. A source
-that has restarted knows nothing of earlier commits, so there a flood can take half of what is free, once.
+from the commits of all sources, because a refused client moves to another source after 400 ms. The shares
+are [in the metadata](bug-flood-accepted-after-source-restart.md), so a source that has restarted knows them too.
 
 ## Latency
 

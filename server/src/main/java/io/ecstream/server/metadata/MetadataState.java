@@ -32,13 +32,22 @@ public final class MetadataState {
   /** The version of the stored proposals and snapshots. */
   public static final int FORMAT_VERSION = 4;
 
-  /** The outcome of each command of a proposal; none if it opened a session or was a duplicate. */
+  /**
+   * The outcome of each command of a proposal; none if it opened a session or was a duplicate.
+   *
+   * @param producerCharges those of the state that applied it, which later proposals modify
+   */
   public record AppliedProposal(
-      String nodeId, long incarnation, List<Command> commands, List<Outcome> outcomes) {}
+      String nodeId,
+      long incarnation,
+      List<Command> commands,
+      List<Outcome> outcomes,
+      ProducerCharges producerCharges) {}
 
   private final SessionTable sessions;
   private final ProducerTable producers;
   private final SubscriptionTable subscriptions;
+  private final ProducerCharges producerCharges;
   private final BatchOrder order;
   private final SinkPairTable sinkPairs;
   private final MemberTable members;
@@ -59,6 +68,7 @@ public final class MetadataState {
     sessions = new SessionTable(snapshot);
     producers = new ProducerTable(snapshot);
     subscriptions = new SubscriptionTable(snapshot);
+    producerCharges = new ProducerCharges(snapshot);
     order = new BatchOrder(snapshot);
     sinkPairs = new SinkPairTable(snapshot);
     members = new MemberTable(snapshot);
@@ -84,6 +94,7 @@ public final class MetadataState {
     sessions.writeSnapshot(snapshot);
     producers.writeSnapshot(snapshot);
     subscriptions.writeSnapshot(snapshot);
+    producerCharges.writeSnapshot(snapshot);
     order.writeSnapshot(snapshot);
     sinkPairs.writeSnapshot(snapshot);
     members.writeSnapshot(snapshot);
@@ -166,6 +177,10 @@ public final class MetadataState {
 
   public SubscriptionTable getSubscriptions() {
     return subscriptions;
+  }
+
+  public ProducerCharges getProducerCharges() {
+    return producerCharges;
   }
 
   public BatchOrder getOrder() {
@@ -255,7 +270,8 @@ public final class MetadataState {
     }
     CommandList list = proposal.getCommandList();
     List<Outcome> outcomes = proposal.hasCommandList() ? applyCommands(nodeId, list) : List.of();
-    return new AppliedProposal(nodeId, list.getIncarnation(), list.getCommandsList(), outcomes);
+    return new AppliedProposal(
+        nodeId, list.getIncarnation(), list.getCommandsList(), outcomes, producerCharges);
   }
 
   boolean isDefined() {
@@ -308,6 +324,9 @@ public final class MetadataState {
     for (Command command : list.getCommandsList()) {
       outcomes.add(applyCommand(nodeId, command, limits));
     }
+    // An event is in the backlog until both its payload and its result are released.
+    producerCharges.releaseCharges(
+        Math.min(subscriptions.getRetainedOffset(), order.getCheckpoint().getNextOffset()));
     return outcomes;
   }
 

@@ -18,6 +18,7 @@ final class RunCommit {
   private final MetadataLimits limits;
   private final int sinkPair;
   private final OrderedBatch.Builder batch = OrderedBatch.newBuilder();
+  private final List<ProducerRange> batchRanges = new ArrayList<>();
   private boolean isRecordCharged;
 
   RunCommit(MetadataState state, CommitRecord command, MetadataLimits limits) {
@@ -90,6 +91,7 @@ final class RunCommit {
       batch.addAcceptedRows(
           RowRange.newBuilder().setFirstRow(firstRow).setRowCount(range.getEventCount()));
     }
+    batchRanges.add(range);
     return state.getProducers().acceptRange(range);
   }
 
@@ -100,6 +102,7 @@ final class RunCommit {
     if (batch.getEventCount() == recordRowCount) {
       batch.clearAcceptedRows();
     }
+    state.getProducerCharges().chargeBatch(state.getOrder().getNextOffset(), batchRanges);
     state.getOrder().appendBatch(batch.setRecord(command.getRecord()).setSinkPair(sinkPair));
     state.getSinkPairs().recordEvents(sinkPair, batch.getEventCount());
     state
@@ -107,5 +110,6 @@ final class RunCommit {
         .addResults(batch.getEventCount(), batch.getResultBytes(), limits.getResultSpanBytes());
     isRecordCharged = true;
     batch.clear();
+    batchRanges.clear();
   }
 }

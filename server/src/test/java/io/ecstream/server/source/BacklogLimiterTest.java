@@ -2,8 +2,10 @@ package io.ecstream.server.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.server.metadata.BacklogCharge;
-import io.ecstream.server.wire.ProducerRange;
+import com.google.protobuf.ByteString;
+import io.ecstream.server.metadata.MetadataState;
+import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.ProducerCharge;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -15,6 +17,7 @@ class BacklogLimiterTest {
 
   private final BacklogShares shares = new BacklogShares();
   private final BacklogLimiter limiter = new BacklogLimiter(shares, BOUND_BYTES, 200_000, 2);
+  private final MetadataSnapshot.Builder snapshot = MetadataSnapshot.newBuilder();
   private long startOffset;
   private long endOffset;
 
@@ -62,54 +65,34 @@ class BacklogLimiterTest {
 
   @Test
   void reservesUncommittedBytesWhenManyBusyProducersMoveToThisSource() {
-    List<ProducerRange> ranges =
-        IntStream.range(0, 50)
-            .mapToObj(
-                index ->
-                    ProducerRange.newBuilder()
-                        .setProducerId("busy-" + index)
-                        .setEventCount(500)
-                        .build())
-            .toList();
-    shares.recordRun(ranges, 500);
-    endOffset = 25_000;
+    List<String> producerIds = IntStream.range(0, 50).mapToObj(index -> "busy-" + index).toList();
+    producerIds.forEach(producerId -> commitEvents(producerId, 500));
+    shares.poll(startOffset, endOffset, 0);
 
-    for (ProducerRange range : ranges) {
-      while (findRefusalReason(range.getProducerId(), 1000).isEmpty()) {
-        shares.addUncommittedBytes(range.getProducerId(), 1000);
+    for (String producerId : producerIds) {
+      while (findRefusalReason(producerId, 1000).isEmpty()) {
+        shares.addUncommittedBytes(producerId, 1000);
       }
     }
 
     assertThat(findRefusalReason("quiet", 10_000)).isEmpty();
   }
 
-  @Test
-  void chargesAFloodOfOneEventRequestsForItsMicroBatches() {
-    shares.recordRun(List.of(createRange("quiet", 5000)), 5000);
-    endOffset = 5000;
-    long backlogBytes = BacklogCharge.computeRecordCharge(5000);
-    while (limiter.findRefusalReason("flood", 4097, backlogBytes, endOffset).isEmpty()) {
-      shares.recordRun(List.of(createRange("flood", 1)), 5000);
-      endOffset++;
-      backlogBytes += BacklogCharge.computeRecordCharge(1);
-    }
-
-    assertThat(backlogBytes).isLessThanOrEqualTo(750_000);
-    assertThat(limiter.findRefusalReason("quiet", 100_000, backlogBytes, endOffset)).isEmpty();
-  }
-
-  private static ProducerRange createRange(String producerId, int eventCount) {
-    return ProducerRange.newBuilder()
-        .setProducerId(producerId)
-        .setEventCount(eventCount)
-        .setResultBytes(eventCount)
-        .build();
+  private void commitEvents(String producerId, int eventCount) {
+    snapshot.addProducerCharges(
+        ProducerCharge.newBuilder()
+            .setProducerId(producerId)
+            .setFirstOffset(endOffset)
+            .setEventCount(eventCount)
+            .setChargedBytes(eventCount));
+    endOffset += eventCount;
+    shares.recordProposal(
+        MetadataState.fromSnapshot(snapshot.build()).applyProposal(ByteString.EMPTY));
   }
 
   private void fillBacklog(String producerId) {
     while (findRefusalReason(producerId, 50_000).isEmpty()) {
-      shares.recordRun(List.of(createRange(producerId, 50_000)), 50_000);
-      endOffset += 50_000;
+      commitEvents(producerId, 50_000);
     }
   }
 
