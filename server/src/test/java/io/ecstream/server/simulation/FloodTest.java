@@ -83,6 +83,24 @@ final class FloodTest {
     }
   }
 
+  /** The commits and the second copies share the limited link with the replies. */
+  @Test
+  @ExpectedFailure("a flood delays a quiet producer if the links to the sinks are the bottleneck")
+  void quietProducerKeepsItsLatencyWhileAFloodSaturatesAllLinksToTheSinks() {
+    for (long seed = 1; seed <= 3; seed++) {
+      FloodedCluster run = new FloodedCluster(seed, UNREACHED_BACKLOG_BYTES);
+      var _ =
+          new GrayFaults(run.cluster)
+              .limitLink((_, receiverId) -> receiverId.startsWith("sink"), 500_000);
+      run.cluster.scheduler.runFor(INTERVAL.multipliedBy(2));
+      run.maxResultNanos = 0;
+
+      run.cluster.scheduler.runFor(INTERVAL);
+
+      assertThat(run.maxResultNanos).as("seed %d", seed).isBetween(1L, 200_000_000L);
+    }
+  }
+
   /** The cluster first sustains the flood's whole rate, which then no longer exempts it. */
   @ParameterizedTest
   @CsvSource({"1200000, 1", "600000, 1", "600000, 6"})
