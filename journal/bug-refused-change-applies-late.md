@@ -10,12 +10,14 @@
 ## Calls that carry nothing that dates them
 
 - **Found by** reading the journal, and shown by two expected failures of `DelayedCommandTest`.
-- **Symptom:** a gRPC model change without `min_batch` applied again after 1,024 others. An `OpenProducer` that was 4,096 openings late restored a deleted id.
+- **Symptom:** a gRPC model change without `min_batch` applied again after 1,024 others. An `OpenProducer` that was 4,096 openings late restored a deleted id, and such a `CreateSubscription` without `min_creation_count` a deleted subscription.
 - **Cause:** after its token's eviction, a repeat equals a new call. So bounded metadata must either refuse some new calls or obtain a date from the caller.
 - **Fix for changes:** their tokens are never evicted. At 1,000,000, such a change is refused with a message that names `min_batch`.
+- **Fix for creations:** the same, in `PermanentTokens`, with a limit of their own. Beyond it, such a call still returns an existing subscription. The sink marks the command, so
+  stored commands keep their effect.
 - **Fix for openings:** once a token is evicted, a new id needs the deletion epoch as its `expected_epoch`. The response to 0 names it, and every released client already repeats
   the call with the epoch of the response. A deletion raises that epoch, so no earlier attempt matches.
 - **Test:** `DelayedCommandTest`, `LateModelChangeTest`.
-- **Cost:** up to 8 MB of metadata. One more call for a new id, in a cluster that has deleted an id and has had 4,096 openings.
-- **Remains:** a `CreateSubscription` without `min_creation_count` that is 4,096 creations late restores a deleted subscription, which loses nothing. Keeping its token for good would fix that, and was not built; `DelayedCommandTest` has the expected failure. An opening that was refused at the limit of
+- **Cost:** up to 8 MB of metadata for changes, and as much for creations. One more call for a new id, in a cluster that has deleted an id and has had 4,096 openings.
+- **Remains:** an opening that was refused at the limit of
   ids can create its empty id that late. Beyond the 1,000,000 tokens, a refused job update can apply after 1,024 further refusals, if its `expected_job_epoch` still holds.

@@ -298,6 +298,7 @@ public final class MetadataState {
         subscriptions.createSubscription(
             definition.getSubscriptionOptionsOrDefault(
                 name, CreateSubscriptionRequest.newBuilder().setName(name).build()),
+            /* lacksClientMinCount= */ false,
             LimitSets.DEFINITION,
             0);
       }
@@ -339,7 +340,10 @@ public final class MetadataState {
       case COMMIT_POSITION -> subscriptions.commitPosition(command.getCommitPosition(), limits);
       case CREATE_SUBSCRIPTION ->
           subscriptions.createSubscription(
-              command.getCreateSubscription(), limits, order.getCheckpoint().getNextOffset());
+              command.getCreateSubscription(),
+              command.getLacksClientMinCreationCount(),
+              limits,
+              order.getCheckpoint().getNextOffset());
       case SKIP_RESULTS -> subscriptions.skipResults(command.getSkipResults(), sinkPairs);
       case DELETE_SUBSCRIPTION -> subscriptions.deleteSubscription(command.getDeleteSubscription());
       case IMPORT_MODEL ->

@@ -8,7 +8,6 @@ import io.ecstream.server.wire.ChangeReceipt;
 import io.ecstream.server.wire.MetadataLimits;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.OrderedBatch;
-import io.ecstream.server.wire.RecentTokenList;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,24 +33,20 @@ final class ModelChanges {
   private final JobTable jobs;
   private final List<ChangeReceipt> receipts;
   private final RefusedChanges refusals;
-
-  /** Only its token tells a late attempt without the client's min_batch from a new change. */
-  private final RecentTokenList.Builder permanentTokens;
+  private final PermanentTokens permanentTokens;
 
   ModelChanges(MetadataSnapshot snapshot, BatchOrder order, JobTable jobs) {
     this.order = order;
     this.jobs = jobs;
     receipts = new ArrayList<>(snapshot.getChangeReceiptsList());
     refusals = new RefusedChanges(snapshot);
-    permanentTokens = snapshot.getPermanentChangeTokens().toBuilder();
+    permanentTokens = new PermanentTokens(snapshot.getPermanentChangeTokens());
   }
 
   void writeSnapshot(MetadataSnapshot.Builder snapshot) {
     snapshot.addAllChangeReceipts(receipts);
     refusals.writeSnapshot(snapshot);
-    if (permanentTokens.getTokensCount() > 0) {
-      snapshot.setPermanentChangeTokens(permanentTokens);
-    }
+    permanentTokens.toMessage().ifPresent(snapshot::setPermanentChangeTokens);
   }
 
   /** Returns the response of the earlier change with {@code token}, if it was ordered. */
@@ -95,16 +90,14 @@ final class ModelChanges {
     if (refusals.mayHaveEvicted(command)) {
       return LATE_ATTEMPT;
     }
-    if (permanentTokens.getTokensList().contains(token)) {
+    if (permanentTokens.containsToken(token)) {
       return LATE_ATTEMPT;
     }
     if (!command.getIsInvalid() && command.getValidatedJobEpoch() != jobs.getLatestEpoch()) {
       return STALE_VALIDATION;
     }
-    if (command.getLacksClientMinBatch()) {
-      if (permanentTokens.getTokensCount() < limits.getMaxPermanentTokens()) {
-        permanentTokens.addTokens(token);
-      } else if (!command.getIsInvalid() && !command.hasJob()) {
+    if (command.getLacksClientMinBatch() && !permanentTokens.tryRecordToken(token, limits)) {
+      if (!command.getIsInvalid() && !command.hasJob()) {
         // A job update has no min_batch, but applies at most once by its expected_job_epoch.
         return LimitSets.createRefusal(
             "nothing was changed: the cluster records its limit of %d changes without min_batch; set min_batch, or upgrade the client"

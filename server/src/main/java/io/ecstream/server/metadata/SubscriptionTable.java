@@ -28,6 +28,7 @@ public final class SubscriptionTable {
   private final Map<String, SubscriptionState> subscriptions = new TreeMap<>();
   private final Deque<ResultSpan> spans;
   private final RecentTokens creationTokens;
+  private final PermanentTokens permanentTokens;
   private long retainedOffset;
   private long chargedBytes;
   private long batchCount;
@@ -50,6 +51,7 @@ public final class SubscriptionTable {
                         .getEndOffsetsMap()));
     spans = new ArrayDeque<>();
     creationTokens = new RecentTokens(snapshot.getCreationTokens());
+    permanentTokens = new PermanentTokens(snapshot.getPermanentCreationTokens());
     retainedOffset = snapshot.getRetainedOffset();
     snapshot.getResultSpansList().forEach(this::restoreSpan);
   }
@@ -70,6 +72,7 @@ public final class SubscriptionTable {
       }
     }
     creationTokens.toMessage().ifPresent(snapshot::setCreationTokens);
+    permanentTokens.toMessage().ifPresent(snapshot::setPermanentCreationTokens);
     snapshot.addAllResultSpans(spans).setRetainedOffset(retainedOffset);
   }
 
@@ -155,7 +158,10 @@ public final class SubscriptionTable {
   }
 
   Outcome createSubscription(
-      CreateSubscriptionRequest request, MetadataLimits limits, long checkpointOffset) {
+      CreateSubscriptionRequest request,
+      boolean lacksClientMinCount,
+      MetadataLimits limits,
+      long checkpointOffset) {
     Subscription.Builder fields =
         Subscription.newBuilder()
             .setName(request.getName())
@@ -169,8 +175,12 @@ public final class SubscriptionTable {
     boolean isLate =
         request.hasMinCreationCount()
             && request.getMinCreationCount() < creationTokens.getEvictedCount();
+    long token = request.getCreationToken();
+    boolean hasPermanentToken = permanentTokens.containsToken(token);
     boolean isRepeated =
-        creationTokens.recordAttempt(request.getCreationToken(), limits.getMaxRecentTokens());
+        creationTokens.recordAttempt(token, limits.getMaxRecentTokens()) || hasPermanentToken;
+    boolean exceedsTokenLimit =
+        lacksClientMinCount && !hasPermanentToken && !permanentTokens.tryRecordToken(token, limits);
     SubscriptionState requested = new SubscriptionState(fields.build());
     SubscriptionState existing = subscriptions.get(request.getName());
     if (existing != null) {
@@ -198,6 +208,11 @@ public final class SubscriptionTable {
           isRepeated
               ? createRepeatedCreationStatus(request.getName())
               : createLateCreationStatus(request.getName()));
+    }
+    if (exceedsTokenLimit) {
+      return LimitSets.createRefusal(
+          "cannot create subscription '%s': the cluster records its limit of %d creation tokens without min_creation_count; set min_creation_count, or upgrade the client"
+              .formatted(request.getName(), limits.getMaxPermanentTokens()));
     }
     subscriptions.put(request.getName(), requested);
     return new Outcome.Answered(describeSubscription(requested).build());

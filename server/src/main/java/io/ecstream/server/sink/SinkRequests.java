@@ -109,8 +109,14 @@ public final class SinkRequests {
     if (!request.hasMinCreationCount()) {
       creation.setMinCreationCount(state.getSubscriptions().getCreationCount());
     }
+    // A token that this sink has chosen cannot arrive in another call.
+    boolean lacksClientMinCount = request.getCreationToken() != 0 && !request.hasMinCreationCount();
     submitCommand(
-        Command.newBuilder().setCreateSubscription(creation), Subscription.class, responder);
+        Command.newBuilder()
+            .setCreateSubscription(creation)
+            .setLacksClientMinCreationCount(lacksClientMinCount),
+        Subscription.class,
+        responder);
   }
 
   private void submitDeletion(

@@ -17,7 +17,6 @@ import io.ecstream.protocol.v1.Subscription;
 import io.ecstream.server.wire.ChangeModel;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.OrderedBatch;
-import io.ecstream.testing.ExpectedFailure;
 import io.grpc.Status;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -76,17 +75,38 @@ class DelayedCommandTest {
   }
 
   @Test
-  @ExpectedFailure("a call without min_creation_count gets the count at its arrival")
   void creationWithoutMinCountDoesNotRestoreASubscriptionAfterTheEvictionOfItsToken() {
-    var creation = CreateSubscriptionRequest.newBuilder().setName("north").setCreationToken(1);
-    createSubscription(creation.setMinCreationCount(0));
+    createWithoutMinCount("north", 1);
+    createWithoutMinCount("north", 2);
+    deleteSubscription("north");
+    LongStream.rangeClosed(3, 4098).forEach(token -> createSubscription("south", token));
+    driver.restoreFromSnapshot();
+
+    assertFailure(createWithoutMinCount("north", 1), Status.Code.NOT_FOUND, "earlier attempt");
+    assertFailure(createWithoutMinCount("north", 2), Status.Code.NOT_FOUND, "earlier attempt");
+    assertThat(listSubscriptions()).extracting(Subscription::getName).containsExactly("south");
+    assertThat(createWithoutMinCount("north", 5000)).isInstanceOf(Outcome.Answered.class);
+  }
+
+  @Test
+  void creationWithoutMinCountIsRefusedOnceItsTokenCannotBeKept() {
+    driver.limits = LimitSets.createCurrent(1 << 30).toBuilder().setMaxPermanentTokens(1).build();
+    Outcome created = createWithoutMinCount("north", 1);
+
+    assertFailure(
+        createWithoutMinCount("south", 2), Status.Code.OUT_OF_RANGE, "set min_creation_count");
+    assertThat(createWithoutMinCount("north", 3)).isEqualTo(created);
+    assertThat(createSubscription("south", 4)).isInstanceOf(Outcome.Answered.class);
+  }
+
+  @Test
+  void creationsBeforeFormatVersion4KeepTheirEffect() {
+    createSubscription("north", 1);
     deleteSubscription("north");
     LongStream.rangeClosed(2, 4097).forEach(token -> createSubscription("south", token));
 
-    createSubscription(
-        creation.setMinCreationCount(driver.state.getSubscriptions().getCreationCount()));
-
-    assertThat(listSubscriptions()).extracting(Subscription::getName).containsExactly("south");
+    assertThat(createSubscription("north", 1)).isInstanceOf(Outcome.Answered.class);
+    assertThat(driver.state.toSnapshot().hasPermanentCreationTokens()).isFalse();
   }
 
   @Test
@@ -249,6 +269,18 @@ class DelayedCommandTest {
         createChange(token, isInvalid, driver.state.getOrder().getNextBatch());
     command.getChangeModelBuilder().setLacksClientMinBatch(true);
     return driver.applyCommand(command);
+  }
+
+  /** Applies the command that a sink proposes for a call without min_creation_count. */
+  private Outcome createWithoutMinCount(String name, long token) {
+    return driver.applyCommand(
+        Command.newBuilder()
+            .setLacksClientMinCreationCount(true)
+            .setCreateSubscription(
+                CreateSubscriptionRequest.newBuilder()
+                    .setName(name)
+                    .setCreationToken(token)
+                    .setMinCreationCount(driver.state.getSubscriptions().getCreationCount())));
   }
 
   private List<Subscription> listSubscriptions() {

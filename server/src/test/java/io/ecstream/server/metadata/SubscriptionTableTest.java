@@ -87,10 +87,10 @@ final class SubscriptionTableTest {
     var creation = CreateSubscriptionRequest.newBuilder().setName("depot");
     var deletion =
         DeleteSubscriptionRequest.newBuilder().setName("depot").setExpectedCreationToken(1).build();
-    table.createSubscription(creation.setCreationToken(1).build(), LIMITS, 0);
+    table.createSubscription(creation.setCreationToken(1).build(), false, LIMITS, 0);
     restoreSnapshot();
     assertThat(table.deleteSubscription(deletion)).isInstanceOf(Outcome.Answered.class);
-    table.createSubscription(creation.setCreationToken(2).build(), LIMITS, 0);
+    table.createSubscription(creation.setCreationToken(2).build(), false, LIMITS, 0);
     table.addResults(100, 1000, 1);
 
     assertThat(table.deleteSubscription(deletion).toString()).contains("NOT_FOUND");
@@ -106,6 +106,7 @@ final class SubscriptionTableTest {
             .setMaxLag(1)
             .setCreationToken(1)
             .build(),
+        false,
         LimitSets.FORMAT_1,
         0);
     assertThat(table.listSubscriptions())
@@ -119,6 +120,7 @@ final class SubscriptionTableTest {
             .setFilter(filter)
             .setMaxLag(maxLag)
             .build(),
+        false,
         LIMITS,
         0);
   }
