@@ -86,7 +86,8 @@ class TraceRunner:
                 self._is_full = number == 1
             case "close":
                 status = Status(grpc.StatusCode[words[0]], "")
-                self._receiver.handle_close(endpoint, status, words[0] == "UNAVAILABLE")
+                is_retryable = words[0] in ("UNAVAILABLE", "RESOURCE_EXHAUSTED")
+                self._receiver.handle_close(endpoint, status, is_retryable)
             case "pairs":
                 self._next_fields.sink_pairs_version = number
                 self._next_fields.sink_pair = int(words[0])

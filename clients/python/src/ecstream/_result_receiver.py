@@ -32,6 +32,7 @@ class ResultReceiver:
         self.is_accepted = False
         self.accepted_offset = 0
         self._is_filtered = False
+        self._has_refused_stripe = False
         self._stripe_policy = stripe_policy
         self._session = session
         self._directory = SinkDirectory(addresses)
@@ -48,6 +49,11 @@ class ResultReceiver:
 
     def poll(self, now: int, is_full: bool) -> None:
         """`is_full` says that the application reads too slowly."""
+        if self._has_refused_stripe:
+            self._has_refused_stripe = False
+            self._stripe_policy.record_refusal(now)
+            self.request.stripe_count = self.request.stripe_width = 0
+            self._restart_readers()
         for reader in self._readers:
             reader.close_silent_calls(now)
         for reader, call in self._routes.values():
@@ -104,6 +110,8 @@ class ResultReceiver:
     def handle_close(self, endpoint: Endpoint, status: Status, is_retryable: bool) -> None:
         reader, call = self._routes[endpoint]
         reader.handle_close(call, status, is_retryable)
+        if self.request.stripe_count and status.code == grpc.StatusCode.RESOURCE_EXHAUSTED:
+            self._has_refused_stripe = True
 
     def add_sinks(self, addresses: Sequence[str]) -> None:
         """Asks `addresses` for the pairs if no known sink is reachable, and one of them is new.

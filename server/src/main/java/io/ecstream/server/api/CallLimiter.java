@@ -26,7 +26,8 @@ public final class CallLimiter implements ServerInterceptor {
 
   /**
    * Any other call has one permit, as does a stripe. A call with a filter or notices keeps only one
-   * from its first response on.
+   * from its first response on. A call that continues an earlier one gets one if fewer than all are
+   * available, so that waiting subscribers do not displace a reading one.
    */
   private static final int PERMITS_PER_SUBSCRIBER =
       ResultsService.MAX_BYTES_PER_SUBSCRIBER / MAX_BYTES_PER_FILTERED_SUBSCRIBER;
@@ -83,12 +84,13 @@ public final class CallLimiter implements ServerInterceptor {
           return;
         }
         if (message instanceof SubscribeRequest request && request.getStripeCount() <= 1) {
-          isRefused = !permits.tryAcquire(PERMITS_PER_SUBSCRIBER - 1);
-          if (isRefused) {
+          if (permits.tryAcquire(PERMITS_PER_SUBSCRIBER - 1)) {
+            heldCount.addAndGet(PERMITS_PER_SUBSCRIBER - 1);
+          } else if (!request.hasExpectedCreationToken()) {
+            isRefused = true;
             refuseCall(call, limit);
             return;
           }
-          heldCount.addAndGet(PERMITS_PER_SUBSCRIBER - 1);
         }
         super.onMessage(message);
       }

@@ -147,18 +147,30 @@ class ApiMemoryTest {
     waitUntil("the fourth call is accepted", () -> acceptedCount.get() == 3);
   }
 
+  @Test
+  void admitsAContinuingSubscriberWithAQuarterOfTheBuffer() throws IOException {
+    ManagedChannel channel = startRespondingServer();
+    SubscribeRequest continuation =
+        SubscribeRequest.newBuilder().setExpectedCreationToken(1).build();
+    startSubscriber(channel, SubscribeRequest.newBuilder().setStripeCount(4).build());
+    waitUntil("the stripe is accepted", () -> responses.size() == 1);
+
+    // Of 8 permits, the stripe has 1, the first continuation 4, and the next three 1 each.
+    for (int index = 0; index < 5; index++) {
+      int outcomeCount = responses.size() + closeCodes.size() + 1;
+      startSubscriber(channel, continuation);
+      waitUntil(
+          "the call has an outcome", () -> responses.size() + closeCodes.size() == outcomeCount);
+    }
+
+    assertThat(responses).hasSize(5);
+    assertThat(closeCodes).containsExactly(Status.Code.RESOURCE_EXHAUSTED);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void countsEachStripeAsAQuarterOfASubscriber(int stripeCallCount) throws IOException {
-    ManagedChannel channel =
-        startServer(
-            new ResultsGrpc.ResultsImplBase() {
-              @Override
-              public void subscribe(
-                  SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
-                observer.onNext(SubscribeResponse.getDefaultInstance());
-              }
-            });
+    ManagedChannel channel = startRespondingServer();
     startSubscriber(channel);
     waitUntil("the first call is accepted", () -> responses.size() == 1);
 
@@ -261,6 +273,17 @@ class ApiMemoryTest {
         new Metadata());
     call.request(Integer.MAX_VALUE);
     return call;
+  }
+
+  private ManagedChannel startRespondingServer() throws IOException {
+    return startServer(
+        new ResultsGrpc.ResultsImplBase() {
+          @Override
+          public void subscribe(
+              SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
+            observer.onNext(SubscribeResponse.getDefaultInstance());
+          }
+        });
   }
 
   private ManagedChannel startServer(BindableService service) throws IOException {

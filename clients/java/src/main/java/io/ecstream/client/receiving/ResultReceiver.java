@@ -82,6 +82,7 @@ public final class ResultReceiver {
   private final StripePolicy stripePolicy;
   private boolean isAccepted;
   private boolean isFiltered;
+  private boolean hasRefusedStripe;
   private long mergeWaitStartMillis;
   private long mergeWaitMillis = MIN_MERGE_WAIT_MILLIS;
 
@@ -110,6 +111,13 @@ public final class ResultReceiver {
   }
 
   public void poll(long nowMillis) {
+    if (hasRefusedStripe) {
+      // The merge needs every stripe, so the open ones would only occupy the sinks' capacity.
+      hasRefusedStripe = false;
+      stripePolicy.recordRefusal(nowMillis);
+      request.clearStripeCount().clearStripeWidth();
+      restartReaders();
+    }
     for (PairReader reader : readers) {
       reader.closeSilentCalls(nowMillis);
     }
@@ -186,6 +194,8 @@ public final class ResultReceiver {
   public void handleClose(Endpoint endpoint, Status status, boolean isRetryable) {
     Route route = Objects.requireNonNull(routes.get(endpoint));
     route.reader().handleClose(route.call(), status, isRetryable);
+    hasRefusedStripe |=
+        request.getStripeCount() > 0 && status.getCode() == Status.Code.RESOURCE_EXHAUSTED;
   }
 
   /**

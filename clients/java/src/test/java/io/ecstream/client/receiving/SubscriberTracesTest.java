@@ -140,7 +140,10 @@ class SubscriberTracesTest {
         case "full" -> isFull = number == 1;
         case "close" -> {
           Status.Code code = Status.Code.valueOf(words.get(2));
-          receiver.handleClose(endpoint, code.toStatus(), code == Status.Code.UNAVAILABLE);
+          receiver.handleClose(
+              endpoint,
+              code.toStatus(),
+              code == Status.Code.UNAVAILABLE || code == Status.Code.RESOURCE_EXHAUSTED);
         }
         case "pairs" -> {
           nextFields.setSinkPairsVersion(number).setSinkPair(Integer.parseInt(words.get(2)));
