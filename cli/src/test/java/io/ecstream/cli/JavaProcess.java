@@ -15,9 +15,20 @@ public record JavaProcess(Process process) implements AutoCloseable {
 
   public static JavaProcess startMainClass(Path logFile, String mainClass, Object... arguments)
       throws IOException {
+    return startJvm(logFile, "-Xmx1g", mainClass, arguments);
+  }
+
+  /** Like {@link #startCommand}, with {@code jvmOption} instead of the limit of the heap. */
+  public static JavaProcess startCommandWithOption(
+      Path logFile, String jvmOption, Object... arguments) throws IOException {
+    return startJvm(logFile, jvmOption, Main.class.getName(), arguments);
+  }
+
+  private static JavaProcess startJvm(
+      Path logFile, String jvmOption, String mainClass, Object... arguments) throws IOException {
     return new JavaProcess(
         createProcessBuilder(
-                List.of("-Xmx1g", "-XX:TieredStopAtLevel=1"), mainClass, Arrays.asList(arguments))
+                List.of(jvmOption, "-XX:TieredStopAtLevel=1"), mainClass, Arrays.asList(arguments))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
             .start());

@@ -1,5 +1,6 @@
 package io.ecstream.kafka;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -161,6 +163,15 @@ public final class KafkaClients {
       consumer.endOffsets(consumer.assignment());
     }
     return records;
+  }
+
+  /**
+   * Returns the next offsets of a poll that have the leader epoch of a record. Kafka's consumer
+   * also lists the partitions whose fetch was empty, without an epoch.
+   */
+  public static Map<TopicPartition, OffsetAndMetadata> findReadOffsets(
+      ConsumerRecords<?, ?> polled) {
+    return Maps.filterValues(polled.nextOffsets(), next -> next.leaderEpoch().isPresent());
   }
 
   /** Returns a producer without transactions. */

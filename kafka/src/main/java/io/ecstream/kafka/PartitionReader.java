@@ -113,7 +113,8 @@ final class PartitionReader implements AutoCloseable {
 
   private void queueRecords(ConsumerRecords<byte[], ByteBuffer> polled)
       throws InterruptedException {
-    for (Map.Entry<TopicPartition, OffsetAndMetadata> next : polled.nextOffsets().entrySet()) {
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> next :
+        KafkaClients.findReadOffsets(polled).entrySet()) {
       OffsetAndMetadata previous =
           pollPositions.put(next.getKey(), TopicPosition.markAsRead(next.getValue()));
       if (previous != null && TopicPosition.isRead(previous)) {

@@ -126,6 +126,29 @@ abstract class ImportLossCases extends KafkaFixture {
   }
 
   @Test
+  void checksNoLeaderEpochAfterAnEmptyFetch() throws Exception {
+    admin.createPartitions(Map.of(inputTopic, NewPartitions.increaseTo(9))).all().get();
+    sendEvent(0, 0);
+    sendEvent(8, 1);
+    runSuccessfully(listImportArguments("--until-end"));
+    // One consumer reads the partitions 0 and 8, so its first fetch has no batch of partition 0.
+    sendEvent(8, 2);
+    Path log = directory.resolve("empty-fetch.log");
+    // With this level, Kafka's consumer logs each check as a truncation.
+    String logOption =
+        "-Dorg.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.SubscriptionState=warn";
+
+    try (var importer =
+        JavaProcess.startCommandWithOption(
+            log, logOption, listImportArguments("--until-end", "--threads=1"))) {
+      assertThat(importer.process().waitFor()).isZero();
+    }
+
+    assertThat(log).content().doesNotContain("Truncation detected");
+    assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(0L, 1L, 2L);
+  }
+
+  @Test
   void acceptsALogThatOmitsALeaderEpochWithoutRecords() throws Exception {
     sendEvent(0, 0);
     byte[] segmentBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));

@@ -3,6 +3,7 @@ package io.ecstream.kafka.join;
 import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.JobTracker;
+import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
 import java.time.Duration;
 import java.util.Collection;
@@ -120,7 +121,8 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
   }
 
   private void checkEpochs(ConsumerRecords<byte[], byte[]> records) throws InterruptedException {
-    for (Map.Entry<TopicPartition, OffsetAndMetadata> next : records.nextOffsets().entrySet()) {
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> next :
+        KafkaClients.findReadOffsets(records).entrySet()) {
       TopicPartition partition = next.getKey();
       GroupLossDetector detector = detectorsByTopic.get(partition.topic());
       while (detector != null) {
