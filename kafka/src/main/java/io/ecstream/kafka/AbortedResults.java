@@ -5,6 +5,7 @@ import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -45,10 +47,12 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
     ConnectorListener listener = services.selector().listener();
     SortedMap<Long, ProducerRecord<byte[], byte[]>> results = new TreeMap<>();
     try {
+      long[] committedOffsets = readCommittedOffsets(ranges);
       scanResults(
           services.kafka().createUncommittedConsumer(),
           ranges,
-          (offset, record) ->
+          (offset, record) -> {
+            if (Arrays.binarySearch(committedOffsets, offset) < 0) {
               results.put(
                   offset,
                   new ProducerRecord<>(
@@ -56,8 +60,9 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
                       record.partition(),
                       record.key(),
                       record.value(),
-                      record.headers())));
-      scanResults(services.kafka().createConsumer(), ranges, (offset, _) -> results.remove(offset));
+                      record.headers()));
+            }
+          });
     } catch (TopicAuthorizationException _) {
       listener.onWarning(
           "the partitions %s have had another leader; without Read on the topic, the export cannot check that Kafka has kept its last commits"
@@ -70,6 +75,17 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
           "Kafka lost a commit marker in topic '%s' and aborted %d results; the export has written them again"
               .formatted(check.topic(), results.size()));
     }
+  }
+
+  /**
+   * Returns the sorted offsets of the committed results, whose records need not fit into the heap.
+   * This scan precedes the uncommitted one, so a result that Kafka deletes meanwhile is not
+   * repeated.
+   */
+  private long[] readCommittedOffsets(Map<TopicPartition, OffsetRange> ranges) {
+    LongStream.Builder offsets = LongStream.builder();
+    scanResults(services.kafka().createConsumer(), ranges, (offset, _) -> offsets.add(offset));
+    return offsets.build().sorted().toArray();
   }
 
   private Map<TopicPartition, OffsetRange> findUnverifiedRanges(TopicSample sample) {

@@ -206,6 +206,45 @@ abstract class ExportSafetyCases extends KafkaFixture {
   }
 
   @Test
+  void checksMoreCommittedResultsThanFitIntoItsHeap() throws Exception {
+    produceEvents(1000, ByteString.EMPTY);
+    exportRemainingResults();
+    // These copies follow the position's stable offsets. Each takes 200 kB once it is decompressed.
+    try (var copier =
+        createProducer(
+            Map.of(
+                "bootstrap.servers",
+                broker.address(),
+                "compression.type",
+                "gzip",
+                "linger.ms",
+                0))) {
+      for (var record : readRecords(listPartitions(outputTopic))) {
+        var copy =
+            new ProducerRecord<>(
+                outputTopic, 0, record.key(), record.value(), List.of(record.headers().toArray()));
+        copy.headers().add("padding", new byte[200_000]);
+        copier.send(copy).get();
+      }
+    }
+    restartWithLog(outputTopic, Files.readAllBytes(findSegmentFile(outputTopic, "log")));
+    Path properties =
+        Files.writeString(directory.resolve("small-polls.properties"), "max.poll.records=10");
+    Path log = directory.resolve("small-heap.log");
+
+    try (var exporter =
+        JavaProcess.startCommandWithOption(
+            log,
+            "-Xmx128m",
+            listExportArguments(
+                "--count=" + cluster.countEvents(), "--kafka-config=" + properties))) {
+      assertThat(exporter.process().waitFor()).as(Files.readString(log)).isZero();
+    }
+
+    assertThat(log).content().doesNotContain("written them again");
+  }
+
+  @Test
   void matchesARecordInOnlyOneReconciliation() throws Exception {
     // A restore has discarded these results, and the offsets before them.
     for (long id = 0; id < 3; id++) {
