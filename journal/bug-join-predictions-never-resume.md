@@ -6,4 +6,4 @@
 - **Fix:** When as many results as events of a stream and id arrive, its import and export are running. The count then becomes `STALLED_RESULTS`, and ends unless it changes within a window. A backlog that drains changes it, and an outage brings no result, so both keep the count.
 - **Rejected:** Letting one id's results end the counts of its partition: a backlog that takes over a window would then shift predictions. Setting the count to 0 at once: the second result of a backlog would end it.
 - **Test:** `JoinBacklogTest.pairsResultsAgainAfterEveryIdHadAnUnscoredEvent`, `pairsResultsAgainIfTheIdIsReusedWithinEachWindow` and `givesTheResultsOfASlowBacklogToNoLaterEvent`.
-- **Cost:** Results that lag by the same number of uses of an id for a whole window have the same records as lost ones, so they are now paired wrongly. An id that is reused within seconds can change its count in every window, and then gets no prediction.
+- **Cost:** Results that lag by the same number of uses of an id for a whole window have the same records as lost ones, so they are now paired wrongly (expected failure: `JoinKnownIssueTest.givesAResultThatLagsByOneUseOfTheIdToNoLaterEvent`). An id that is reused within seconds can change its count in every window, and then gets no prediction.

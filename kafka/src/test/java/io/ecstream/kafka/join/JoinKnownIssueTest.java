@@ -109,6 +109,21 @@ class JoinKnownIssueTest extends TopologyFixture {
   }
 
   @Test
+  @ExpectedFailure("results that lag by one use of the id look like a result that never arrives")
+  void givesAResultThatLagsByOneUseOfTheIdToNoLaterEvent() {
+    startJoin(1, false);
+    sendEvent("a", "p", 0);
+    for (int x = 1; x <= 2; x++) {
+      advanceClock(3 * WINDOW_SECONDS);
+      sendEvent("a", "p", x);
+      sendLabel("p", 1);
+      sendResult("a", "p", (x - 1) / 10.0);
+    }
+
+    assertThat(readOutput()).doesNotContain(formatOutput("a", "p", 2, 1, 0.1));
+  }
+
+  @Test
   @ExpectedFailure("the pairing of a prefix compares the timestamps of events and results")
   void givesAnUnscoredEventNoPredictionDespiteASlowClockOfTheExport() {
     startJoin(1, false);
