@@ -10,6 +10,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.ProducerFencedException;
@@ -95,13 +96,17 @@ final class TransactionWriter implements AutoCloseable {
     }
   }
 
-  /** Returns whether {@code failure} shows that a later writer, or a timeout, has fenced one. */
+  /**
+   * Returns whether {@code failure} shows that a later writer, a timeout or the expiry of its idle
+   * transactional id has fenced one.
+   */
   static boolean isFencing(Throwable failure) {
     return Throwables.getCausalChain(failure).stream()
         .anyMatch(
             cause ->
                 cause instanceof ProducerFencedException
                     || cause instanceof InvalidProducerEpochException
+                    || cause instanceof InvalidPidMappingException
                     || cause instanceof InvalidTxnStateException);
   }
 

@@ -19,7 +19,8 @@ record KafkaBroker(JavaProcess process, String address, String controllerAddress
    * Starts a single-node cluster. Returns before the broker listens; Kafka's clients retry until it
    * does.
    */
-  static KafkaBroker start(Path directory) throws IOException, InterruptedException {
+  static KafkaBroker start(Path directory, String... propertyLines)
+      throws IOException, InterruptedException {
     String address = LoopbackPorts.allocateAddress();
     String controllerAddress = LoopbackPorts.allocateAddress();
     return startNode(
@@ -30,8 +31,9 @@ record KafkaBroker(JavaProcess process, String address, String controllerAddress
         node.id=1
         process.roles=broker,controller
         listeners=PLAINTEXT://%s,CONTROLLER://%s
+        %s
         """
-            .formatted(address, controllerAddress));
+            .formatted(address, controllerAddress, String.join("\n", propertyLines)));
   }
 
   /** Starts a further broker of this cluster, with the id 2. Only it has a host name. */

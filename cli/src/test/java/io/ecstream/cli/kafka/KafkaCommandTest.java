@@ -58,6 +58,9 @@ class KafkaCommandTest {
   class LostMarker extends LostMarkerCases {}
 
   @Nested
+  class ExpiredTransactionalId extends ExpiredTransactionalIdCases {}
+
+  @Nested
   class Join extends JoinCases {}
 
   @Nested

@@ -319,9 +319,14 @@ abstract class KafkaFixture {
   }
 
   static List<ConsumerRecord<String, String>> readRecords(List<TopicPartition> partitions) {
+    return readRecords(broker, partitions);
+  }
+
+  static List<ConsumerRecord<String, String>> readRecords(
+      KafkaBroker source, List<TopicPartition> partitions) {
     List<ConsumerRecord<String, String>> records = new ArrayList<>();
-    try (KafkaConsumer<String, String> uncommitted = createConsumer("read_uncommitted");
-        KafkaConsumer<String, String> consumer = createConsumer("read_committed")) {
+    try (KafkaConsumer<String, String> uncommitted = createConsumer(source, "read_uncommitted");
+        KafkaConsumer<String, String> consumer = createConsumer(source, "read_committed")) {
       Map<TopicPartition, Long> endOffsets = uncommitted.endOffsets(partitions);
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
@@ -349,8 +354,13 @@ abstract class KafkaFixture {
   }
 
   static KafkaConsumer<String, String> createConsumer(String isolationLevel) {
+    return createConsumer(broker, isolationLevel);
+  }
+
+  private static KafkaConsumer<String, String> createConsumer(
+      KafkaBroker source, String isolationLevel) {
     return new KafkaConsumer<>(
-        Map.of("bootstrap.servers", broker.address(), "isolation.level", isolationLevel),
+        Map.of("bootstrap.servers", source.address(), "isolation.level", isolationLevel),
         new StringDeserializer(),
         new StringDeserializer());
   }
