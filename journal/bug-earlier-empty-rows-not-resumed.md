@@ -10,4 +10,4 @@
   A row of totals that an earlier release had committed stopped every later run.
 - **Rejected:** Trying both readings cannot work on a pipe, or under `--skip-committed`.
 - **Tests:** `InputIdentityTest.*AnEarlierRelease*`, `*EmptyRows*`, and `ProduceAfterJobUpdateTest.countsNoEmptyRowThatARemovedIdColumnExcluded`.
-- **Cost:** Two fields of the cursor. `replay` has no cursor, so it reports a mismatch for results whose ids an earlier release shifted.
+- **Cost:** Two fields of the cursor. `replay` has no cursor, so it [needs the count](bug-replay-of-skipped-empty-rows.md).

@@ -9,4 +9,9 @@ package io.ecstream.cli.csv;
  */
 public record CommittedPrefix(long eventCount, long emptyRowStart) {
   public static final CommittedPrefix EMPTY = new CommittedPrefix(0, 0);
+
+  /** Returns a prefix that covers every event of an input. */
+  public static CommittedPrefix coverAllEvents(long emptyRowStart) {
+    return new CommittedPrefix(Long.MAX_VALUE, emptyRowStart);
+  }
 }

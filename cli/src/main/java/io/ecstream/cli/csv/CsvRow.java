@@ -131,6 +131,11 @@ public final class CsvRow {
     return false;
   }
 
+  boolean endsWithNonDigit(int column) {
+    int end = boundaries[column + 1];
+    return end > boundaries[column] && (text[end - 1] < '0' || text[end - 1] > '9');
+  }
+
   boolean isFieldBlank(int column) {
     return skipLeadingSpace(text, boundaries[column], boundaries[column + 1])
         == boundaries[column + 1];

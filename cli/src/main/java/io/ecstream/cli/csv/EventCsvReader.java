@@ -26,7 +26,7 @@ public final class EventCsvReader implements Closeable {
   private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
   private final Queue<RowBlock> peekedBlocks = new ArrayDeque<>();
   private final boolean readsEmptyRows;
-  private JobDescription job;
+  private JobSelection selection;
   private EventLayout layout;
   private EventParser parser;
   private RowSequencer sequencer;
@@ -40,12 +40,14 @@ public final class EventCsvReader implements Closeable {
   private long unterminatedLine;
   private @Nullable String unterminatedValue;
   private boolean isMinusOneLabelKnown;
+  private boolean isFirstRowChecked;
 
   private EventCsvReader(Path file, CsvOptions options, CsvInput input, JobSelection selection) {
     this.file = file;
     this.options = options;
     this.input = input;
-    this.job = selection.parsedJob();
+    this.selection = selection;
+    JobDescription job = selection.parsedJob();
     this.isMinusOneLabelKnown = options.minusOneLabel != null;
     this.layout = EventLayout.findColumns(input.getHeader(), job);
     this.parser = new EventParser(input.getHeader(), layout, options, selection);
@@ -85,7 +87,7 @@ public final class EventCsvReader implements Closeable {
 
   /** Returns the job whose feature columns the events have. */
   public JobDescription getJob() {
-    return job;
+    return selection.parsedJob();
   }
 
   public EventLayout getLayout() {
@@ -108,7 +110,7 @@ public final class EventCsvReader implements Closeable {
     layout = EventLayout.findColumns(getHeader(), newJob);
     parser = new EventParser(getHeader(), layout, options, selection);
     sequencer = parser.createSequencer(CommittedPrefix.EMPTY);
-    job = newJob;
+    this.selection = selection;
   }
 
   /** Call this after {@link #replaceJob} and before {@link #readEvents}. */
@@ -184,6 +186,11 @@ public final class EventCsvReader implements Closeable {
         return null;
       }
       block = sequencer.truncateAtInvalidRow(block);
+      if (!isFirstRowChecked && sequencer.hasUncommittedLeadingCaption() && isRegularFile()) {
+        isFirstRowChecked = true;
+        CsvException fault = findLeadingTotalsFault();
+        block = fault == null ? block : block.truncateEvents(0, fault);
+      }
       if (block.minusOneLine() > 0 && !isMinusOneLabelKnown) {
         checkSignedLabels(block.minusOneLine());
       }
@@ -221,6 +228,11 @@ public final class EventCsvReader implements Closeable {
     return sequencer.getFirstEmptyRowIndex();
   }
 
+  /** Returns whether a row of empty values has been returned or skipped. */
+  public boolean hasEmptyRows() {
+    return sequencer.hasEmptyRows();
+  }
+
   /** Like {@link #getFirstEmptyRowIndex}, for the second event that is no such row. */
   public long getSecondNonemptyIndex() {
     return sequencer.getSecondNonemptyIndex();
@@ -238,6 +250,25 @@ public final class EventCsvReader implements Closeable {
   /** Returns the times of the events that {@link #readEvents} returned last. */
   public double[] getEpochSeconds() {
     return epochSeconds;
+  }
+
+  /** Reads the whole file again, and returns null unless its first row totals the others. */
+  private @Nullable CsvException findLeadingTotalsFault() throws InterruptedException {
+    try (EventCsvReader reader = open(file, options, _ -> selection)) {
+      reader.setCommittedPrefix(CommittedPrefix.coverAllEvents(0));
+      while (reader.readEvents() != null) {
+        // The sequencer adds up the rows.
+      }
+      return reader
+          .sequencer
+          .findLeadingTotalsRow()
+          .map(row -> row.createException(getInputName()))
+          .orElse(null);
+    } catch (CsvException _) {
+      return null; // This reader reports the invalid row, after the rows before it.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void checkSignedLabels(long minusOneLine) throws InterruptedException {

@@ -32,6 +32,7 @@ final class EventParser {
    * @param sums covers the numeric features, if there is no id column
    * @param emptyRows the events that are rows of empty values
    * @param emptyIdLinesByRow the events whose field in the id column is empty; their id is 0
+   * @param captionIdFaultsByRow the events whose id is a caption of totals
    */
   @SuppressWarnings("ArrayRecordComponent")
   record ParsedBlock(
@@ -44,7 +45,8 @@ final class EventParser {
       @Nullable String unterminatedValue,
       BlockSums sums,
       BitSet emptyRows,
-      NavigableMap<Integer, Long> emptyIdLinesByRow) {
+      NavigableMap<Integer, Long> emptyIdLinesByRow,
+      NavigableMap<Integer, CsvException> captionIdFaultsByRow) {
 
     /** Returns the events before {@code row}, which is invalid for {@code cause}. */
     ParsedBlock truncateEvents(int row, CsvException cause) {
@@ -58,7 +60,8 @@ final class EventParser {
           null,
           sums,
           emptyRows,
-          emptyIdLinesByRow);
+          emptyIdLinesByRow,
+          captionIdFaultsByRow);
     }
   }
 
@@ -120,7 +123,8 @@ final class EventParser {
     try {
       block.forEachRow(collector::addRow);
     } catch (CsvException e) {
-      failure = e;
+      // The other fields of a row of totals may be invalid too.
+      failure = collector.captionIdFaultsByRow.getOrDefault(collector.rowCount, e);
     }
     return new ParsedBlock(
         collector.events.takeColumns(),
@@ -132,7 +136,8 @@ final class EventParser {
         block.endsWithQuote() ? null : collector.unterminatedValue,
         collector.sums,
         collector.emptyRows,
-        collector.emptyIdLinesByRow);
+        collector.emptyIdLinesByRow,
+        collector.captionIdFaultsByRow);
   }
 
   private final class EventCollector {
@@ -144,6 +149,7 @@ final class EventParser {
     private final BlockSums sums = new BlockSums(numbers.length);
     private final BitSet emptyRows = new BitSet();
     private final NavigableMap<Integer, Long> emptyIdLinesByRow = new TreeMap<>();
+    private final NavigableMap<Integer, CsvException> captionIdFaultsByRow = new TreeMap<>();
     private final long unterminatedLine;
     private int rowCount;
     private @Nullable String unterminatedValue;
@@ -170,7 +176,11 @@ final class EventParser {
     private void addEvent(CsvRow row, int idColumn) {
       String stream =
           layout.stream() < 0 ? FieldValues.DEFAULT_STREAM : row.getDecodedText(layout.stream());
-      String textId = idColumn < 0 ? null : IdParser.findInputTextId(row, idColumn);
+      String textId = idColumn < 0 ? null : IdParser.findTextId(row, idColumn);
+      CsvException captionFault = IdParser.findCaptionFault(row, idColumn, textId);
+      if (captionFault != null) {
+        captionIdFaultsByRow.put(rowCount, captionFault);
+      }
       long eventId = idColumn < 0 || textId != null ? 0 : row.getInteger(idColumn);
       double servedPrediction = readOptionalNumber(row, layout.servedPrediction());
       double label = parseLabel(row);

@@ -51,10 +51,18 @@ public final class IdParser {
   /** Like {@link #findTextId}, for a row of an input, which may be a row of totals. */
   public static @Nullable String findInputTextId(CsvRow row, int column) {
     String textId = findTextId(row, column);
-    if (textId != null && TotalsRowFinder.CAPTION.matcher(textId.strip()).matches()) {
-      throw row.createException(
-          column, "marks a row of totals; remove the row, or give the event another id");
+    CsvException fault = findCaptionFault(row, column, textId);
+    if (fault != null) {
+      throw fault;
     }
     return textId;
+  }
+
+  /** Returns null unless {@code textId}, which is in {@code column}, is a caption of totals. */
+  static @Nullable CsvException findCaptionFault(CsvRow row, int column, @Nullable String textId) {
+    return textId != null && TotalsRowFinder.CAPTION.matcher(textId.strip()).matches()
+        ? row.createException(
+            column, "marks a row of totals; remove the row, or give the event another id")
+        : null;
   }
 }

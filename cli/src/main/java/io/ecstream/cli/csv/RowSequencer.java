@@ -1,5 +1,6 @@
 package io.ecstream.cli.csv;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.EventParser.ParsedBlock;
 import io.ecstream.cli.csv.TotalsRowFinder.TotalsRow;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Applies the rules that depend on a row's index to the parsed blocks of an input, in order. */
 final class RowSequencer {
@@ -56,14 +58,34 @@ final class RowSequencer {
     return secondNonemptyIndex;
   }
 
+  boolean hasEmptyRows() {
+    return skippedRowCount > 0 || firstEmptyRowIndex != Long.MAX_VALUE;
+  }
+
+  /** Returns whether the first row of the input is uncommitted, and may total the later ones. */
+  boolean hasUncommittedLeadingCaption() {
+    return prefix.eventCount() == 0 && totalsRowFinder.hasLeadingCaption();
+  }
+
+  /** Call this at the end of the input. */
+  Optional<TotalsRow> findLeadingTotalsRow() {
+    return totalsRowFinder.findLeadingTotalsRow();
+  }
+
   /** Ends {@code block} before its first uncommitted row that has no id or is a row of totals. */
   ParsedBlock truncateAtInvalidRow(ParsedBlock block) {
     int firstRow =
         Math.clamp(
-            prefix.eventCount() - eventCount + findSkippedRows(block).cardinality(),
+            LongMath.saturatedAdd(
+                prefix.eventCount() - eventCount, findSkippedRows(block).cardinality()),
             0,
             Integer.MAX_VALUE);
     Map.Entry<Integer, Long> rowWithoutId = block.emptyIdLinesByRow().ceilingEntry(firstRow);
+    Map.Entry<Integer, CsvException> captionId =
+        block.captionIdFaultsByRow().ceilingEntry(firstRow);
+    if (captionId != null && (rowWithoutId == null || captionId.getKey() < rowWithoutId.getKey())) {
+      return block.truncateEvents(captionId.getKey(), captionId.getValue());
+    }
     if (rowWithoutId != null) {
       return block.truncateEvents(
           rowWithoutId.getKey(),

@@ -1,9 +1,12 @@
 package io.ecstream.cli.csv;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds rows of totals in an input without an id column. A caption alone does not identify one,
@@ -14,6 +17,10 @@ public final class TotalsRowFinder {
   static final Pattern CAPTION =
       Pattern.compile(
           "\\s*(?:(?i:(?:grand |sub-?)?totals?|totaal|totale|summe|gesamt(?:ergebnis|summe)?)|[Ss]um):?\\s*");
+
+  /** Also the captions of a group's subtotals, such as "north Total" and "Total north". */
+  private static final Pattern ROW_CAPTION =
+      Pattern.compile(CAPTION + "|.* (?:Total|Totaal|Totale|Ergebnis) *+|Total(?:e|:)? .*");
 
   /** A spreadsheet adds the exact values, but saves the rounded ones. */
   private static final double RELATIVE_TOLERANCE = 1e-3;
@@ -33,22 +40,43 @@ public final class TotalsRowFinder {
   private record CaptionedRow(TotalsRow position, double[] values, ColumnSums earlierSums) {}
 
   private final ColumnSums sums;
+  private final double[] captionedSums;
   private long rowCount;
-  private boolean hasCaptionedEvent;
+  private long captionedEventCount;
+  private @Nullable CaptionedRow leadingRow;
 
   public TotalsRowFinder(int columnCount) {
     sums = new ColumnSums(columnCount);
+    captionedSums = new double[columnCount];
   }
 
-  /** Takes the next block, and returns its captioned rows whose numbers are mostly the sums. */
+  /**
+   * Takes the next block, and returns its captioned rows whose numbers are mostly the sums of the
+   * earlier rows, with or without the captioned ones, which may be subtotals.
+   */
   public List<TotalsRow> findTotalsRows(BlockSums block) {
     List<TotalsRow> totalsRows = new ArrayList<>();
     for (CaptionedRow row : block.captionedRows) {
       row.earlierSums().addSums(sums);
-      if (rowCount + row.position().index() > 1 && matchesSums(row)) {
+      long rowIndex = rowCount + row.position().index();
+      double[] earlierSums = row.earlierSums().sums;
+      // Among many captioned events, a sum within the range of its column recurs by chance.
+      double[] thresholds =
+          captionedEventCount > 0
+              ? row.earlierSums().maxMagnitudes
+              : new double[earlierSums.length];
+      if (rowIndex > 1
+          && (matchesSums(row.values(), earlierSums, thresholds)
+              || matchesSums(row.values(), subtractCaptionedSums(earlierSums), thresholds))) {
         totalsRows.add(row.position());
       } else {
-        hasCaptionedEvent = true;
+        captionedEventCount++;
+      }
+      if (rowIndex == 0) {
+        leadingRow = row;
+      }
+      for (int column = 0; column < captionedSums.length; column++) {
+        captionedSums[column] += Double.isFinite(row.values()[column]) ? row.values()[column] : 0;
       }
     }
     sums.addSums(block.sums);
@@ -56,15 +84,34 @@ public final class TotalsRowFinder {
     return totalsRows;
   }
 
-  /** Among many captioned events, a sum within the range of its column recurs by chance. */
-  private boolean matchesSums(CaptionedRow row) {
+  boolean hasLeadingCaption() {
+    return leadingRow != null;
+  }
+
+  /** After the last block, returns the first row if it alone is captioned and totals the others. */
+  public Optional<TotalsRow> findLeadingTotalsRow() {
+    double[] laterSums = subtractCaptionedSums(sums.sums);
+    return Optional.ofNullable(leadingRow)
+        .filter(_ -> rowCount > 2 && captionedEventCount == 1)
+        .filter(row -> matchesSums(row.values(), laterSums, new double[laterSums.length]))
+        .map(CaptionedRow::position);
+  }
+
+  private double[] subtractCaptionedSums(double[] allSums) {
+    double[] differences = new double[allSums.length];
+    Arrays.setAll(differences, column -> allSums[column] - captionedSums[column]);
+    return differences;
+  }
+
+  /** A value counts as a match only if its magnitude exceeds its entry in {@code thresholds}. */
+  private static boolean matchesSums(double[] values, double[] expectedSums, double[] thresholds) {
     int matchSurplus = 0;
-    for (int column = 0; column < row.values().length; column++) {
-      double magnitude = Math.abs(row.values()[column]);
-      double error = Math.abs(row.values()[column] - row.earlierSums().sums[column]);
+    for (int column = 0; column < values.length; column++) {
+      double magnitude = Math.abs(values[column]);
+      double error = Math.abs(values[column] - expectedSums[column]);
       if (magnitude > 0 && error > RELATIVE_TOLERANCE * magnitude) {
         matchSurplus--;
-      } else if (magnitude > (hasCaptionedEvent ? row.earlierSums().maxMagnitudes[column] : 0)) {
+      } else if (magnitude > thresholds[column]) {
         matchSurplus++;
       }
     }
@@ -75,7 +122,7 @@ public final class TotalsRowFinder {
   public static final class BlockSums {
     private final ColumnSums sums;
     private final List<CaptionedRow> captionedRows = new ArrayList<>();
-    private final Matcher captionMatcher = CAPTION.matcher("");
+    private final Matcher captionMatcher = ROW_CAPTION.matcher("");
     private int rowCount;
 
     public BlockSums(int columnCount) {
@@ -96,7 +143,7 @@ public final class TotalsRowFinder {
 
     private boolean hasCaption(CsvRow row) {
       for (int column = 0; column < row.getColumnCount(); column++) {
-        if (!row.hasDigit(column) && captionMatcher.reset(row.viewText(column)).matches()) {
+        if (row.endsWithNonDigit(column) && captionMatcher.reset(row.viewText(column)).matches()) {
           return true;
         }
       }

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -232,6 +233,10 @@ final class JobInference {
         total = total.mergeProfile(block.profile());
         labelInference.checkValues(total.classes().listValues());
         progress.addCount(block.profile().rowCount());
+      }
+      Optional<TotalsRow> leadingRow = totalsRowFinder.findLeadingTotalsRow();
+      if (leadingRow.isPresent()) {
+        throw leadingRow.get().createException(header.inputName());
       }
       if (progress.getCount() == 0) {
         throw new CsvException(

@@ -3,6 +3,7 @@ package io.ecstream.cli.replay;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CommittedPrefix;
+import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.InputFeatures;
@@ -74,6 +75,13 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Release 0.2.0 wrote the results, with the id 007 as 7 and unescaped streams.")
   private boolean hasResultsOfRelease020;
 
+  @Option(
+      names = "--earlier-release-events",
+      paramLabel = "FILE=COUNT",
+      description =
+          "An earlier release, which skipped rows of empty values, sent the first COUNT events of this input. Repeatable.")
+  private Map<Path, Long> earlierReleaseEventCounts = new HashMap<>();
+
   @Option(names = "--partial", description = "Accept input events that have no result yet.")
   private boolean isPartial;
 
@@ -81,11 +89,12 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!inputFiles.containsAll(inputEpochs.keySet())) {
+    if (!inputFiles.containsAll(inputEpochs.keySet())
+        || !inputFiles.containsAll(earlierReleaseEventCounts.keySet())) {
       throw new IllegalArgumentException(
-          "each FILE of --input-epoch must be spelled as in its --input");
+          "each FILE of --input-epoch or --earlier-release-events must be spelled as in its --input");
     }
-    // The results show that the cluster accepted these events.
+    // The results show which rows were sent, so the rules for sending do not apply.
     csvOptions.allowLabelsWithoutFeatures();
     ReplayedRun run = new ReplayedRun(history);
     List<EventCsvReader> readers = new ArrayList<>();
@@ -93,10 +102,12 @@ public final class ReplayCommand implements Callable<Integer> {
       List<EventFinder.Input> inputs = new ArrayList<>();
       for (Path file : inputFiles) {
         NavigableMap<Long, List<Job>> jobsByStartIndex = listSegmentJobs(file, run);
+        CommittedPrefix prefix =
+            CommittedPrefix.coverAllEvents(earlierReleaseEventCounts.getOrDefault(file, 0L));
         List<EventFinder.Segment> segments = new ArrayList<>();
         for (Map.Entry<Long, List<Job>> entry : jobsByStartIndex.entrySet()) {
           readers.add(openInput(file, entry.getValue()));
-          readers.getLast().setCommittedPrefix(new CommittedPrefix(entry.getKey(), 0));
+          readers.getLast().setCommittedPrefix(prefix);
           long endIndex =
               Objects.requireNonNullElse(
                   jobsByStartIndex.higherKey(entry.getKey()), Long.MAX_VALUE);
@@ -105,6 +116,14 @@ public final class ReplayCommand implements Callable<Integer> {
         inputs.add(new EventFinder.Input(segments));
       }
       checkResults(run, new EventFinder(inputs, hasResultsOfRelease020));
+    } catch (IllegalArgumentException e) {
+      if (e instanceof CsvException || readers.stream().noneMatch(EventCsvReader::hasEmptyRows)) {
+        throw e;
+      }
+      throw new IllegalArgumentException(
+          e.getMessage()
+              + ". An input has rows of empty values; if an earlier release sent its first COUNT events, pass --earlier-release-events FILE=COUNT",
+          e);
     } finally {
       for (EventCsvReader reader : readers) {
         reader.close();

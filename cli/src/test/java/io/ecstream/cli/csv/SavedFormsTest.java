@@ -1,10 +1,15 @@
 package io.ecstream.cli.csv;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.testing.ExpectedFailure;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +130,49 @@ class SavedFormsTest extends CsvReaderFixture {
             () -> readEvents("date,depot,x,y\n" + "d,a,1,2\n".repeat(600) + ",Total,600,1200\n"))
         .hasMessageContainingAll("line 602", "row of totals");
     assertThat(describeEvents()).hasSize(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"north Total", "2024 Total", "Total north", "Nord Ergebnis"})
+  void refusesTheSubtotalsOfAGroup(String caption) {
+    assertThatThrownBy(() -> readEvents("depot,x,y\na,1,2\na,3,4\n" + caption + ",4,6\nb,5,6\n"))
+        .hasMessageContainingAll("line 4", "row of totals");
+    assertThat(describeEvents()).hasSize(2);
+  }
+
+  @Test
+  void refusesAGrandTotalThatOmitsEarlierSubtotals() {
+    String groups = "a,1,2\na Total,1,2\nb,3,4\nb,5,6\nb Total,8,10\n";
+    assertThatThrownBy(() -> readEvents("depot,x,y\n" + groups + "Grand Total,9,12\n"))
+        .hasMessageContainingAll("line 7", "row of totals");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1234})
+  void refusesARowOfTotalsAboveTheEventsBeforeItReturnsAny(int rowCount) {
+    String totalsRow = "Total,%d,%d\n".formatted(rowCount, 2 * rowCount);
+    assertThatThrownBy(() -> readEvents("depot,x,y\n" + totalsRow + "a,1,2\n".repeat(rowCount)))
+        .hasMessageContainingAll("line 2", "row of totals");
+    assertThat(describeEvents()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the first row of a pipe is sent before the later rows arrive")
+  void refusesARowOfTotalsAboveTheEventsOfAPipe() throws Exception {
+    InputStream originalInput = System.in;
+    System.setIn(new ByteArrayInputStream("depot,x,y\nTotal,2,4\na,1,2\na,1,2\n".getBytes(UTF_8)));
+    try (EventCsvReader reader = EventCsvReader.open(Path.of("-"), options, job.build())) {
+      assertThatThrownBy(reader::readEvents).hasMessageContaining("row of totals");
+    } finally {
+      System.setIn(originalInput);
+    }
+  }
+
+  @Test
+  void readsTheEventsBeforeAnInvalidRowIfTheFirstHasACaption() {
+    assertThatThrownBy(() -> readEvents("depot,x,y\nTotal,2,4\na,1,2\na,1,2\na,text,2\n"))
+        .hasMessageContaining("line 5");
+    assertThat(describeEvents()).hasSize(3);
   }
 
   @Test

@@ -67,6 +67,15 @@ class JobCommandTest {
   }
 
   @Test
+  void refusesARowOfTotalsAboveTheEvents() throws IOException {
+    String rows = "north,0,2,10\nsouth,1,4,20\n".repeat(300);
+
+    assertThat(
+            runForFailure("job", "init", writeCsv("depot,label,km,kg\nTotal,,1800,9000\n" + rows)))
+        .contains("line 2", "row of totals");
+  }
+
+  @Test
   void computesStatisticsWithoutOverflowOrCancellation() throws IOException {
     StringBuilder content = new StringBuilder("stream,event_id,label,huge,tiny,shifted,constant\n");
     for (int row = 0; row < 3000; row++) {

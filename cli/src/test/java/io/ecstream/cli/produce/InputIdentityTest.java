@@ -237,6 +237,21 @@ class InputIdentityTest {
   }
 
   @Test
+  void refusesTheIdTotalOnlyAfterTheCommittedRows() throws Exception {
+    // This release cannot commit that id, so the row is skipped by count.
+    String rows = "event_id,x,y\n981,1,1\n982,1,1\n";
+    Path input = commitAsEarlierRelease(rows + "T,2,2\n");
+    rows += "Total,2,2\n983,1,1\n";
+    runSuccessfully("produce", config, "--skip-committed", Files.writeString(input, rows));
+
+    assertThat(
+            runForFailure(
+                "produce", config, Files.writeString(input, rows + "984,1,1\nTotal,4,4\n")))
+        .contains("line 7", "marks a row of totals");
+    assertEventCount(5);
+  }
+
+  @Test
   void countsTheCommittedEmptyRowsOfThisRelease() throws Exception {
     Path input = Files.writeString(directory.resolve("a.csv"), "x,y\n941,1\n,\n942,1\n943,1\n");
     runSuccessfully("produce", config, input);

@@ -232,6 +232,48 @@ class ReplayCommandTest {
     assertThat(result.exitCode()).as(result.errors()).isZero();
   }
 
+  @Test
+  void readsTheEmptyRowsOfAnInputAsEachReleaseDid() throws IOException {
+    Path input = writeFile("a.csv", "stream,x\na,1\n,\nb,1\n,\nc,1\n");
+    String earlierResults = RESULT_HEADER + "0,0,0,a,0,,0.0\n1,0,0,b,1,,0.0\n";
+    String allEarlierResults = earlierResults + "2,1,0,c,2,,0.0\n";
+    String resumedResults = earlierResults + "2,1,0,,3,,0.0\n3,1,0,c,4,,0.0\n";
+    String option = "--earlier-release-events=" + input;
+
+    assertThat(runJob(JOB, allEarlierResults, "--input=" + input, option + "=3").output())
+        .contains("3 results");
+    assertThat(runJob(JOB, resumedResults, "--input=" + input, option + "=2").output())
+        .contains("4 results");
+    assertThat(runJob(JOB, resumedResults, "--input=" + input, option + "=3").errors())
+        .contains("mismatch at offset 2");
+    assertThat(runJob(JOB, allEarlierResults, "--input=" + input).errors())
+        .contains("mismatch at offset 1", "--earlier-release-events");
+    assertThat(runJob(JOB, resumedResults, "--input=" + input, option + "x=2").errors())
+        .contains("must be spelled as in its --input");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          depot,x;a,1;b,2;Total,3 | 2
+          depot,x;Total,3;a,1;b,2 | 2
+          event_id,x;0,1;1,2;Total,3 | Total
+          event_id,x;,1;,2;77,3 | 77
+          """)
+  void acceptsRowsThatHaveResultsAlthoughProduceWouldNotSendThem(String lines, String lastId)
+      throws IOException {
+    Path input = writeFile("a.csv", lines.replace(';', '\n') + "\n");
+    String results = RESULT_HEADER + "0,0,0,default,0,,0.0\n1,0,0,default,1,,0.0\n";
+
+    assertThat(
+            runJob(JOB, results + "2,1,0,default," + lastId + ",,0.0\n", "--input=" + input)
+                .output())
+        .contains("3 results");
+    assertThat(runJob(JOB, results, "--input=" + input).errors()).contains("has no result");
+  }
+
   private CommandResult runJob(String job, String results, String... options) throws IOException {
     Stream<String> command =
         Stream.of(
