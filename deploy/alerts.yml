@@ -128,6 +128,13 @@ groups:
         annotations:
           summary: >-
             A {{ $labels.role }} has failed. Start or replace it.
+      - alert: EcstreamNodeUnhealthy
+        expr: ecstream_healthy == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} runs but fails /health. Read that page and the node's log.
       - alert: EcstreamParityExhausted
         expr: >-
           ecstream_sink_group_max_failed_processors >= ecstream_sink_parity_pieces

@@ -5,4 +5,4 @@
 - **Cause:** 0.2.0 recorded no times, so the uptime began at 0 and the later versions [passed for the first ones](bug-rollback-at-time.md).
 - **Fix:** The uptime continues from one day at such a checkpoint. The time is then refused, and the last version of 0.2.0 is kept for 7 days.
 - **Test:** `UptimeClockTest`.
-- **Cost:** None. A cluster that b1ccc64b upgraded is affected until the versions of its first 10 minutes expire, after 7 days.
+- **Cost:** None. A cluster that b1ccc64b had upgraded needed [a second fix](bug-rollback-at-after-two-upgrades.md).

@@ -2,6 +2,7 @@ package io.ecstream.launcher;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.ClusterConfigValidator;
 import io.ecstream.config.ConfigException;
 import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
@@ -29,6 +30,7 @@ public record HostReplacement(ClusterConfig config, String newHost) {
             .map(node -> node.getHost().equals(oldHost) ? moveNode(node, oldHost, newHost) : node)
             .toList();
     HostReplacement replacement = new HostReplacement(oldConfig.withNodes(nodes), newHost);
+    ClusterConfigValidator.validate(replacement.config());
     // The configuration is written last, so that a failed command can be repeated.
     replacement.reissueCertificates();
     ClusterConfigFile.write(replacement.config(), cluster.getConfigFile());

@@ -74,6 +74,15 @@ class HostReplacementTest {
   }
 
   @Test
+  void keepsTheCertificatesIfTheNewHostIsInvalid() throws Exception {
+    writeHostConfig();
+
+    assertRefusal("in0", "new_host", "reject the host 'new_host'");
+
+    assertThat(readCertificateHosts("source-0")).containsExactly("in0");
+  }
+
+  @Test
   void keepsAPlaintextClusterOnLoopback() throws IOException {
     LocalCluster cluster = LocalCluster.create(directory, new ClusterSpec(JOB, 3, CODE));
 

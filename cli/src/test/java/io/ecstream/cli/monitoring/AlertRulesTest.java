@@ -68,6 +68,7 @@ class AlertRulesTest {
             "kafka_join_labelled_events",
             "5x70"),
         new Failure("NodeFailed", "sink_nodes role='source',state='down'", "1x70"),
+        new Failure("NodeUnhealthy", "healthy", "0+0x70"),
         new Failure(
             "ParityExhausted",
             "sink_group_max_failed_processors",

@@ -101,13 +101,17 @@ final class KeptModels {
 
   /**
    * Returns whether version 0, which has no time, directly precedes the other kept versions. Once
-   * the first of those have expired, it would stand for days of training.
+   * the first of those have expired, it would stand for days of training. Without the time of the
+   * first entry, the uptime may have started at an upgrade, after any amount of training.
    */
   private boolean startsAtInitialVersion() {
     Map.Entry<Long, SavedModel> next = modelsByBatch.higherEntry(0L);
-    return next == null
-        || findUptimeMillis(next.getValue().getState(), clusterUptimeMillis)
-            <= MAX_SAVE_INTERVAL_MILLIS;
+    if (next == null) {
+      return true;
+    }
+    Checkpoint state = next.getValue().getState();
+    return state.hasFirstTimeMillis()
+        && findUptimeMillis(state, clusterUptimeMillis) <= MAX_SAVE_INTERVAL_MILLIS;
   }
 
   /** Returns whether {@code timeMillis} is at most one save interval after the first entry. */

@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class UptimeClock {
   /**
-   * Release 0.2.0 recorded no time, so its run counts as a day. From 0, the versions after an
-   * upgrade would pass for the cluster's first ones.
+   * Release 0.2.0 recorded no time, so its run counts as a day. That crosses a save interval of
+   * every tier, so its last version is kept.
    */
   private static final long UNTIMED_RUN_MILLIS = TimeUnit.DAYS.toMillis(1);
 

@@ -111,8 +111,9 @@ final class NodeProcess {
   private void startMonitoring(
       RemovalObserver role, String httpAddress, Map<String, Endpoint> roleEndpoints) {
     Map<String, Endpoint> endpoints = new HashMap<>(roleEndpoints);
-    endpoints.put("/health", new HealthEndpoint(role, executors.role(), network::findRejection));
-    endpoints.put("/metrics", new MetricsEndpoint(registry));
+    HealthEndpoint health = new HealthEndpoint(role, executors.role(), network::findRejection);
+    endpoints.put("/health", health);
+    endpoints.put("/metrics", new MetricsEndpoint(registry, health));
     TlsFiles tlsFiles = getTlsFiles();
     MonitoringServer.start(
         // A scrape may delay one processor, which the code masks, but no other node's traffic.

@@ -36,6 +36,15 @@ final class KeptModelsTest {
     assertThat(selectBatch(400 * dayMillis, 9 * dayMillis, 9 * dayMillis, dayMillis)).isEmpty();
   }
 
+  /** The state of a cluster whose uptime started at its upgrade from 0.2.0. */
+  @Test
+  void selectsNoVersionBeforeTheKeptOnesWithoutTheTimeOfTheFirstEntry() {
+    Checkpoint checkpoint =
+        Checkpoint.newBuilder().setNextBatch(80).setTimeMillis(9_000).setUptimeMillis(500).build();
+
+    assertThat(selectBatch(checkpoint, 1_000)).isEmpty();
+  }
+
   @Test
   void aPredecessorWithAFutureTimeDoesNotHideAVersionBeyondTheCheckpoint() {
     Checkpoint ahead = Checkpoint.newBuilder().setNextBatch(1).setTimeMillis(9_000).build();
@@ -70,10 +79,14 @@ final class KeptModelsTest {
             .setTimeMillis(timeMillis)
             .setUptimeMillis(uptimeMillis)
             .build();
+    return selectBatch(checkpoint, selectedMillis);
+  }
+
+  private static Optional<Long> selectBatch(Checkpoint checkpoint, long selectedMillis) {
     MetadataState state =
         MetadataState.fromSnapshot(MetadataSnapshot.newBuilder().setCheckpoint(checkpoint).build());
     Learner learner = new Learner(Job.withDefaults(List.of(new Feature("x", 0, 1))));
-    return new KeptModels(state, checkpoint, learner, timeMillis)
+    return new KeptModels(state, checkpoint, learner, checkpoint.getTimeMillis())
         .findModel(ExportModelRequest.newBuilder().setTimeMillis(selectedMillis).build())
         .map(Checkpoint::getNextBatch);
   }

@@ -12,7 +12,7 @@ final class UptimeClockTest {
     assertThat(new UptimeClock().readMillis(Checkpoint.getDefaultInstance(), 0)).isZero();
   }
 
-  /** Within the first 10 minutes, a time before every kept version would select version 0. */
+  /** Otherwise that checkpoint would not be saved as a periodic version. */
   @Test
   void startsAfterTheFirstSaveIntervalAtACheckpointWithoutTime() {
     Checkpoint checkpoint = Checkpoint.newBuilder().setNextBatch(40).build();

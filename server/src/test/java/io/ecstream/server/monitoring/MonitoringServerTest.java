@@ -78,12 +78,24 @@ class MonitoringServerTest {
     HttpResponse<String> response = sendGet(client, "http", "/health");
     assertThat(response.statusCode()).isEqualTo(503);
     assertThat(response.body()).contains("did not respond");
+    assertThat(sendGet(client, "http", "/metrics").body()).contains("\necstream_healthy 0");
+  }
+
+  @Test
+  void metricsReportEachCauseOfAFailedHealthCheck() throws Exception {
+    startServer(Runnable::run, null);
+    isHealthy = false;
+    assertThat(sendGet(client, "http", "/metrics").body()).contains("\necstream_healthy 0");
+    isHealthy = true;
+    failure = Optional.of("sink-1 has another code");
+    assertThat(sendGet(client, "http", "/metrics").body()).contains("\necstream_healthy 0");
   }
 
   @Test
   void metricsReportCpuAndMemory() throws Exception {
     startServer(Runnable::run, null);
     assertThat(sendGet(client, "http", "/metrics").body())
+        .contains("\necstream_healthy 1")
         .containsPattern("\nprocess_cpu_seconds_total [0-9]")
         .contains("\nprocess_resident_memory_bytes ")
         .containsPattern("\njvm_heap_used_bytes [1-9]")
@@ -176,14 +188,13 @@ class MonitoringServerTest {
   private void startServer(Executor roleExecutor, @Nullable SslContext tls) {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     ProcessMetrics.registerMeters(registry);
+    HealthEndpoint health = new HealthEndpoint(new IdleRole(), roleExecutor, () -> failure);
     MonitoringServer.start(
         group,
         address,
         tls,
         new AccessPolicy("test/sink-0", nodeId -> removedIds.contains(nodeId)),
-        Map.of(
-            "/health", new HealthEndpoint(new IdleRole(), roleExecutor, () -> failure),
-            "/metrics", new MetricsEndpoint(registry)));
+        Map.of("/health", health, "/metrics", new MetricsEndpoint(registry, health)));
   }
 
   private HttpResponse<String> sendGet(HttpClient client, String scheme, String path)
