@@ -37,6 +37,7 @@ A bound from the lowest recent sync latency did as well as the mean in these cas
 - A flood still delays a quiet producer in its first seconds (`FloodTest`) and after a fall in capacity.
 - The runs on separate machines were not repeated, and no real process ran on a limited link.
 - **Four sources without spare CPU deliver a third to a half less than before.** The cause is not traced. The old code exceeded its window by seconds, which may have given it larger runs.
+  On 32 cores, 4 sources under an overload [delivered as much as before](cost-of-fixes.md).
 
 Real processes: 2+1, `freight`, label share 0.02, 2 million events/s offered by 8 producers. All nodes and the generator shared 4 cores of a busy machine, and were still compiling.
 Each row is one pair of runs, in its last 10 or 15 s. No result was wrong or missing.
