@@ -85,12 +85,7 @@ final class IdJoin {
             entries.appendEntry(entry.withKind(Kind.DROPPED_EVENT), ByteString.EMPTY);
         case MISSING_RESULTS ->
             missingResults.renewEntry(Objects.requireNonNull(entry.stream()), entry);
-        case RESULT,
-            EXPIRED_EVENT,
-            DROPPED_EVENT,
-            WAITING_LABEL,
-            SETTLED_LABEL,
-            STALLED_RESULTS -> {}
+        case RESULT, EXPIRED_EVENT, DROPPED_EVENT, WAITING_LABEL, SETTLED_LABEL -> {}
       }
     }
     entries.storeChanges();
@@ -103,12 +98,7 @@ final class IdJoin {
       case SCORED_EVENT -> state.incrementCounter(JoinCounter.EXPIRED_EVENTS);
       case UNSCORED_EVENT -> state.incrementCounter(JoinCounter.UNSCORED_EVENTS);
       case WAITING_LABEL -> state.incrementCounter(JoinCounter.UNMATCHED_LABELS);
-      case RESULT,
-          EXPIRED_EVENT,
-          DROPPED_EVENT,
-          SETTLED_LABEL,
-          MISSING_RESULTS,
-          STALLED_RESULTS -> {}
+      case RESULT, EXPIRED_EVENT, DROPPED_EVENT, SETTLED_LABEL, MISSING_RESULTS -> {}
     }
   }
 

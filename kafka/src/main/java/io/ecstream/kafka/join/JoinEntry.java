@@ -20,7 +20,7 @@ record JoinEntry(
   static final byte FORMAT = 2;
   private static final byte FORMAT_WITHOUT_ORIGIN = 1;
 
-  /** Has the layout of {@link #FORMAT}. Makes a release that lacks these kinds refuse the entry. */
+  /** Has the layout of {@link #FORMAT}. Makes a release that lacks the kind refuse the entry. */
   private static final byte FORMAT_OF_MISSING_RESULTS = 3;
 
   private static final int FIXED_BYTES = 2 + 2 * Long.BYTES + Double.BYTES + 2 * Integer.BYTES;
@@ -37,8 +37,6 @@ record JoinEntry(
    * EXPIRED_EVENT  -> removed        it has a label
    * WAITING_LABEL  -> SETTLED_LABEL  its events are written, or can no longer be
    * MISSING_RESULTS -> MISSING_RESULTS  its window ends while the results are still due
-   * MISSING_RESULTS -> STALLED_RESULTS  later results arrive without reducing the count
-   * STALLED_RESULTS -> MISSING_RESULTS  the count changes
    * any other      -> removed        its window ends
    * </pre>
    */
@@ -52,9 +50,7 @@ record JoinEntry(
     /** Is never written. It keeps its label and its result from passing to another event. */
     DROPPED_EVENT,
     /** See {@link MissingResults}. */
-    MISSING_RESULTS,
-    /** Missing results that are lost unless their count changes within the entry's window. */
-    STALLED_RESULTS
+    MISSING_RESULTS
   }
 
   /** The timestamp and the partition of the input record. */
@@ -77,10 +73,6 @@ record JoinEntry(
 
   boolean isWaitingEvent() {
     return kind == Kind.UNSCORED_EVENT || kind == Kind.SCORED_EVENT;
-  }
-
-  boolean isMissingResultCount() {
-    return kind == Kind.MISSING_RESULTS || kind == Kind.STALLED_RESULTS;
   }
 
   boolean isEvent() {
@@ -110,7 +102,7 @@ record JoinEntry(
   byte[] toBytes() {
     byte[] name = stream == null ? new byte[0] : stream.getBytes(UTF_8);
     return ByteBuffer.allocate(FIXED_BYTES + name.length)
-        .put(isMissingResultCount() ? FORMAT_OF_MISSING_RESULTS : FORMAT)
+        .put(kind == Kind.MISSING_RESULTS ? FORMAT_OF_MISSING_RESULTS : FORMAT)
         .put((byte) kind.ordinal())
         .putLong(arrivalNanos)
         .putDouble(value)

@@ -12,25 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 record MissingResults(JoinState state, IdEntries entries) {
   int getCount(String stream) {
-    return findCounts(stream).stream().mapToInt(entry -> (int) entry.value()).sum();
-  }
-
-  List<JoinEntry> findCounts(String stream) {
-    return entries.findEntries(
-        entry -> entry.isMissingResultCount() && stream.equals(entry.stream()));
-  }
-
-  /**
-   * Records that as many results as events have arrived, so the import and the export of {@code
-   * stream} are running. A backlog would now reduce the count; lost results never do.
-   */
-  void recordEqualArrivals(String stream) {
-    for (JoinEntry entry : entries.findEntries(Kind.MISSING_RESULTS, stream)) {
-      if (entry.value() > 0) {
-        entries.removeEntry(entry);
-        entries.appendEntry(entry.withKind(Kind.STALLED_RESULTS), ByteString.EMPTY);
-      }
-    }
+    return entries.findEntries(Kind.MISSING_RESULTS, stream).stream()
+        .mapToInt(entry -> (int) entry.value())
+        .sum();
   }
 
   /** {@code lastEvent} is the newest of the events that {@code difference} adds, if it adds any. */
@@ -39,7 +23,7 @@ record MissingResults(JoinState state, IdEntries entries) {
       return;
     }
     int count = getCount(stream) + difference;
-    List<JoinEntry> previous = findCounts(stream);
+    List<JoinEntry> previous = entries.findEntries(Kind.MISSING_RESULTS, stream);
     previous.forEach(entries::removeEntry);
     if (count > 0) {
       appendCount(stream, count, (lastEvent != null ? lastEvent : previous.getFirst()).origin());

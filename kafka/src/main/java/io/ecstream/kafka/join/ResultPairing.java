@@ -19,7 +19,8 @@ record ResultPairing(
 
   void pairResults() {
     entries
-        .findEntries(entry -> entry.kind() == Kind.UNSCORED_EVENT || entry.isMissingResultCount())
+        .findEntries(
+            entry -> entry.kind() == Kind.UNSCORED_EVENT || entry.kind() == Kind.MISSING_RESULTS)
         .stream()
         .map(entry -> Objects.requireNonNull(entry.stream()))
         .distinct()
@@ -45,9 +46,6 @@ record ResultPairing(
     results.forEach(entries::removeEntry);
     missingResults.addCount(
         stream, eventCount - results.size(), eventCount == 0 ? null : events.get(eventCount - 1));
-    if (eventCount == results.size()) {
-      missingResults.recordEqualArrivals(stream);
-    }
   }
 
   private void pairStream(String stream) {
@@ -75,7 +73,7 @@ record ResultPairing(
   }
 
   private boolean hasIncompleteHistory(String stream) {
-    return !missingResults.findCounts(stream).isEmpty()
+    return !entries.findEntries(Kind.MISSING_RESULTS, stream).isEmpty()
         || !entries.findEntries(Kind.DROPPED_EVENT, stream).isEmpty();
   }
 

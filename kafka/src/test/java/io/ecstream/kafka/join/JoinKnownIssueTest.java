@@ -92,6 +92,20 @@ class JoinKnownIssueTest extends TopologyFixture {
   }
 
   @Test
+  @ExpectedFailure("a result that never arrives looks like results that lag by one use of the id")
+  void pairsResultsAgainAfterEveryIdHadAnUnscoredEvent() {
+    startJoin(1, false);
+    sendEvent("a", "p", 0);
+    for (int x = 1; x <= 3; x++) {
+      advanceClock(3 * WINDOW_SECONDS);
+      sendScoredEvent("a", "p", x);
+      sendLabel("p", 1);
+    }
+
+    assertThat(readOutput()).contains(formatOutput("a", "p", 3, 1, 0.3));
+  }
+
+  @Test
   @ExpectedFailure(
       "a result counts as lost one window after a later event of its partition is scored")
   void givesAResultOfADelayedExportShardToNoLaterEvent() {
@@ -104,21 +118,6 @@ class JoinKnownIssueTest extends TopologyFixture {
     sendEvent("a", "p", 2);
     sendLabel("p", 1);
     sendResult("a", "p", 0.1);
-
-    assertThat(readOutput()).doesNotContain(formatOutput("a", "p", 2, 1, 0.1));
-  }
-
-  @Test
-  @ExpectedFailure("results that lag by one use of the id look like a result that never arrives")
-  void givesAResultThatLagsByOneUseOfTheIdToNoLaterEvent() {
-    startJoin(1, false);
-    sendEvent("a", "p", 0);
-    for (int x = 1; x <= 2; x++) {
-      advanceClock(3 * WINDOW_SECONDS);
-      sendEvent("a", "p", x);
-      sendLabel("p", 1);
-      sendResult("a", "p", (x - 1) / 10.0);
-    }
 
     assertThat(readOutput()).doesNotContain(formatOutput("a", "p", 2, 1, 0.1));
   }
