@@ -5,4 +5,4 @@
 - **Cause:** The shares were in the source's memory, and counted only the commits that the process had applied.
 - **Fix:** They are part of the metadata (`ProducerCharges`), and so of every snapshot. Events that an earlier release ordered are charged to no producer.
 - **Test:** `BacklogShareTest.floodStaysRefusedAfterTheSourcesRestart`.
-- **Cost:** A snapshot has up to 8,192 charges, each with its producer id. Controllers and sinks now also update a hash table for each committed request; that was not timed.
+- **Cost:** A snapshot has up to twice 8,192 charges, each with its producer id. Controllers and sinks now also update two hash tables for each committed request; that was not timed.

@@ -6,4 +6,4 @@
   But each pair's store has a placeholder for every micro-batch of the other pairs, so a source does need one entry per pair and micro-batch.
 - **Fix:** The division is restored.
 - **Test:** `NodeBoundsTest.aSourceCanIndexTheResultsAndPlaceholdersOfEveryPair`.
-- **Cost:** The lower limit with several pairs, as in the last release.
+- **Cost:** The lower limit with several pairs.

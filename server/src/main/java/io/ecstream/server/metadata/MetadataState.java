@@ -325,9 +325,8 @@ public final class MetadataState {
     for (Command command : list.getCommandsList()) {
       outcomes.add(applyCommand(nodeId, command, limits));
     }
-    // An event is in the backlog until both its payload and its result are released.
     producerCharges.releaseCharges(
-        Math.min(subscriptions.getRetainedOffset(), order.getCheckpoint().getNextOffset()));
+        order.getCheckpoint().getNextOffset(), subscriptions.getRetainedOffset());
     return outcomes;
   }
 

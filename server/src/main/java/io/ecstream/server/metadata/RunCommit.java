@@ -102,7 +102,13 @@ final class RunCommit {
     if (batch.getEventCount() == recordRowCount) {
       batch.clearAcceptedRows();
     }
-    state.getProducerCharges().chargeBatch(state.getOrder().getNextOffset(), batchRanges);
+    state
+        .getProducerCharges()
+        .chargeBatch(
+            state.getOrder().getNextOffset(),
+            batchRanges,
+            command.getRecord().getPayloadBytes(),
+            recordRowCount);
     state.getOrder().appendBatch(batch.setRecord(command.getRecord()).setSinkPair(sinkPair));
     state.getSinkPairs().recordEvents(sinkPair, batch.getEventCount());
     state

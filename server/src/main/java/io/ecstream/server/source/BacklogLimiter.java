@@ -14,23 +14,18 @@ record BacklogLimiter(
   private static final int RESERVE_DIVISOR = 4;
   private static final int QUIET_RESERVE_DIVISOR = 8;
 
-  /**
-   * Returns the reason to refuse a request that would add {@code requestBytes}, if any.
-   *
-   * @param endOffset the offset after the last committed event
-   */
-  Optional<String> findRefusalReason(
-      String producerId, long requestBytes, long backlogBytes, long endOffset) {
+  /** Returns the reason to refuse a request that would add {@code requestBytes}, if any. */
+  Optional<String> findRefusalReason(String producerId, long requestBytes, long backlogBytes) {
     long uncommittedBytes = shares.getUncommittedBytes();
     long ownUncommittedBytes = shares.getUncommittedBytes(producerId);
-    if (exceedsBacklog(producerId, requestBytes, backlogBytes, endOffset, maxBacklogBytes)) {
+    if (exceedsBacklog(producerId, requestBytes, backlogBytes, maxBacklogBytes)) {
       return Optional.of(
           "the backlog of %d bytes is near backlog.max_bytes (%d); subscribers must consume results first"
               .formatted(backlogBytes, maxBacklogBytes));
     }
     // A busy producer that has just moved to this source occupies nothing here.
     long reservedBytes =
-        shares.isQuiet(producerId, endOffset)
+        shares.isQuiet(producerId)
             ? ownUncommittedBytes
             : Math.max(ownUncommittedBytes, maxUncommittedBytes / QUIET_RESERVE_DIVISOR);
     if (exceedsBound(uncommittedBytes, requestBytes, reservedBytes, maxUncommittedBytes)) {
@@ -41,12 +36,9 @@ record BacklogLimiter(
   }
 
   /** Returns whether the request must be refused if the backlog's bound is {@code boundBytes}. */
-  boolean exceedsBacklog(
-      String producerId, long requestBytes, long backlogBytes, long endOffset, long boundBytes) {
+  boolean exceedsBacklog(String producerId, long requestBytes, long backlogBytes, long boundBytes) {
     long ownUncommittedBytes = shares.getUncommittedBytes(producerId);
-    long ownBytes =
-        ownUncommittedBytes
-            + (long) (shares.getBacklogFraction(producerId, endOffset) * (double) backlogBytes);
+    long ownBytes = ownUncommittedBytes + shares.getBacklogBytes(producerId);
     // Each other source may have accepted as much from a similar producer.
     long unseenBytes = (sourceCount - 1) * ownUncommittedBytes;
     return exceedsBound(

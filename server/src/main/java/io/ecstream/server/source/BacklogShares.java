@@ -21,7 +21,6 @@ final class BacklogShares {
   private ProducerCharges charges = new MetadataState().getProducerCharges();
 
   private long producerCount;
-  private long releasedOffset;
   private long uncommittedBytes;
 
   void recordProposal(MetadataState.AppliedProposal proposal) {
@@ -45,21 +44,18 @@ final class BacklogShares {
     return uncommittedBytesByProducer.getOrDefault(producerId, 0L);
   }
 
-  /** Returns the producer's fraction of the backlog, whose events end at {@code endOffset}. */
-  double getBacklogFraction(String producerId, long endOffset) {
-    return charges.getBacklogFraction(producerId, endOffset - releasedOffset);
+  long getBacklogBytes(String producerId) {
+    return charges.getChargedBytes(producerId);
   }
 
   /** Returns whether the producer has less than half of the mean share. */
-  boolean isQuiet(String producerId, long endOffset) {
-    return getBacklogFraction(producerId, endOffset) * (double) producerCount < 0.5;
+  boolean isQuiet(String producerId) {
+    return 2 * getBacklogBytes(producerId) * producerCount < Math.max(1, charges.getChargedBytes());
   }
 
-  /** The backlog holds the events from {@code startOffset} to {@code endOffset}. */
-  void poll(long startOffset, long endOffset, long nowNanos) {
-    releasedOffset = startOffset;
+  void poll(long nowNanos) {
     if (countInterval.tryRestart(nowNanos)) {
-      producerCount = charges.countProducers(MIN_COUNTED_FRACTION, endOffset - startOffset);
+      producerCount = charges.countProducers(MIN_COUNTED_FRACTION);
     }
   }
 }

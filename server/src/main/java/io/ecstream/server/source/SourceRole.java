@@ -169,11 +169,7 @@ public final class SourceRole implements Role {
   public long poll() {
     long nowNanos = environment.getNanoTime();
     BatchOrder order = replica.getState().getOrder();
-    long retainedOffset = replica.getState().getSubscriptions().getRetainedOffset();
-    shares.poll(
-        Math.min(retainedOffset, order.getCheckpoint().getNextOffset()),
-        order.getNextOffset(),
-        nowNanos);
+    shares.poll(nowNanos);
     indexLimit.poll(nowNanos);
     replicator.poll(nowNanos);
     runs.takeRuns(order.getNextOffset(), services.isUpdateChainBehind(), nowNanos)
@@ -231,15 +227,14 @@ public final class SourceRole implements Role {
       return Optional.of("the disk of " + environment.getNodeId() + " is full or failing");
     }
     long backlogBytes = replica.getState().getBacklogBytes();
-    long endOffset = replica.getState().getOrder().getNextOffset();
     long boundBytes = indexLimit.computeMaxBacklogBytes(backlogBytes);
     if (boundBytes < maxBacklogBytes
-        && limiter.exceedsBacklog(producerId, chargedBytes, backlogBytes, endOffset, boundBytes)) {
+        && limiter.exceedsBacklog(producerId, chargedBytes, backlogBytes, boundBytes)) {
       return Optional.of(
           "the backlog is near the %d micro-batches that the smallest heap of a source or sink can index; subscribers must consume results first"
               .formatted(indexLimit.getMaxBatchCount()));
     }
-    return limiter.findRefusalReason(producerId, chargedBytes, backlogBytes, endOffset);
+    return limiter.findRefusalReason(producerId, chargedBytes, backlogBytes);
   }
 
   private void replaceConfig(ClusterConfig config) {

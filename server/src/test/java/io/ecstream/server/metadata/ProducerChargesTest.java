@@ -32,16 +32,24 @@ final class ProducerChargesTest {
     commitBatches("flood", 200, 1);
 
     assertThat(getBacklogFraction("quiet")).isCloseTo(0.011, within(0.001));
-    assertThat(charges.countProducers(0.02, endOffset)).isOne();
+    assertThat(charges.countProducers(0.02)).isOne();
   }
 
   @Test
-  void chargesNoProducerForTheEventsOfAnEarlierRelease() {
-    endOffset = 9000;
+  void chargesThePayloadUntilTheCheckpointAndTheResultsUntilTheirConsumption() {
+    // The record has 40 rows, of which these are the first micro-batch.
+    charges.chargeBatch(0, List.of(createRange("a", 5), createRange("b", 15)), 80_000 - 4096, 40);
+    assertThat(charges.getChargedBytes("a")).isEqualTo(10_000 + 5 + 1024);
+    assertThat(charges.getChargedBytes("b")).isEqualTo(30_000 + 15 + 3072);
+    assertThat(charges.countProducers(0)).isEqualTo(2);
 
-    commitBatches("quiet", 1, 1000);
+    charges = new ProducerCharges(createSnapshot());
+    charges.releaseCharges(/* checkpointOffset= */ 5, /* retainedOffset= */ 0);
+    assertThat(charges.getChargedBytes("a")).isEqualTo(5 + 1024);
 
-    assertThat(getBacklogFraction("quiet")).isCloseTo(0.1, within(1e-9));
+    charges.releaseCharges(/* checkpointOffset= */ 5, /* retainedOffset= */ 20);
+    assertThat(charges.getChargedBytes("a")).isZero();
+    assertThat(charges.getChargedBytes("b")).isEqualTo(30_000);
   }
 
   @Test
@@ -51,9 +59,9 @@ final class ProducerChargesTest {
       commitBatches("file-" + index, 1, 1);
     }
 
-    assertThat(createSnapshot().getProducerChargesCount())
-        .isLessThanOrEqualTo(ProducerCharges.MAX_CHARGE_COUNT);
-    assertThat(getBacklogFraction("flood")).isBetween(0.45, 0.5);
+    assertThat(createSnapshot().getResultChargesCount())
+        .isLessThanOrEqualTo(ChargeQueue.MAX_CHARGE_COUNT);
+    assertThat(charges.getChargedBytes("flood") / (60_000 * 4097.0)).isBetween(0.45, 0.5);
   }
 
   @Test
@@ -71,7 +79,7 @@ final class ProducerChargesTest {
   }
 
   private double getBacklogFraction(String producerId) {
-    return charges.getBacklogFraction(producerId, endOffset - startOffset);
+    return (double) charges.getChargedBytes(producerId) / (double) charges.getChargedBytes();
   }
 
   private MetadataSnapshot createSnapshot() {
@@ -80,15 +88,19 @@ final class ProducerChargesTest {
     return snapshot.build();
   }
 
+  private static ProducerRange createRange(String producerId, int eventCount) {
+    return ProducerRange.newBuilder()
+        .setProducerId(producerId)
+        .setEventCount(eventCount)
+        .setResultBytes(eventCount)
+        .build();
+  }
+
+  /** The checkpoint passes each micro-batch at once, so only its results stay charged. */
   private void commitBatches(String producerId, int batchCount, int eventCount) {
-    ProducerRange range =
-        ProducerRange.newBuilder()
-            .setProducerId(producerId)
-            .setEventCount(eventCount)
-            .setResultBytes(eventCount)
-            .build();
+    ProducerRange range = createRange(producerId, eventCount);
     for (int index = 0; index < batchCount; index++) {
-      charges.chargeBatch(endOffset, List.of(range));
+      charges.chargeBatch(endOffset, List.of(range), 0, eventCount);
       endOffset += eventCount;
       releaseBelow(startOffset);
     }
@@ -96,6 +108,6 @@ final class ProducerChargesTest {
 
   private void releaseBelow(long offset) {
     startOffset = offset;
-    charges.releaseCharges(startOffset);
+    charges.releaseCharges(endOffset, startOffset);
   }
 }

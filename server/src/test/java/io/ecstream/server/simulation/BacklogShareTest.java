@@ -68,6 +68,26 @@ final class BacklogShareTest implements ModelProducer.Listener {
     assertThat(answerCount).isGreaterThan(10);
   }
 
+  @Test
+  void producerIsNotChargedForTheUnscoredPayloadOfAFlood() {
+    ModelProducer backfill = new ModelProducer(cluster, "quiet", generator, _ -> {}, 10_000_000);
+    for (int step = 0; step < 1000 && getBacklogFraction() < 0.21; step++) {
+      cluster.scheduler.runFor(Duration.ofMillis(10));
+    }
+    backfill.stop();
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::crash);
+    var _ = new ModelProducer(cluster, "flood", generator, _ -> {}, FLOOD_GAP_NANOS);
+    cluster.scheduler.runFor(Duration.ofSeconds(15));
+    assertThat(getBacklogFraction()).isBetween(0.74, 0.76);
+
+    var _ = new ModelProducer(cluster, "quiet", generator, this, 100_000_000);
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+
+    assertThat(refusalCount).isZero();
+    assertThat(answerCount).isGreaterThan(10);
+  }
+
   @Override
   public void recordRefusal(String producerId) {
     refusalCount++;

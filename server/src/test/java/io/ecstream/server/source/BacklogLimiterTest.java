@@ -35,11 +35,11 @@ class BacklogLimiterTest {
   void refusesAFloodingProducerUntilItsEventsAreReleased() {
     fillBacklog("flood");
     for (long seconds = 0; seconds < 60; seconds++) {
-      shares.poll(startOffset, endOffset, seconds * 1_000_000_000);
+      shares.poll(seconds * 1_000_000_000);
     }
     assertThat(findRefusalReason("flood", 10_000)).isPresent();
 
-    startOffset = 10_000;
+    releaseBelow(10_000);
 
     assertThat(findRefusalReason("flood", 10_000)).isEmpty();
   }
@@ -49,9 +49,17 @@ class BacklogLimiterTest {
     fillBacklog("large");
     assertThat(findRefusalReason("large", 900_000)).isPresent();
 
-    startOffset = endOffset;
+    releaseBelow(endOffset);
 
     assertThat(findRefusalReason("large", 900_000)).isEmpty();
+  }
+
+  @Test
+  void chargesNoProducerForTheBacklogOfAnEarlierRelease() {
+    commitEvents("quiet", 10_000);
+
+    assertThat(limiter.findRefusalReason("quiet", 10_000, BOUND_BYTES - 20_000)).isEmpty();
+    assertThat(limiter.findRefusalReason("quiet", 10_001, BOUND_BYTES - 20_000)).isPresent();
   }
 
   @Test
@@ -67,7 +75,7 @@ class BacklogLimiterTest {
   void reservesUncommittedBytesWhenManyBusyProducersMoveToThisSource() {
     List<String> producerIds = IntStream.range(0, 50).mapToObj(index -> "busy-" + index).toList();
     producerIds.forEach(producerId -> commitEvents(producerId, 500));
-    shares.poll(startOffset, endOffset, 0);
+    shares.poll(0);
 
     for (String producerId : producerIds) {
       while (findRefusalReason(producerId, 1000).isEmpty()) {
@@ -79,13 +87,25 @@ class BacklogLimiterTest {
   }
 
   private void commitEvents(String producerId, int eventCount) {
-    snapshot.addProducerCharges(
+    snapshot.addResultCharges(
         ProducerCharge.newBuilder()
             .setProducerId(producerId)
             .setFirstOffset(endOffset)
-            .setEventCount(eventCount)
             .setChargedBytes(eventCount));
     endOffset += eventCount;
+    publishCharges();
+  }
+
+  private void releaseBelow(long offset) {
+    startOffset = offset;
+    while (snapshot.getResultChargesCount() > 0
+        && snapshot.getResultCharges(0).getFirstOffset() < offset) {
+      snapshot.removeResultCharges(0);
+    }
+    publishCharges();
+  }
+
+  private void publishCharges() {
     shares.recordProposal(
         MetadataState.fromSnapshot(snapshot.build()).applyProposal(ByteString.EMPTY));
   }
@@ -97,6 +117,6 @@ class BacklogLimiterTest {
   }
 
   private Optional<String> findRefusalReason(String producerId, long requestBytes) {
-    return limiter.findRefusalReason(producerId, requestBytes, endOffset - startOffset, endOffset);
+    return limiter.findRefusalReason(producerId, requestBytes, endOffset - startOffset);
   }
 }
