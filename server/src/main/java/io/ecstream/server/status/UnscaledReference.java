@@ -5,7 +5,9 @@ package io.ecstream.server.status;
  * values should be, so they are compared with all earlier ones, unless they arrive standardized.
  */
 final class UnscaledReference {
-  private static final int INITIAL_VALUE_COUNT = 100;
+  /** A feature that is large in 2% of its values can reach a drift of 2; this many include one. */
+  private static final int INITIAL_VALUE_COUNT = 1000;
+
   private static final double MAX_STANDARDIZED_MEAN_SQUARE = 4;
 
   /** Keeps the variance finite. */

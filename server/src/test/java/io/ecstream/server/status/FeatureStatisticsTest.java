@@ -28,6 +28,14 @@ class FeatureStatisticsTest {
   }
 
   @Test
+  void aSparseFeatureWithoutScalingHasNoDriftAfterAnInitialRunOfZeros() {
+    FeatureStatistics statistics = createUnscaledStatistics();
+    addValues(statistics, 60_000, index -> index >= 150 && index % 33 == 0 ? 5000 : 0);
+
+    assertThat(getDrift(statistics)).isBetween(-1.0, 1.0);
+  }
+
+  @Test
   void aFeatureWithoutScalingDriftsFromItsEarlierValues() {
     FeatureStatistics statistics = createUnscaledStatistics();
     addValues(statistics, 1_000_000, index -> 800 + index % 100);
