@@ -65,6 +65,18 @@ final class LateResultsTest {
     }
   }
 
+  /** The slowdown stands for code that is not compiled yet. */
+  @Test
+  @ExpectedFailure("results are later than 200 ms while added nodes are slow")
+  void resultsAreOnTimeWhileAddedSinksAreSlow() {
+    assertResultsAreOnTimeWhileSinksJoin(40);
+  }
+
+  @Test
+  void resultsAreOnTimeWhileFastSinksJoin() {
+    assertResultsAreOnTimeWhileSinksJoin(1);
+  }
+
   @Test
   void resultsOfEightSourcesAreOnTimeWithoutAFault() {
     assertResultsAreOnTime(startLoadedCluster(1, 8, 1, 4_000_000));
@@ -77,6 +89,22 @@ final class LateResultsTest {
     run.setProducerCount(PRODUCER_COUNT);
     run.measureInterval(2);
     return run;
+  }
+
+  private static void assertResultsAreOnTimeWhileSinksJoin(int slowdownFactor) {
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      ScaledCluster run = startLoadedCluster(seed, 2, 1, 40_000_000);
+      MemberAdministrator administrator = new MemberAdministrator(run.cluster);
+      List<String> addedIds = administrator.addNodes(NodeRole.SINK, 2, 1);
+      run.cluster.scheduler.runFor(Duration.ofMillis(100));
+      for (String nodeId : addedIds) {
+        SimulatedNode sink = run.cluster.getNode(nodeId);
+        sink.findInstance().orElseThrow().process().setSlowdownFactor(slowdownFactor);
+      }
+
+      assertResultsAreOnTime(run);
+      assertThat(administrator.isFinished()).isTrue();
+    }
   }
 
   private static void assertResultsAreOnTime(ScaledCluster run) {
