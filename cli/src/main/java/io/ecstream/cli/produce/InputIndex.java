@@ -3,7 +3,6 @@ package io.ecstream.cli.produce;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.producer.LegacyInputMarker;
-import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.Producer;
@@ -95,18 +94,12 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
   /** Returns whether the cluster has inputs of release 0.2.0, which have no alias. */
   boolean hasLegacyInputs() throws InterruptedException {
     CommittedState marker = fetchUnlessDeleted(LegacyInputMarker.PRODUCER_ID);
-    if (marker == null || !marker.cursor().isEmpty()) {
-      return marker != null;
+    if (marker == null || marker.cursor().isEmpty()) {
+      return false;
     }
-    // A job update through the API sets no marker.
-    try (AdminClient admin = new AdminClient(config)) {
-      return LegacyInputMarker.commitIfNeeded(admin, config);
-    } catch (ClientException e) {
-      if (Status.fromThrowable(e).getCode() == Status.Code.PERMISSION_DENIED) {
-        return false;
-      }
-      throw e;
-    }
+    // The sources also report a cursor for an unused marker, which must exist to be deleted.
+    updateCursor(marker.producerId(), _ -> marker.cursor());
+    return true;
   }
 
   /** Maps {@code realPath} and the leading events to {@code producerId}. */

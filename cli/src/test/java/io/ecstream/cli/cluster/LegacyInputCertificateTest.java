@@ -8,7 +8,6 @@ import io.ecstream.client.Producer;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.LocalCluster;
-import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -42,12 +41,14 @@ class LegacyInputCertificateTest {
   }
 
   @Test
-  @ExpectedFailure("the client certificate may not list the producer ids")
   void refusesAnUnknownInputThatLacksAFirstFeature() throws Exception {
     Files.writeString(directory.resolve("events.csv"), "event_id,y\n1,5\n");
 
-    assertThat(
-            new CommandRunner(directory).runExpectingFailure("produce --config cluster events.csv"))
+    CommandRunner runner = new CommandRunner(directory);
+    assertThat(runner.runExpectingFailure("produce --config cluster events.csv"))
         .contains("inputs that ecstream 0.2.0 sent");
+
+    runner.runSuccessfully("producer delete --config cluster csv-0.2.0-inputs");
+    runner.runSuccessfully("produce --config cluster events.csv");
   }
 }

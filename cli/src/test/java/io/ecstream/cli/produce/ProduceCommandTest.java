@@ -5,6 +5,7 @@ import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -252,13 +253,30 @@ class ProduceCommandTest {
   }
 
   @Test
-  @ExpectedFailure("0.2.0 takes a cursor of a later format for that of another file")
-  void leavesACursorThatRelease020Resumes() throws Exception {
+  void refusesTheIdUnderWhichRelease020WouldRepeatAResumedInput() throws Exception {
     String producerId = commitWithVersion1Cursor("", 31, 32);
+    commitWithVersion1Cursor("-2", 31, 34);
     runSuccessfully("produce", config, writeInput("old,31,1,1,5\nold,32,1,1,5\nold,33,1,1,5\n"));
-    try (Producer producer = cluster.openProducer(producerId)) {
-      assertThat(producer.getCursor().byteAt(0)).isEqualTo((byte) 1);
-    }
+
+    // Release 0.2.0 opens these ids in order, until one has its own cursor or no events.
+    cluster.openProducer(producerId).close();
+    cluster.openProducer(producerId + "-2").close();
+    assertThatThrownBy(() -> cluster.openProducer(producerId + "-3").close())
+        .hasMessageContainingAll("0.2.0", producerId);
+    runSuccessfully("produce", config, writeInput("old,31,1,1,5\nold,34,1,1,5\nold,35,1,1,5\n"));
+    assertThat(consumeEventIds()).containsExactly(31L, 32L, 31L, 34L, 33L, 35L);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "the id that 0.2.0 derives from a labelled event is unrelated to the current one")
+  void refusesTheIdUnderWhichRelease020WouldRepeatALabelledInput() throws Exception {
+    runSuccessfully("produce", config, writeInput("old,41,1,1,5\n"));
+    EventColumnsBuilder builder = new EventColumnsBuilder();
+    builder.addEvent(new Event("old", 41, 1, 1, new double[] {1, 5}));
+    String producerId = "csv-" + formatHash(builder.takeColumns());
+    assertThatThrownBy(() -> cluster.openProducer(producerId).close())
+        .hasMessageContaining("0.2.0");
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The producer ids that exist or were deleted, and their charge against the metadata limits. */
 public final class ProducerRegistry {
@@ -51,16 +52,18 @@ public final class ProducerRegistry {
             .setUsedBytes(chargedBytes)
             .setMaxBytes(LimitSets.MAX_PRODUCER_BYTES_AT_OPEN)
             .setDeletedCount(deletedIds.getCount());
-    boolean startsAtPrefix = request.getAfterId().compareTo(request.getPrefix()) < 0;
-    producers
-        .tailMap(startsAtPrefix ? request.getPrefix() : request.getAfterId(), startsAtPrefix)
-        .keySet()
-        .stream()
-        .takeWhile(producerId -> producerId.startsWith(request.getPrefix()))
+    streamProducers(request.getPrefix(), request.getAfterId())
         .limit(PAGE_SIZE)
-        .map(this::describeProducer)
         .forEach(response::addProducers);
     return response.build();
+  }
+
+  /** Returns the existing ids that start with {@code prefix} and sort after {@code afterId}. */
+  public Stream<ProducerDescription> streamProducers(String prefix, String afterId) {
+    boolean startsAtPrefix = afterId.compareTo(prefix) < 0;
+    return producers.tailMap(startsAtPrefix ? prefix : afterId, startsAtPrefix).keySet().stream()
+        .takeWhile(producerId -> producerId.startsWith(prefix))
+        .map(this::describeProducer);
   }
 
   public ProducerDescription describeProducer(String producerId) {

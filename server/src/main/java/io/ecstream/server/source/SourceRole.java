@@ -21,7 +21,6 @@ import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.storage.NodeStorage;
 import io.ecstream.server.storage.RecordLog;
-import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ProducerRange;
 import java.util.List;
@@ -99,11 +98,7 @@ public final class SourceRole implements Role {
   }
 
   public void openProducer(OpenProducerRequest request, Responder<OpenProducerResponse> responder) {
-    if (responder.validateRequest(() -> RequestPreparer.validateOpenRequest(request))) {
-      replica.submitCommand(
-          Command.newBuilder().setOpenProducer(request),
-          outcome -> Outcome.completeCall(outcome, OpenProducerResponse.class, responder));
-    }
+    new ProducerOpener(replica).openProducer(request, responder);
   }
 
   /** Starts the heartbeats of a Produce call. */
