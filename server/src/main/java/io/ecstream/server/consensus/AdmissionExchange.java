@@ -9,6 +9,7 @@ import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.RaftStatus;
 import io.ecstream.server.wire.StatusQuery;
+import io.ecstream.server.wire.WitnessList;
 import io.ecstream.server.wire.WitnessReport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -131,6 +132,10 @@ final class AdmissionExchange {
             .setHasWitnessedHistory(hasHistory.test(request.getWitnessedPosition()))
             .setIsAdmitted(isAdmitted)
             .setIsBlank(log.isBlank());
+    WitnessList confirmedList = applier.findConfirmedList();
+    if (confirmedList.getEpoch() > 0) {
+      status.setConfirmedList(confirmedList);
+    }
     request.getHistoryMarksMap().entrySet().stream()
         .filter(mark -> !hasHistory.test(mark.getValue()))
         .forEach(mark -> status.addMissingMarkIds(mark.getKey()));

@@ -40,9 +40,11 @@ import org.jspecify.annotations.Nullable;
  * In all cases the most up-to-date log must start with the highest witnessed position. No timeout
  * replaces any of these reports.
  *
- * <p>The witnesses are those of the latest list in their own reports. This controller's disk and
- * file may be too old to tell. A list stays in force until a witness and its backup have applied a
- * later one, and one of those two must report, so no list that is out of force can admit.
+ * <p>The witnesses are those of the latest list in their own reports, or that the most up-to-date
+ * log confirms. This controller's disk and file may be too old to tell. A list stays in force until
+ * a witness and its backup have applied a later one, and one of those two must report; or until the
+ * confirmation of a later one is released, and then every log that it could admit has that entry.
+ * So no list that is out of force can admit.
  */
 final class AdmissionRule {
   /** How long a controller may be unresponsive before the witnesses stand in for it. */
@@ -62,6 +64,10 @@ final class AdmissionRule {
   private final Map<String, Long> fenceTerms = new HashMap<>();
   private final HistoryMarks marks = new HistoryMarks();
   private WitnessList witnesses;
+
+  /** Only that of the most up-to-date log, since another log may be from a discarded history. */
+  private WitnessList confirmedList = WitnessList.getDefaultInstance();
+
   private HistoryPosition witnessedPosition = HistoryPosition.getDefaultInstance();
   private @Nullable AdmissionFloor floor;
   private boolean isFloorFromWitnesses;
@@ -104,7 +110,7 @@ final class AdmissionRule {
   StatusQuery.Builder createQuery() {
     return StatusQuery.newBuilder()
         .setWitnessedPosition(witnessedPosition)
-        .setWitnessEpoch(witnesses.getEpoch())
+        .setWitnessEpoch(getLatestList().getEpoch())
         .putAllHistoryMarks(marks.getMarks())
         .addAllMissingWitnessIds(listMissingWitnessIds());
   }
@@ -116,6 +122,7 @@ final class AdmissionRule {
         .values()
         .removeIf(report -> nowNanos - report.receivedNanos() > INACTIVITY_TIMEOUT_NANOS);
     Report best = findBestReport();
+    confirmedList = best.reply().getStatus().getConfirmedList();
     boolean isVerified =
         best.reply().getStatus().getHasWitnessedHistory()
             && ((hasMajority() && canOmitWitnesses(best.reply()))
@@ -164,8 +171,7 @@ final class AdmissionRule {
 
   /** Returns whether a later start or else every later release involves a witness of the fence. */
   boolean isFenceWitnessed(long term) {
-    return marks.isQuorum(
-        Maps.filterValues(fenceTerms, fence -> fence >= term).keySet(), witnesses);
+    return isWitnessQuorum(Maps.filterValues(fenceTerms, fence -> fence >= term).keySet());
   }
 
   /** Returns whether the floor was derived without the status of some controller. */
@@ -224,7 +230,18 @@ final class AdmissionRule {
   }
 
   private List<String> listWitnessIds() {
-    return Witnesses.listIds(witnesses);
+    return Witnesses.listIds(getLatestList());
+  }
+
+  private WitnessList getLatestList() {
+    return Witnesses.selectLaterList(witnesses, confirmedList);
+  }
+
+  /** The lists of the witnesses' files count only until the log confirms a list. */
+  private boolean isWitnessQuorum(Set<String> witnessIds) {
+    return confirmedList.getEpoch() > 0
+        ? HistoryMarks.isQuorumOfList(getLatestList(), witnessIds)
+        : marks.isQuorum(witnessIds, witnesses);
   }
 
   private boolean hasAllControllers() {
@@ -248,16 +265,18 @@ final class AdmissionRule {
               "only %s has a log, which may lack commits, and %s are unreachable or have restarted; start the other controllers with their data_directory"
                   .formatted(best.controllerId(), listMissingWitnessIds()));
     }
-    if (!marks.isQuorum(reply.getHistoryMarksMap().keySet(), witnesses)) {
-      return Optional.of(
-          "it waits for sources and sinks to confirm the log; of %s, only %s have reported"
-              .formatted(listWitnessIds(), new TreeSet<>(getReporterIds())));
-    }
+    Set<String> reporterIds = reply.getHistoryMarksMap().keySet();
     List<String> refutingIds =
         HistoryMarks.listRefutingIds(reply, reports.values().stream().map(Report::reply).toList());
-    return refutingIds.isEmpty()
+    // Any list's quorum can refute a log, whose own list may be too old to name a running witness.
+    if (!refutingIds.isEmpty() && marks.isQuorum(reporterIds, getLatestList())) {
+      return Optional.of(describeRefutation(best, refutingIds));
+    }
+    return refutingIds.isEmpty() && isWitnessQuorum(reporterIds)
         ? Optional.empty()
-        : Optional.of(describeRefutation(best, refutingIds));
+        : Optional.of(
+            "it waits for sources and sinks to confirm the log; of %s, only %s have reported"
+                .formatted(listWitnessIds(), new TreeSet<>(getReporterIds())));
   }
 
   /** Names a log to erase only if no witness contradicts the alternative. */
@@ -307,8 +326,8 @@ final class AdmissionRule {
   }
 
   private boolean hasBackupsOfMissingWitnesses(StatusQuery query) {
-    return query.getWitnessEpoch() == witnesses.getEpoch()
-        && !Witnesses.containsBackedWitness(witnesses, query.getMissingWitnessIdsList());
+    return query.getWitnessEpoch() == getLatestList().getEpoch()
+        && !Witnesses.containsBackedWitness(getLatestList(), query.getMissingWitnessIdsList());
   }
 
   private Stream<RaftStatus> streamStatuses() {

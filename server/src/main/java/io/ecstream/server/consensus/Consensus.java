@@ -2,6 +2,7 @@ package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.wire.HistoryPosition;
+import io.ecstream.server.wire.WitnessList;
 import io.ecstream.server.wire.WitnessReport;
 import java.util.Optional;
 
@@ -22,6 +23,12 @@ public interface Consensus {
 
     /** Returns whether the applied entries are verified to start with {@code position}. */
     boolean containsPosition(HistoryPosition position);
+
+    /** Returns the latest witness list that the applied entries confirm, or one of epoch 0. */
+    WitnessList getConfirmedList();
+
+    /** Returns the latest witness list that {@code entry} confirms, or one of epoch 0. */
+    WitnessList readConfirmedList(ByteString entry);
 
     /** Returns the content, if any, of this controller's first entry as leader of {@code term}. */
     Optional<ByteString> createFirstEntry(long term);

@@ -77,7 +77,7 @@ final class HistoryMarks {
     return reply.getStatus().getMissingMarkIdsList().contains(witnessId);
   }
 
-  private static boolean isQuorumOfList(WitnessList list, Set<String> reporterIds) {
+  static boolean isQuorumOfList(WitnessList list, Set<String> reporterIds) {
     List<String> ids = Witnesses.listIds(list);
     List<String> missingIds = ids.stream().filter(id -> !reporterIds.contains(id)).toList();
     return Witnesses.containsBackedWitness(list, reporterIds)

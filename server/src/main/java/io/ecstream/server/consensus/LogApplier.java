@@ -2,9 +2,11 @@ package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Histories;
+import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.RaftEntry;
 import io.ecstream.server.wire.RaftSnapshot;
+import io.ecstream.server.wire.WitnessList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +27,13 @@ final class LogApplier {
   private long entryCount;
 
   private long snapshotDueCount;
+
+  /**
+   * The end of the unapplied entries that {@link #findConfirmedList} has parsed, and their list.
+   */
+  private LogPosition scannedPosition = new LogPosition(0, 0);
+
+  private WitnessList scannedList = WitnessList.getDefaultInstance();
 
   /** {@code snapshotInterval} is the largest number of entries between two snapshots. */
   LogApplier(
@@ -104,6 +113,22 @@ final class LogApplier {
           ? unappliedHashes.get((int) unappliedCount - 1) == position.getHistoryHash()
           : stateMachine.containsPosition(position);
     };
+  }
+
+  /** Returns the latest witness list that the log, committed or not, confirms. */
+  WitnessList findConfirmedList() {
+    if (!log.containsPosition(scannedPosition)
+        || scannedPosition.index() < appliedPosition.index()) {
+      scannedPosition = appliedPosition;
+      scannedList = WitnessList.getDefaultInstance();
+    }
+    for (RaftEntry entry : log.readEntriesAfter(scannedPosition.index(), Long.MAX_VALUE)) {
+      scannedList =
+          Witnesses.selectLaterList(
+              scannedList, stateMachine.readConfirmedList(entry.getContent()));
+    }
+    scannedPosition = log.getLastPosition();
+    return Witnesses.selectLaterList(stateMachine.getConfirmedList(), scannedList);
   }
 
   /** At random, so that the three controllers do not write their snapshots at the same time. */

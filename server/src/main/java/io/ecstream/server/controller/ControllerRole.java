@@ -10,6 +10,7 @@ import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Role;
+import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.FollowMetadata;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataSnapshot;
@@ -18,6 +19,7 @@ import io.ecstream.server.wire.Pong;
 import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.RemovalNotice;
 import io.ecstream.server.wire.StartSegment;
+import io.ecstream.server.wire.WitnessList;
 import io.ecstream.server.wire.WitnessReport;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
@@ -173,6 +175,21 @@ public final class ControllerRole implements Role {
       return historyHash.isPresent()
           ? historyHash.getAsLong() == position.getHistoryHash()
           : state.containsPosition(position);
+    }
+
+    @Override
+    public WitnessList getConfirmedList() {
+      return state.getMembers().getMembership().getConfirmedList();
+    }
+
+    @Override
+    public WitnessList readConfirmedList(ByteString entry) {
+      return Protobufs.parseMessage(Proposal.parser(), entry)
+          .getCommandList()
+          .getCommandsList()
+          .stream()
+          .map(command -> command.getMemberReport().getAppliedList())
+          .reduce(WitnessList.getDefaultInstance(), Witnesses::selectLaterList);
     }
 
     @Override

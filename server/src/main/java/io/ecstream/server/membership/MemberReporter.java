@@ -81,10 +81,15 @@ public final class MemberReporter {
     MemberReport.Builder report =
         MemberReport.newBuilder()
             .setAppliedEpoch(epoch)
+            .setAppliedList(members.getWitnessList())
             .setIsReady(
                 nowNanos - unreadyNanos >= MEMBER_CHANGE_DELAY_NANOS
                     && !members.getMembership().getReadyIdsList().contains(nodeId));
+    boolean isConfirmationDue = members.isConfirmationDue(nodeId);
     if (nowNanos - epochStartNanos >= MEMBER_CHANGE_DELAY_NANOS) {
+      // A list that is still in force lacks the confirmation of a second host.
+      isConfirmationDue = !members.listEarlierLists().isEmpty();
+      report.setConfirmedEpoch(members.getMembership().getConfirmedList().getEpoch());
       members.getMembership().getMembersList().stream()
           .filter(member -> member.getState() == Member.State.STATE_LEAVING)
           .map(Member::getId)
@@ -93,9 +98,7 @@ public final class MemberReporter {
               id -> state.getSinkPairs().findPairOf(id) != null || areResultsSafe.getAsBoolean())
           .forEach(report::addRemovableIds);
     }
-    if (report.getIsReady()
-        || report.getRemovableIdsCount() > 0
-        || members.isConfirmationDue(nodeId)) {
+    if (report.getIsReady() || report.getRemovableIdsCount() > 0 || isConfirmationDue) {
       isReporting = true;
       replica.submitCommand(Command.newBuilder().setMemberReport(report), _ -> isReporting = false);
     }

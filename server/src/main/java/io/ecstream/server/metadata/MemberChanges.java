@@ -62,6 +62,8 @@ final class MemberChanges {
 
   Outcome applyReport(String nodeId, MemberReport report) {
     members.recordAppliedEpoch(nodeId, report.getAppliedEpoch());
+    members.confirmList(report.getAppliedList());
+    members.endListsBefore(report.getConfirmedEpoch());
     if (report.getIsReady() && members.hasState(nodeId, Member.State.STATE_JOINING)) {
       recordReadiness(nodeId);
     }

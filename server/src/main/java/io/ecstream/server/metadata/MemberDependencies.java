@@ -89,8 +89,6 @@ public final class MemberDependencies {
         .filter(witnessIds -> !Collections.disjoint(witnessIds, nodeIds))
         .findFirst()
         .map(
-            witnessIds ->
-                "two of %s, on different hosts, must confirm the change; start those that are down"
-                    .formatted(witnessIds));
+            witnessIds -> "the earlier members %s are confirming the change".formatted(witnessIds));
   }
 }

@@ -88,7 +88,7 @@ public final class MemberTable {
   }
 
   /** Returns the current list, which is empty unless {@link #isNamed}. */
-  WitnessList getWitnessList() {
+  public WitnessList getWitnessList() {
     return isNamed()
         ? membership.getWitnessListsList().getLast()
         : WitnessList.getDefaultInstance();
@@ -100,7 +100,7 @@ public final class MemberTable {
   }
 
   /** Returns the lists that are still in force beside the current one. */
-  List<WitnessList> listEarlierLists() {
+  public List<WitnessList> listEarlierLists() {
     return membership
         .getWitnessListsList()
         .subList(0, Math.max(0, membership.getWitnessListsCount() - 1));
@@ -117,6 +117,26 @@ public final class MemberTable {
       }
     }
     lists.removeIf(list -> Witnesses.containsBackedWitness(list, list.getInformedIdsList()));
+    updateMembership(builder -> builder.clearWitnessLists().addAllWitnessLists(lists));
+  }
+
+  /** Records that a member has applied {@code list}. */
+  void confirmList(WitnessList list) {
+    if (list.getEpoch() > membership.getConfirmedList().getEpoch()) {
+      updateMembership(builder -> builder.setConfirmedList(list));
+    }
+  }
+
+  /**
+   * Ends the lists before {@code confirmedEpoch}, whose confirmation a member has applied. That
+   * entry was released under each of those lists, so every log that one of them could admit has it,
+   * and makes the starting controller use the later list instead.
+   */
+  void endListsBefore(long confirmedEpoch) {
+    List<WitnessList> lists =
+        membership.getWitnessListsList().stream()
+            .filter(list -> list.getEpoch() >= confirmedEpoch)
+            .toList();
     updateMembership(builder -> builder.clearWitnessLists().addAllWitnessLists(lists));
   }
 

@@ -38,6 +38,11 @@ public final class Witnesses {
     return list.build();
   }
 
+  /** Returns the list with the higher epoch, or {@code first} if the epochs are equal. */
+  public static WitnessList selectLaterList(WitnessList first, WitnessList second) {
+    return second.getEpoch() > first.getEpoch() ? second : first;
+  }
+
   public static List<String> listIds(WitnessList list) {
     return list.getWitnessesList().stream().map(Witness::getId).toList();
   }

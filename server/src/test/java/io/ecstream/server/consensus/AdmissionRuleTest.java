@@ -164,6 +164,20 @@ class AdmissionRuleTest {
     assertThat(rule.getFloor()).isPresent();
   }
 
+  /** The shorter log may be from a discarded history, so its list does not count. */
+  @ParameterizedTest
+  @CsvSource({"81, false", "79, true"})
+  void requiresTheWitnessesThatTheBestLogConfirms(long lastIndex, boolean hasFloor) {
+    WitnessList list = createList(5, "new-source", "new-sink");
+    recordRestartedWitnesses();
+    recordStatus("self", createStatus(4, 4, 80), 0);
+    recordStatus("first", createStatus(4, 4, 80), 0);
+    recordStatus(
+        "second", createStatus(4, 4, lastIndex).toBuilder().setConfirmedList(list).build(), 0);
+
+    assertThat(rule.getFloor().isPresent()).isEqualTo(hasFloor);
+  }
+
   @Test
   void countsNoReportWhoseListIsUnknown() {
     recordWitness("source", 80);

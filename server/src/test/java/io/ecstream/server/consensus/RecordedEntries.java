@@ -3,6 +3,7 @@ package io.ecstream.server.consensus;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.wire.HistoryPosition;
+import io.ecstream.server.wire.WitnessList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,16 @@ final class RecordedEntries implements Consensus.StateMachine {
   public boolean containsPosition(HistoryPosition position) {
     return computeHash(entries.subList(0, (int) position.getEntryCount()))
         == position.getHistoryHash();
+  }
+
+  @Override
+  public WitnessList getConfirmedList() {
+    return WitnessList.getDefaultInstance();
+  }
+
+  @Override
+  public WitnessList readConfirmedList(ByteString entry) {
+    return WitnessList.getDefaultInstance();
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.RecordReference;
 import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SessionState;
+import io.ecstream.server.wire.WitnessList;
 import io.grpc.Status;
 import java.util.List;
 import java.util.stream.Stream;
@@ -69,6 +70,29 @@ class MemberChangesTest {
 
     reportRemovable("sink-b", "source-c");
     assertThat(getMembership().getWitnessListsList()).hasSize(1);
+    assertThat(getMembership().getRemovedIdsList()).containsExactly("source-c");
+  }
+
+  @Test
+  void removesAWitnessOnceOneHostHasAppliedItsOwnConfirmation() {
+    openSessions();
+    applyCommand("sink-a", createRequest(List.of(), "source-c"));
+    WitnessList list = driver.state.getMembers().getWitnessList();
+    MemberReport.Builder report =
+        MemberReport.newBuilder()
+            .setAppliedEpoch(list.getEpoch())
+            .setAppliedList(list)
+            .addRemovableIds("source-c");
+
+    applyCommand("sink-a", Command.newBuilder().setMemberReport(report));
+    driver.restoreFromSnapshot();
+    assertThat(getMembership().getConfirmedList()).isEqualTo(list);
+    assertThat(getMembership().getWitnessListsList()).hasSize(2);
+    assertThat(getMembership().getRemovedIdsList()).isEmpty();
+
+    applyCommand(
+        "sink-a", Command.newBuilder().setMemberReport(report.setConfirmedEpoch(list.getEpoch())));
+    assertThat(getMembership().getWitnessListsList()).containsExactly(list);
     assertThat(getMembership().getRemovedIdsList()).containsExactly("source-c");
   }
 

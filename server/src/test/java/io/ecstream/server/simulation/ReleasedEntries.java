@@ -11,6 +11,7 @@ import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.WitnessList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ import java.util.random.RandomGenerator;
 final class ReleasedEntries {
   private record AppliedEntry(long precedingHash, ByteString content) {}
 
-  private final int snapshotInterval;
+  private int snapshotInterval;
   private final Consumer<ByteString> listener;
   private final Map<Long, AppliedEntry> appliedEntriesByHash = new HashMap<>();
 
@@ -37,6 +38,11 @@ final class ReleasedEntries {
   ReleasedEntries(RandomGenerator random, Consumer<ByteString> listener) {
     snapshotInterval = 4 << random.nextInt(8);
     this.listener = listener;
+  }
+
+  /** Applies to the controllers that start later. */
+  void setSnapshotInterval(int snapshotInterval) {
+    this.snapshotInterval = snapshotInterval;
   }
 
   /** Returns a real consensus whose applied entries are recorded. */
@@ -117,6 +123,16 @@ final class ReleasedEntries {
     @Override
     public boolean containsPosition(HistoryPosition position) {
       return target.containsPosition(position);
+    }
+
+    @Override
+    public WitnessList getConfirmedList() {
+      return target.getConfirmedList();
+    }
+
+    @Override
+    public WitnessList readConfirmedList(ByteString entry) {
+      return target.readConfirmedList(entry);
     }
 
     @Override

@@ -1,8 +1,12 @@
 package io.ecstream.server.simulation;
 
+import com.google.protobuf.ByteString;
+import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.runtime.Witnesses;
+import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.Proposal;
 import io.ecstream.server.wire.WitnessList;
 import io.ecstream.server.wire.WitnessReport;
 import io.ecstream.verify.check.Invariant;
@@ -17,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * and would not miss a released entry. It may do without any witnesses of which none is the backup
  * of another, unless all controllers have the entry. So the witnesses that have reported the entry
  * or received a later list must be more than that.
+ *
+ * <p>A list is exempt once a released entry confirms a later one and a member has proposed its end.
+ * That entry has passed this check, and no earlier list admits a log that has it.
  */
 final class WitnessChecker {
   private final CommittedHistory history;
@@ -28,6 +35,7 @@ final class WitnessChecker {
   private final Map<String, Long> receivedCounts = new HashMap<>();
   private long unanimousCount;
   private long releasedCount;
+  private long minCheckedEpoch;
 
   WitnessChecker(CommittedHistory history) {
     this.history = history;
@@ -47,6 +55,7 @@ final class WitnessChecker {
           checkRelease(receiverId, entries.getAppliedCount() + entries.getProposalsCount());
         }
       }
+      case PROPOSE -> recordProposal(message.getPropose().getProposal());
       default -> {}
     }
   }
@@ -56,6 +65,19 @@ final class WitnessChecker {
         history.getState().getMembers().getMembership().getWitnessListsList().getLast();
     if (lists.isEmpty() || lists.lastEntry().getValue().getEpoch() < latest.getEpoch()) {
       lists.put(history.getState().getAppliedCount(), latest);
+    }
+  }
+
+  private void recordProposal(ByteString proposal) {
+    if (lists.size() < 2) {
+      return;
+    }
+    long releasedEpoch =
+        history.getState().getMembers().getMembership().getConfirmedList().getEpoch();
+    for (Command command :
+        Protobufs.parseMessage(Proposal.parser(), proposal).getCommandList().getCommandsList()) {
+      long proposedEpoch = command.getMemberReport().getConfirmedEpoch();
+      minCheckedEpoch = Math.max(minCheckedEpoch, Math.min(proposedEpoch, releasedEpoch));
     }
   }
 
@@ -75,6 +97,9 @@ final class WitnessChecker {
   }
 
   private void checkList(WitnessList list, @Nullable Long nextListCount) {
+    if (list.getEpoch() < minCheckedEpoch) {
+      return;
+    }
     List<String> informedIds =
         Witnesses.listIds(list).stream()
             .filter(
