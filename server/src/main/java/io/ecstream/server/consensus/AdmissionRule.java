@@ -248,8 +248,13 @@ final class AdmissionRule {
     return reports.size() == controllerIds.size();
   }
 
+  /** Every log at the highest position can be elected, so a refuted one of those is returned. */
   private Report findBestReport() {
-    return Collections.max(reports.values(), Comparator.comparing(Report::getPosition));
+    return Collections.max(
+        reports.values(),
+        Comparator.comparing(Report::getPosition)
+            .thenComparing(report -> !report.reply().getStatus().getHasWitnessedHistory())
+            .thenComparingInt(report -> report.reply().getStatus().getMissingMarkIdsCount()));
   }
 
   /** Returns why the reports of all controllers do not suffice to admit the log of {@code best}. */

@@ -26,14 +26,24 @@ final class Follower {
 
   /**
    * Returns whether the sender of {@code append} lacks an entry up to {@code commitIndex}. That
-   * happens if the entry's other copy was lost while this controller was unreachable.
+   * happens if the entry's other copy was lost while this controller was unreachable. Also returns
+   * true if the two logs have different histories at one position.
    */
   boolean hasDivergedFrom(RaftAppend append, long commitIndex) {
     LogPosition committed = log.getPosition(commitIndex);
     long index = append.getPrevious().getIndex();
-    boolean hasConflict = committed.conflictsWith(LogPosition.fromMessage(append.getPrevious()));
+    LogPosition previous = LogPosition.fromMessage(append.getPrevious());
+    boolean hasConflict =
+        committed.conflictsWith(previous)
+            || (log.containsPosition(previous)
+                && log.getHistoryHash(index) != append.getPreviousHash());
     for (RaftEntry entry : append.getEntriesList()) {
-      hasConflict |= committed.conflictsWith(new LogPosition(entry.getTerm(), ++index));
+      LogPosition position = new LogPosition(entry.getTerm(), ++index);
+      hasConflict |=
+          committed.conflictsWith(position)
+              || (index > log.getBaseIndex()
+                  && log.containsPosition(position)
+                  && !log.getEntry(index).equals(entry));
     }
     return hasConflict;
   }
@@ -52,6 +62,7 @@ final class Follower {
         return commitIndex;
       }
       log.replaceWithSnapshot(append.getSnapshot());
+      log.setBaseHash(append.getPreviousHash());
     }
     long index = previous.index();
     for (RaftEntry entry : append.getEntriesList()) {

@@ -1,7 +1,6 @@
 package io.ecstream.server.consensus;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.runtime.Witnesses;
 import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.RaftEntry;
@@ -46,6 +45,7 @@ final class LogApplier {
     this.snapshotInterval = snapshotInterval;
     this.random = random;
     restoreSnapshot();
+    log.setBaseHash(stateMachine.getHistoryHash());
   }
 
   long getAppliedTerm() {
@@ -96,11 +96,9 @@ final class LogApplier {
    */
   Predicate<HistoryPosition> createHistoryCheck() {
     List<Long> unappliedHashes = new ArrayList<>();
-    long historyHash = stateMachine.getHistoryHash();
-    for (RaftEntry entry : log.readEntriesAfter(appliedPosition.index(), Long.MAX_VALUE)) {
-      if (entry.hasContent()) {
-        historyHash = Histories.extendHash(historyHash, entry.getContent());
-        unappliedHashes.add(historyHash);
+    for (long index = appliedPosition.index() + 1; index <= log.getLastIndex(); index++) {
+      if (log.getEntry(index).hasContent()) {
+        unappliedHashes.add(log.getHistoryHash(index));
       }
     }
     return position -> {

@@ -1,6 +1,7 @@
 package io.ecstream.server.consensus;
 
 import com.google.common.base.Preconditions;
+import io.ecstream.server.runtime.Histories;
 import io.ecstream.server.wire.RaftEntry;
 import io.ecstream.server.wire.RaftLogRecord;
 import io.ecstream.server.wire.RaftSnapshot;
@@ -15,8 +16,8 @@ import java.util.Optional;
 final class RaftLog {
   private static final long ENTRY_OVERHEAD_BYTES = 64;
 
-  /** {@code endBytes} is the cumulative size of the entries up to this one. */
-  private record Slot(RaftEntry entry, long endBytes) {}
+  /** {@code endBytes} and {@code historyHash} cover the entries up to this one. */
+  private record Slot(RaftEntry entry, long endBytes, long historyHash) {}
 
   /** The entries after {@code base}. */
   private final List<Slot> slots = new ArrayList<>();
@@ -24,6 +25,7 @@ final class RaftLog {
   private RaftSnapshot snapshot = RaftSnapshot.getDefaultInstance();
   private LogPosition base = new LogPosition(0, 0);
   private long baseBytes;
+  private long baseHash;
   private long term;
   private String votedId = "";
 
@@ -130,7 +132,24 @@ final class RaftLog {
 
   void appendEntry(RaftEntry entry) {
     long entryBytes = entry.getContent().size() + ENTRY_OVERHEAD_BYTES;
-    slots.add(new Slot(entry, getEndBytes(getLastIndex()) + entryBytes));
+    long historyHash = getHistoryHash(getLastIndex());
+    if (entry.hasContent()) {
+      historyHash = Histories.extendHash(historyHash, entry.getContent());
+    }
+    slots.add(new Slot(entry, getEndBytes(getLastIndex()) + entryBytes, historyHash));
+  }
+
+  /** {@code index} is between the base index and the last index. */
+  long getHistoryHash(long index) {
+    return index == base.index() ? baseHash : getSlot(index).historyHash();
+  }
+
+  /** Sets the history hash at the base index, which a snapshot has only within its state. */
+  void setBaseHash(long historyHash) {
+    List<RaftEntry> entries = readEntriesAfter(base.index(), Long.MAX_VALUE);
+    baseHash = historyHash;
+    slots.clear();
+    entries.forEach(this::appendEntry);
   }
 
   void truncateAfter(long index) {
@@ -143,15 +162,17 @@ final class RaftLog {
   void compactEntries(RaftSnapshot next) {
     LogPosition nextBase = LogPosition.fromMessage(snapshot.getPosition());
     baseBytes = getEndBytes(nextBase.index());
+    baseHash = getHistoryHash(nextBase.index());
     slots.subList(0, Math.toIntExact(nextBase.index() - base.index())).clear();
     base = nextBase;
     snapshot = next;
     needsSnapshotWrite = true;
   }
 
-  /** Discards every entry, and continues from {@code replacement}. */
+  /** Discards every entry, and continues from {@code replacement} with a base hash of 0. */
   void replaceWithSnapshot(RaftSnapshot replacement) {
     slots.clear();
+    baseHash = 0;
     snapshot = replacement;
     base = LogPosition.fromMessage(replacement.getPosition());
     writtenIndex = 0;

@@ -92,6 +92,7 @@ final class Replicator {
   private RaftAppend.Builder createAppend(LogPosition previous, long commitIndex) {
     return RaftAppend.newBuilder()
         .setPrevious(previous.toMessage())
+        .setPreviousHash(log.getHistoryHash(previous.index()))
         .setCommitIndex(commitIndex)
         .setRewindCount(rewindCount);
   }

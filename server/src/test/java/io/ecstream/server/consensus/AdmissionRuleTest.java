@@ -243,6 +243,20 @@ class AdmissionRuleTest {
         .contains("self with [sink] and first with [source] have different histories");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"self", "first", "second"})
+  void admitsNoLogIfTheMarksRefuteAnotherAtTheSamePosition(String refutedId) {
+    recordRestartedWitnesses();
+    for (String id : List.of("self", "first", "second")) {
+      recordStatus(
+          id, id.equals(refutedId) ? createStatusWithoutMarks() : createStatus(2, 2, 10), 0);
+    }
+
+    assertThat(rule.getFloor()).isEmpty();
+    assertThat(rule.describeWait())
+        .contains("the log of " + refutedId + " is from another history");
+  }
+
   @Test
   void discardsNoMarkForAHistoryThatOnlyOneLogHas() {
     recordMark("source", 4);

@@ -6,7 +6,9 @@ import static io.ecstream.server.consensus.ControllerGroup.WITNESS_IDS;
 import static io.ecstream.server.consensus.ControllerGroup.listFollowerIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.server.simulation.SimulatedDisk;
+import io.ecstream.server.wire.RaftLogRecord;
 import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
@@ -158,6 +160,36 @@ class AdmissionTest {
     group.stopAll();
 
     group.replaceDisk("controller-2", discardedDisk);
+    group.startAll();
+
+    group.waitForConvergence();
+  }
+
+  /** Earlier releases reused terms after a restore, so two histories can share every position. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesACopyWithOtherEntriesAtTheSamePositions(boolean isDifferenceInSnapshot)
+      throws IOException {
+    group.commitEntries(isDifferenceInSnapshot ? SNAPSHOT_INTERVAL : 0);
+    group.waitForConvergence();
+    group.stopController("controller-2");
+    LogFiles files =
+        new LogFiles(group.getDisk("controller-2"), ControllerGroup.CONFIG.clusterId());
+    RaftLogRecord.Builder record = files.recoverLog().startWrite().orElseThrow();
+    if (isDifferenceInSnapshot) {
+      String state = record.getSnapshot().getState().toStringUtf8();
+      assertThat(state).contains("entry-0");
+      record
+          .getSnapshotBuilder()
+          .setState(ByteString.copyFromUtf8(state.replace("entry-0", "discarded")));
+    } else {
+      record
+          .getEntriesBuilder(record.getEntriesCount() - 2)
+          .setContent(ByteString.copyFromUtf8("discarded"));
+    }
+    files.writeRecord(record, 1);
+    group.commitEntries(3);
+
     group.startAll();
 
     group.waitForConvergence();
