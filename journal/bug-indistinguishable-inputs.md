@@ -5,11 +5,5 @@ Found by a model that read this journal. All are open, and have expected failure
 | Bug | Why it is open |
 | --- | --- |
 | A cut last value without a line break is sent | A complete file that ends in `71` has the same bytes and metadata as a cut one that should end in `715`. Any rule sends both or refuses both, and refusing both rejects files that editors save |
-| Rows are repeated from another path if the first two rows both differ | Recognizing an arbitrary overlap needs state for every event, and the metadata is bounded. A sliding window needs less: see below. Rounded rows have the same ids as a new file whose ids restart, which must be sent. Recording the path under `--producer-id` was not tried: see [the cost](changing-files.md) |
+| Rows are repeated from another path if the first two rows both differ, and [the search for overlaps](bug-sliding-window-repeats-rows.md) misses them | An excerpt from the middle, reordered rows, or changed first and last rows need state for every event, and the metadata is bounded. Rounded rows have the same ids as a new file whose ids restart, which must be sent. Without ids, equal rows are ordinary. A pipe cannot be searched before it is sent. An input that has not yet committed the shared rows may never do so, so two simultaneous runs both pass. An input of an earlier release has no range until `produce` runs on it again. Recording the path under `--producer-id` was not tried: see [the cost](changing-files.md) |
 | A cursor of 0.2.0 or 0.3.0 takes `001` for `1` | The cursor has the same bytes for both inputs. Refusing both would end the resumption of stored cursors |
-
-## A design for sliding windows, not built
-
-If a suffix of one file is a prefix of another, the event with the least hash in that overlap is a running minimum of the first file read backwards, and of the second read forwards.
-A file of n events has about ln n of each. Recording the first kind as aliases and looking up the second would find every such overlap.
-It would read each unknown file twice before it sends an event, and use about 17 producer ids for a million events instead of 3. It cannot work on a pipe, or without ids, where equal rows are ordinary.

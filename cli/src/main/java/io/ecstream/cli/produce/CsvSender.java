@@ -174,8 +174,12 @@ public final class CsvSender {
             secondEvent == null ? leadingEvents : List.of(leadingEvents.getFirst(), secondEvent),
             state.producerId());
       }
+      // Without an id column, equal rows in different inputs are ordinary.
+      OverlapCheck overlapCheck =
+          new OverlapCheck(index, state, errors, producerId == null && currentLayout.hasIdColumn());
       if (layout.hasSameFieldColumns(currentLayout) || !position.hasLaterRows()) {
-        return sendRemainingEvents(matcher, position, position, state, secondEventCheck);
+        return sendRemainingEvents(
+            matcher, position, position, state, secondEventCheck, overlapCheck);
       }
       String change =
           "%s starts with the committed events, which have the columns %s, but the job now has %s"
@@ -202,7 +206,8 @@ public final class CsvSender {
           index.commitInput(realPath, currentEvents, state.producerId());
         }
         errors.println("note: " + change + ", which apply to the later rows");
-        return sendRemainingEvents(matcher, currentPosition, position, state, secondEventCheck);
+        return sendRemainingEvents(
+            matcher, currentPosition, position, state, secondEventCheck, overlapCheck);
       }
     }
   }
@@ -235,10 +240,12 @@ public final class CsvSender {
       InputPosition position,
       InputPosition comparedPosition,
       CommittedState state,
-      SecondEventCheck secondEventCheck)
+      SecondEventCheck secondEventCheck,
+      OverlapCheck overlapCheck)
       throws IOException, InterruptedException {
     try {
       if (loadSendableEvents(position) > 0) {
+        overlapCheck.checkFile(matcher, position.layout);
         ProducerOptions options =
             ProducerOptions.DEFAULTS.withJobEpoch(position.layout.sentJob.getJobEpoch());
         try (Producer producer = Producer.open(clientConfig, state.producerId(), options)) {
@@ -260,6 +267,7 @@ public final class CsvSender {
           "%s. The first %d events are committed; correct the rows after them and run the command again to send the rest"
               .formatted(e.getMessage(), position.getEventCount()));
     }
+    overlapCheck.commitRange(position.getRange());
     return position.getEventCount();
   }
 

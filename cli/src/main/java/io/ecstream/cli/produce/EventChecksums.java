@@ -18,8 +18,20 @@ record EventChecksums(long sum, long weightedSum) {
 
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
-  /** Returns these sums extended by {@code events}, whose first has index {@code firstIndex}. */
-  EventChecksums addEvents(EventColumns events, long firstIndex) {
+  /** Returns these sums extended by the events with {@code hashes}, from {@code firstIndex} on. */
+  EventChecksums addEvents(long[] hashes, long firstIndex) {
+    long newSum = sum;
+    long newWeightedSum = weightedSum;
+    for (int row = 0; row < hashes.length; row++) {
+      long checksum = hashes[row] >>> 32;
+      newSum += checksum;
+      newWeightedSum += (firstIndex + row) * checksum;
+    }
+    return new EventChecksums(newSum, newWeightedSum);
+  }
+
+  /** Returns a 64-bit hash of each event, whose upper half is its checksum. */
+  static long[] hashEvents(EventColumns events) {
     int eventCount = Columns.countEvents(events);
     ByteBuffer streamLengths = Columns.viewColumn(events.getStreamLengths());
     ByteBuffer streamNames = Columns.viewColumn(events.getStreamNames());
@@ -30,8 +42,7 @@ record EventChecksums(long sum, long weightedSum) {
     ByteBuffer weights = Columns.viewColumn(events.getSampleWeights());
     LongBuffer features = Columns.viewColumn(events.getFeatures()).asLongBuffer();
     long[] rowFeatures = new long[features.remaining() / eventCount];
-    long newSum = sum;
-    long newWeightedSum = weightedSum;
+    long[] hashes = new long[eventCount];
     for (int row = 0; row < eventCount; row++) {
       long state = mixBytes(1, streamNames, streamLengths.getChar());
       state = mixValue(state, eventIds.getLong());
@@ -40,11 +51,9 @@ record EventChecksums(long sum, long weightedSum) {
       state =
           mixValue(state, weights.hasRemaining() ? weights.getLong() : Double.doubleToLongBits(1));
       features.get(rowFeatures);
-      long checksum = (mixValues(state, rowFeatures) * MULTIPLIER) >>> 32;
-      newSum += checksum;
-      newWeightedSum += (firstIndex + row) * checksum;
+      hashes[row] = mixValues(state, rowFeatures) * MULTIPLIER;
     }
-    return new EventChecksums(newSum, newWeightedSum);
+    return hashes;
   }
 
   /** Returns the index of the event that differs, if only one of {@code eventCount} does. */

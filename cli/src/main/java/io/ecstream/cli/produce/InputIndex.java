@@ -173,7 +173,7 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
   }
 
   /** Returns the new cursor. Fencing makes the read and the write atomic. */
-  private ByteString updateCursor(String producerId, UnaryOperator<ByteString> update)
+  ByteString updateCursor(String producerId, UnaryOperator<ByteString> update)
       throws InterruptedException {
     long backoffMillis = FIRST_BACKOFF_MILLIS;
     while (true) {
@@ -208,8 +208,7 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
     return state;
   }
 
-  private @Nullable CommittedState fetchUnlessDeleted(String producerId)
-      throws InterruptedException {
+  @Nullable CommittedState fetchUnlessDeleted(String producerId) throws InterruptedException {
     try {
       return inspector.fetchState(producerId);
     } catch (ClientException e) {
@@ -230,7 +229,7 @@ record InputIndex(ClientConfig config, ProducerInspector inspector) {
   }
 
   /** Returns the cursor of {@code state} without its format version; empty if it has none. */
-  private static ByteString readEntry(CommittedState state, ByteString formatVersion) {
+  static ByteString readEntry(CommittedState state, ByteString formatVersion) {
     ByteString cursor = state.cursor();
     if (!cursor.isEmpty() && !cursor.startsWith(formatVersion)) {
       throw new CursorVersionException(state);

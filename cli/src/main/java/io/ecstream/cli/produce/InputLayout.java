@@ -147,6 +147,10 @@ final class InputLayout {
         other.findFieldColumns().listIndexes().toArray());
   }
 
+  boolean hasIdColumn() {
+    return findFieldColumns().eventId() >= 0;
+  }
+
   private EventLayout findFieldColumns() {
     return EventLayout.findColumns(header, JobDescriptions.getColumns(parsedJob));
   }

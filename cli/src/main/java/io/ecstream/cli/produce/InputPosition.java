@@ -23,6 +23,7 @@ final class InputPosition {
   private final AddedFeatureDigest addedDigest;
   private final TextIdDigest textIdDigest = new TextIdDigest();
   private EventChecksums checksums = EventChecksums.EMPTY;
+  private InputRange range = InputRange.EMPTY;
   private @Nullable EventColumns untakenEvents;
   private @Nullable Boolean mayInputGrow;
   private @Nullable LeadingEvent secondEvent;
@@ -37,6 +38,11 @@ final class InputPosition {
 
   long getEventCount() {
     return digest.getEventCount();
+  }
+
+  /** Returns the range of the taken events. */
+  InputRange getRange() {
+    return range;
   }
 
   /** Returns null until the second event that is no row of empty values is taken. */
@@ -107,12 +113,14 @@ final class InputPosition {
       secondEvent = layout.createLeadingEvent(event, reader.getLayout());
     }
     // The serial SHA-256 limits the rate of produce, so the checksums run on another thread.
-    ForkJoinTask<EventChecksums> checksumTask =
-        ForkJoinTask.adapt(() -> checksums.addEvents(hashedEvents, firstIndex)).fork();
+    ForkJoinTask<long[]> checksumTask =
+        ForkJoinTask.adapt(() -> EventChecksums.hashEvents(hashedEvents)).fork();
     digest.addEvents(hashedEvents);
     addedDigest.addEvents(events);
     textIdDigest.addEvents(events, firstIndex);
-    checksums = checksumTask.join();
+    long[] hashes = checksumTask.join();
+    checksums = checksums.addEvents(hashes, firstIndex);
+    range = range.addEvents(hashes);
     return events;
   }
 

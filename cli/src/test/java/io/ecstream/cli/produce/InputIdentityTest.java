@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -339,11 +340,121 @@ class InputIdentityTest {
   }
 
   @Test
-  @ExpectedFailure("an input is known only by its path and its first two events")
   void repeatsNoRowOfASlidingWindowUnderAnotherPath() throws Exception {
     runSuccessfully("produce", config, writeInput("a.csv", "window", "1,1", "2,2", "3,3", "4,4"));
     runCommand("produce", config, writeInput("b.csv", "window", "3,3", "4,4", "5,5"));
     assertThat(cluster.countEvents() - firstOffset).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void refusesAFileThatOverlapsEitherEndOfASentOne() throws Exception {
+    runSuccessfully("produce", config, writeRange("ends", 100, 9_000));
+
+    assertThat(runForFailure("produce", config, writeRange("ends", 200, 9_500)))
+        .contains("events number 8797 to 8800", "8897 to 8900", "--producer-id");
+    for (int overlap = 1; overlap <= 5; overlap++) {
+      runForFailure("produce", config, writeRange("ends", 9_000 - overlap, 9_100));
+      runForFailure("produce", config, writeRange("ends", 0, 100 + overlap));
+    }
+    assertEventCount(8_900);
+
+    runSuccessfully("produce", config, writeRange("ends", 9_000, 9_100));
+    runSuccessfully("produce", config, writeRange("ends", 0, 100));
+    assertEventCount(9_100);
+  }
+
+  @Test
+  void refusesToResumeAFileWithTheRowsOfAnother() throws Exception {
+    runSuccessfully("produce", config, writeRange("joined", 0, 10));
+    runSuccessfully("produce", config, writeRange("joined", 10, 20));
+    Path joined = writeRange("joined", 0, 30);
+    String message = runForFailure("produce", config, joined).strip();
+    assertEventCount(20);
+
+    String producerId = message.substring(message.lastIndexOf(' ') + 1);
+    runSuccessfully("produce", config, "--producer-id", producerId, joined);
+    runSuccessfully("produce", config, writeRange("joined", 0, 31));
+    assertEventCount(41);
+  }
+
+  @Test
+  void knowsTheLastEventsOfAGrownFileAndOfAPipe() throws Exception {
+    runSuccessfully("produce", config, writeRange("grown", 0, 10));
+    runSuccessfully("produce", config, writeRange("grown", 0, 20));
+    runForFailure("produce", config, writeRange("grown", 15, 25));
+
+    assertThat(pipeRowsSeparately("piped,1,1,5\n", "piped,2,2,5\npiped,3,3,5\n")).isZero();
+    runForFailure("produce", config, writeRange("piped", 3, 6));
+    assertEventCount(23);
+  }
+
+  @Test
+  void knowsTheLastEventsOfMoreFilesThanOnePageHolds() throws Exception {
+    for (int start = 0; start < 400; start += 10) {
+      runSuccessfully("produce", config, writeRange("pages", start, start + 5));
+    }
+    runForFailure("produce", config, writeRange("pages", 3, 8));
+    runForFailure("produce", config, writeRange("pages", 393, 398));
+    assertEventCount(200);
+  }
+
+  @Test
+  void refusesAWindowOverADeletedProducerUntilItsIdMayBeReused() throws Exception {
+    String producerId = produceAndFindId(writeRange("reuse", 0, 10));
+    Path window = writeRange("reuse", 5, 15);
+    runSuccessfully("producer", "delete", config, producerId);
+    runForFailure("produce", config, window);
+
+    runSuccessfully("producer", "delete", config, "--allow-reuse", producerId);
+    runSuccessfully("produce", config, window);
+    assertEventCount(20);
+  }
+
+  @Test
+  void sendsFilesWhoseIdsRestartOrRecurAlthoughSomeRowsAreEqual() throws Exception {
+    int expectedCount = 0;
+    for (String text :
+        List.of(
+            "1,0 2,0 3,0 4,0 5,0 6,0",
+            "1,1 2,1 3,1 4,0 5,0 6,0",
+            "1,2 2,2 3,0",
+            "6,0 7,0 6,0 7,1")) {
+      String[] rows = text.split(" ", -1);
+      runSuccessfully("produce", config, writeInput(expectedCount + ".csv", "restart", rows));
+      expectedCount += rows.length;
+    }
+    assertEventCount(expectedCount);
+  }
+
+  @Test
+  void sendsTheLateLabelsOfTheLastEventsOfAFile() throws Exception {
+    runSuccessfully("produce", config, writeRange("labels", 0, 6));
+    String labels = "stream,event_id,x,y,label\nlabels,4,4,5,1\nlabels,5,5,5,0\n";
+    runSuccessfully("produce", config, Files.writeString(directory.resolve("b.csv"), labels));
+    assertEventCount(8);
+  }
+
+  @Test
+  @ExpectedFailure("the metadata has only the first and last events of an input")
+  void repeatsNoRowOfAnExcerptFromTheMiddleOfASentFile() throws Exception {
+    runSuccessfully("produce", config, writeRange("excerpt", 0, 30));
+    runCommand("produce", config, writeRange("excerpt", 10, 20));
+    assertEventCount(30);
+  }
+
+  /** Writes a row for each id from {@code startId} up to, but excluding, {@code endId}. */
+  private Path writeRange(String stream, int startId, int endId) throws IOException {
+    return writeInput(
+        "%s-%d-%d.csv".formatted(stream, startId, endId),
+        stream,
+        IntStream.range(startId, endId).mapToObj(id -> id + "," + id).toArray(String[]::new));
+  }
+
+  private String produceAndFindId(Path input) throws IOException {
+    return produceAndListNewIds(input).stream()
+        .filter(id -> id.matches("csv-\\p{XDigit}+"))
+        .findAny()
+        .orElseThrow();
   }
 
   /** Returns the exit code of a produce that gets {@code laterRows} once it has sent a row. */
@@ -364,11 +475,7 @@ class InputIdentityTest {
   /** Sends {@code content}, and clears the fields of its cursor that b1ccc64b left zero. */
   private Path commitAsEarlierRelease(String content) throws Exception {
     Path input = Files.writeString(directory.resolve("a.csv"), content);
-    String producerId =
-        produceAndListNewIds(input).stream()
-            .filter(id -> id.matches("csv-\\p{XDigit}+"))
-            .findAny()
-            .orElseThrow();
+    String producerId = produceAndFindId(input);
     try (Producer producer = cluster.openProducer(producerId)) {
       byte[] cursor = producer.getCursor().toByteArray();
       Arrays.fill(cursor, 1, 25, (byte) 0);
@@ -393,6 +500,7 @@ class InputIdentityTest {
     runSuccessfully("produce", config, input);
     List<String> producerIds = new ArrayList<>(listProducerIds());
     producerIds.removeAll(earlierIds);
+    producerIds.removeIf(id -> id.startsWith("csv-ranges-")); // All inputs share these.
     return producerIds;
   }
 
