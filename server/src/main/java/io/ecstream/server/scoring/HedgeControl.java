@@ -140,7 +140,7 @@ final class HedgeControl {
           isOutputStopped
               && task.getWaitNanos(nowNanos) >= backoffNanos
               && (isOldest || task.isModelSent() || !attempt.hasManifests());
-      checkTask(task, attempt, isOldest, isOverdue, nowNanos);
+      checkTask(tasks, task, isOverdue, nowNanos);
       if (isOldest && isOverdue && task.findAttempt() != attempt) {
         hedgeFollowingTasks(tasks, backoffNanos, nowNanos);
       }
@@ -176,10 +176,13 @@ final class HedgeControl {
 
   /** Checks the first waiting task of an attempt; the outcome applies to all of them. */
   private void checkTask(
-      BatchTask task, Attempt attempt, boolean isOldest, boolean isOverdue, long nowNanos) {
+      SequencedCollection<BatchTask> tasks, BatchTask task, boolean isOverdue, long nowNanos) {
+    Attempt attempt = task.getAttempt();
+    boolean isOldest = task == tasks.getFirst();
     if (task.getWaitNanos(nowNanos) >= GRADIENT_TIMEOUT_NANOS) {
       if (task.getStage() != BatchTask.Stage.DISPATCHED && attempt.plan == Plan.CODED) {
         sender.fetchTrainingRows(attempt);
+        fetchRemainingTrainingRows(tasks);
         return;
       }
       if (task.isModelSent() && attempt.hasManifests()) {
@@ -202,6 +205,22 @@ final class HedgeControl {
     if ((isOverdue || isAttemptUnrecoverable(task, attempt, nowNanos))
         && (isOldest || budgetBatches >= 1)) {
       hedgeTasks(attempt.getWaitingTasks(), nowNanos);
+    }
+  }
+
+  /**
+   * Has the sinks train every coded attempt in flight. The fault that has lost one gradient
+   * probably affects the others, and each update would wait for its own timeout or slow reply.
+   */
+  private void fetchRemainingTrainingRows(Collection<BatchTask> tasks) {
+    for (BatchTask task : tasks) {
+      Attempt attempt = task.findAttempt();
+      if (attempt != null
+          && attempt.plan == Plan.CODED
+          && attempt.hasManifests()
+          && task.lacksInput()) {
+        sender.fetchTrainingRows(attempt);
+      }
     }
   }
 

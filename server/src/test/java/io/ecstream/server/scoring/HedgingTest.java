@@ -183,6 +183,37 @@ class HedgingTest {
     assertThat(codedSink.awaitDispatch(FIRST_HOLDER, 1).batches()).containsExactly(firstBatch + 1);
   }
 
+  @Test
+  void oneLostGradientRequestsTheTrainingRowsOfEveryCodedBatchInFlight() {
+    ScriptedPipeline codedSink = new ScriptedPipeline(Plan.CODED);
+    codedSink.commitBatch(FIRST_HOLDER);
+    codedSink.commitBatch(SECOND_HOLDER);
+    Dispatch first = codedSink.dispatchCommitted();
+    codedSink.sendManifests(codedSink.dispatchWithoutPoll());
+
+    codedSink.answerDispatch(first);
+
+    assertThat(codedSink.awaitDispatch(FIRST_HOLDER, 3).batches()).containsExactly(0L);
+    Dispatch request = codedSink.awaitDispatch(SECOND_HOLDER, 0);
+    assertThat(request.batches()).containsExactly(1L);
+    assertThat(request.trainer()).isEqualTo(Trainer.TRAINER_SINK);
+    assertThat(request.processorIds()).isEmpty();
+  }
+
+  @Test
+  void requestsTheTrainingRowsWhileACodedHedgeIsUnanswered() {
+    ScriptedPipeline codedSink = new ScriptedPipeline(Plan.CODED);
+    codedSink.commitBatch(FIRST_HOLDER);
+    Dispatch dispatch = codedSink.dispatchCommitted();
+    codedSink.sendManifests(dispatch);
+    codedSink.sendReplies(dispatch, 0, 0);
+    var _ = codedSink.awaitDispatch(FIRST_HOLDER, 3 * MAX_HEDGE_DELAY_MILLIS);
+
+    codedSink.sendReplies(dispatch, 0, 1);
+
+    assertThat(codedSink.awaitDispatch(FIRST_HOLDER, 3).trainer()).isEqualTo(Trainer.TRAINER_SINK);
+  }
+
   /** Text with a shared prefix packs into a small payload, but may not in a manifest. */
   @Test
   void countsTheUnpackedResultsAgainstTheWindow() {

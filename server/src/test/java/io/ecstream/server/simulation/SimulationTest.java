@@ -2,7 +2,6 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ecstream.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -89,9 +88,6 @@ final class SimulationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "a fault of processors can pause acknowledgements for over 50 ms",
-      isDeterministic = false)
   void acknowledgementsHaveNoPauseThroughProcessorFaultsUnderTheCodedPlan() {
     assertThat(new Simulation(3449).run().longestGapNanos()).isLessThan(50_000_000);
     assertThat(new Simulation(1409, Scenario.Kind.PROCESSOR_FAULTS).run().longestGapNanos())
