@@ -28,7 +28,7 @@ final class RunBuilder {
   /** The runs of more sources than this are as frequent, per source, as with this many. */
   private static final int MAX_PACED_SOURCE_COUNT = 6;
 
-  private final FairQueue queue = new FairQueue();
+  private final FairQueue queue;
   private final CreditBalance credit;
   private final Predicate<PendingRequest> tryDiscard;
   private int pacedSourceCount;
@@ -40,6 +40,7 @@ final class RunBuilder {
   /** {@code tryDiscard} disposes of a request that needs no commit any more. */
   RunBuilder(
       int sourceCount, CreditBalance credit, Predicate<PendingRequest> tryDiscard, long nowNanos) {
+    queue = new FairQueue(nowNanos);
     this.credit = credit;
     this.tryDiscard = tryDiscard;
     setSourceCount(sourceCount);
@@ -67,6 +68,7 @@ final class RunBuilder {
     if (queue.findFirst() == null || (!hasIntervalElapsed && arrivedBytes < FULL_RUN_BYTES)) {
       return List.of();
     }
+    queue.removeIdleCalls(nowNanos);
     credit.refillBalance(endOffset, nowNanos);
     List<List<PendingRequest>> runs = new ArrayList<>();
     while (hasIntervalElapsed || arrivedBytes >= FULL_RUN_BYTES) {
@@ -78,7 +80,6 @@ final class RunBuilder {
       closeNanos = nowNanos;
       arrivedBytes = queue.findFirst() == null ? 0 : Math.max(0, arrivedBytes - FULL_RUN_BYTES);
     }
-    queue.removeIdleCalls();
     return runs;
   }
 
@@ -94,7 +95,8 @@ final class RunBuilder {
         request = queue.findFirst()) {
       int payloadBytes = request.prepared().getPayloadBytes();
       if (!tryDiscard.test(request)) {
-        if (!credit.tryTakeEvents(request.getRange().getEventCount(), request.isSparse())) {
+        boolean isSparse = request.isSparse() || queue.isFirstBelowShare();
+        if (!credit.tryTakeEvents(request.getRange().getEventCount(), isSparse)) {
           wasThrottled |= !credit.isLimitedBySyncs();
           break;
         }

@@ -88,32 +88,30 @@ final class FloodTest {
   @ExpectedFailure("a flood delays a quiet producer if the links to the sinks are the bottleneck")
   void quietProducerKeepsItsLatencyWhileAFloodSaturatesAllLinksToTheSinks() {
     for (long seed = 1; seed <= 3; seed++) {
-      FloodedCluster run = new FloodedCluster(seed, UNREACHED_BACKLOG_BYTES);
-      var _ =
-          new GrayFaults(run.cluster)
-              .limitLink((_, receiverId) -> receiverId.startsWith("sink"), 500_000);
-      run.cluster.scheduler.runFor(INTERVAL.multipliedBy(2));
-      run.maxResultNanos = 0;
-
-      run.cluster.scheduler.runFor(INTERVAL);
+      FloodedCluster run = measureFloodOfTheSinkLinks(seed);
 
       assertThat(run.maxResultNanos).as("seed %d", seed).isBetween(1L, 200_000_000L);
     }
+  }
+
+  /** The quiet producer's mean rate is below its share, but its bursts exceed it. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void burstsOfAQuietProducerDoNotWaitAtTheSource(long seed) {
+    assertThat(measureFloodOfTheSinkLinks(seed).maxAnswerNanos).isBetween(1L, 50_000_000L);
+  }
+
+  @Test
+  @ExpectedFailure("a flood's committed events delay a quiet producer after a fall in capacity")
+  void quietProducerKeepsItsLatencyWhileTheCapacityFalls() {
+    assertThat(lowerCapacityDuringFlood(600_000, 1).maxResultNanos).isBetween(1L, 200_000_000L);
   }
 
   /** The cluster first sustains the flood's whole rate, which then no longer exempts it. */
   @ParameterizedTest
   @CsvSource({"1200000, 1", "600000, 1", "600000, 6"})
   void quietProducerRegainsItsLatencyAfterTheCapacityFalls(long bytesPerSecond, long seed) {
-    FloodedCluster run = new FloodedCluster(seed, UNREACHED_BACKLOG_BYTES);
-    run.cluster.scheduler.runFor(INTERVAL.multipliedBy(2));
-    var _ =
-        new GrayFaults(run.cluster)
-            .limitLink(
-                (senderId, receiverId) ->
-                    senderId.startsWith("processor") && receiverId.startsWith("sink"),
-                bytesPerSecond);
-    run.cluster.scheduler.runFor(INTERVAL);
+    FloodedCluster run = lowerCapacityDuringFlood(bytesPerSecond, seed);
     run.maxResultNanos = 0;
 
     run.cluster.scheduler.runFor(INTERVAL.multipliedBy(2));
@@ -143,6 +141,33 @@ final class FloodTest {
                 (senderId, receiverId) ->
                     senderId.startsWith("processor") && receiverId.startsWith("sink"),
                 300_000);
+    run.cluster.scheduler.runFor(INTERVAL);
+    return run;
+  }
+
+  /** Returns the cluster one {@link #INTERVAL} after the reply link was limited. */
+  private static FloodedCluster lowerCapacityDuringFlood(long bytesPerSecond, long seed) {
+    FloodedCluster run = new FloodedCluster(seed, UNREACHED_BACKLOG_BYTES);
+    run.cluster.scheduler.runFor(INTERVAL.multipliedBy(2));
+    var _ =
+        new GrayFaults(run.cluster)
+            .limitLink(
+                (senderId, receiverId) ->
+                    senderId.startsWith("processor") && receiverId.startsWith("sink"),
+                bytesPerSecond);
+    run.cluster.scheduler.runFor(INTERVAL);
+    return run;
+  }
+
+  /** Returns the cluster with the latencies of a flood's third {@link #INTERVAL}. */
+  private static FloodedCluster measureFloodOfTheSinkLinks(long seed) {
+    FloodedCluster run = new FloodedCluster(seed, UNREACHED_BACKLOG_BYTES);
+    var _ =
+        new GrayFaults(run.cluster)
+            .limitLink((_, receiverId) -> receiverId.startsWith("sink"), 500_000);
+    run.cluster.scheduler.runFor(INTERVAL.multipliedBy(2));
+    run.maxResultNanos = 0;
+    run.maxAnswerNanos = 0;
     run.cluster.scheduler.runFor(INTERVAL);
     return run;
   }

@@ -72,6 +72,29 @@ final class RunBuilderTest {
   }
 
   @Test
+  void aBurstWithinTheUnusedShareDoesNotWaitForCredit() {
+    addRequests("flood", 100, 100, 0);
+    assertThat(takeRunWithCredit(60)).hasSize(6);
+
+    addRequests("quiet", 20, 100, 0);
+
+    assertThat(takeRunWithCredit(0)).hasSize(5).containsOnly("quiet");
+    assertThat(takeRunWithCredit(100)).filteredOn("flood"::equals).hasSize(5);
+  }
+
+  @Test
+  void anUnusedShareExpires() {
+    addRequests("flood", 200, 100, 0);
+    assertThat(takeRunWithCredit(1000)).hasSize(100);
+    nowNanos += 3 * SECOND_NANOS;
+    assertThat(takeRunWithCredit(0)).isEmpty();
+
+    addRequests("new", 100, 100, 0);
+
+    assertThat(takeRunWithCredit(200)).filteredOn("flood"::equals).hasSizeBetween(9, 10);
+  }
+
+  @Test
   void sparseRequestsOverdrawTheCreditUpToABound() {
     addRequests("sparse", 20, 100, 0);
 
