@@ -6,7 +6,7 @@
 - **Fix.** The buffer and its length are synced before each commit. Every 16 MiB, `consume` looks for a copy of its output. Once there is one, the
   buffer grows instead of overwriting, until the rotation.
 - **No fix.** If the copy is in another directory or has an unrelated name, its end is unknown, so no choice of rows is right. A deletion while `consume` is
-  stopped cannot be told from a move, after which a restoration would repeat rows. Both save the buffer as `recovered-*` and exit 1, except for a deletion without any copy.
+  stopped cannot be told from a move, after which a restoration would repeat rows. Both save the buffer as `recovered-*` and exit 1, except for [a deletion without any copy](bug-deletion-between-runs-is-silent.md).
   Keeping more than 64 MiB for a copy that cannot be seen would need a second copy of every output.
   A move to another file system is a copy and a deletion, so it leaves the same directory as `rm`, and the two need opposite actions.
 - **Failed attempt.** A hard link to the output would tell a deletion from a move within one file system by its link count. gzip then refuses the renamed file ("has 1 other link", exit code 2), which breaks the commonest rotation.

@@ -174,6 +174,14 @@ public final class ConsumeCommand implements Callable<Integer> {
       return subscription;
     }
     long offset = recovery.completeRotation();
+    recovery
+        .getHiddenRecoveryFile()
+        .ifPresent(
+            path ->
+                getErrors()
+                    .printf(
+                        "%s was moved or deleted since the last run, and continues at offset %s. If it was deleted, recover its last rows from %s, which the next move or deletion replaces.%n",
+                        state.output, offset, path));
     if (offset > subscription.getPosition()) {
       try (Subscriber subscriber =
           Subscriber.open(config, subscription.getName(), offset, state.getHistoryToken())) {

@@ -17,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Optional;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ final class RotationRecovery {
   private final ArchiveFinder archives;
   private final byte[] header;
   private @Nullable Range restoredRows;
+  private @Nullable Path hiddenRecoveryFile;
 
   RotationRecovery(OutputState state, Subscription subscription) {
     this.file = state.output;
@@ -90,6 +93,11 @@ final class RotationRecovery {
         restoredRows.endBytes() - removedBytes);
   }
 
+  /** Returns the file with the recent rows of an output that was either moved or deleted. */
+  Optional<Path> getHiddenRecoveryFile() {
+    return Optional.ofNullable(hiddenRecoveryFile);
+  }
+
   private long attemptRecovery() throws IOException, InterruptedException {
     long position = subscription.getPosition();
     if (state.mayCopyHaveRowsFrom(position)) {
@@ -127,7 +135,23 @@ final class RotationRecovery {
           "%s was moved or deleted, and may have uncommitted rows from offset %d on, which a new file would repeat. Move it back and run the command again, or delete %s to write those rows again"
               .formatted(file, position, state.path));
     }
+    if (!isErased && state.hasRowsBelow(position)) {
+      hiddenRecoveryFile = saveHiddenRecoveryFile();
+    }
     return position;
+  }
+
+  /**
+   * After a deletion, the state may have the only copy of the recent rows. A move looks the same,
+   * so the name matches no pattern such as *.csv, and each call replaces the file.
+   */
+  private Path saveHiddenRecoveryFile() throws IOException {
+    Path path = file.resolveSibling("." + file.getFileName() + ".recovered");
+    Files.deleteIfExists(path);
+    Files.createFile(
+        path, PosixFilePermissions.asFileAttribute(Files.getPosixFilePermissions(state.path)));
+    writeRecentRows(path);
+    return path;
   }
 
   /** A run may have been killed before it could cut off a hole. */
@@ -205,24 +229,28 @@ final class RotationRecovery {
     }
   }
 
-  private IOException saveRecentRows() throws IOException {
+  private void writeRecentRows(Path path) throws IOException {
     InputStream rows =
         new BufferedInputStream(state.openRange(state.getStartBytes(), state.getEndBytes()));
     int value = rows.read();
     while (value >= 0 && value != '\n') {
       value = rows.read();
     }
+    try (OutputStream output = Files.newOutputStream(path)) {
+      prependHeader(rows).transferTo(output);
+    }
+    FileSync.syncPath(path);
+    FileSync.syncPath(file.resolveSibling("."));
+  }
+
+  private IOException saveRecentRows() throws IOException {
     Path recoveryFile;
     long epochSecond = Instant.now().getEpochSecond();
     do {
       recoveryFile =
           file.resolveSibling("recovered-%d-%s".formatted(epochSecond++, file.getFileName()));
     } while (Files.exists(recoveryFile));
-    try (OutputStream output = Files.newOutputStream(recoveryFile)) {
-      prependHeader(rows).transferTo(output);
-    }
-    FileSync.syncPath(recoveryFile);
-    FileSync.syncPath(file.resolveSibling("."));
+    writeRecentRows(recoveryFile);
     state.clearRows();
     return new IOException(
         "%s was truncated or deleted, and no file named %s* holds its rows up to the recent ones, so a copy may lack some. The recent rows are saved in %s. Run the command again to continue after them, and rotate the file by renaming it"

@@ -151,6 +151,25 @@ class ConsumeCommandTest {
   }
 
   @Test
+  void savesAndReportsTheRowsOfAFileThatWasDeletedBetweenTwoRuns() throws Exception {
+    Path file = directory.resolve("results.csv");
+    Path recoveryFile = directory.resolve(".results.csv.recovered");
+    for (int runIndex = 0; runIndex < 3; runIndex++) {
+      produceEvents();
+      String errors = runSuccessfully("consume", config, "--output", file, "--until-end").errors();
+      long startOffset = firstOffset + (long) runIndex * ROW_COUNT;
+      assertRows(Files.readString(file), startOffset);
+      if (runIndex == 0) {
+        assertThat(recoveryFile).doesNotExist();
+      } else {
+        assertThat(errors).contains("moved or deleted", recoveryFile.toString());
+        assertRows(Files.readString(recoveryFile), startOffset - ROW_COUNT);
+      }
+      Files.delete(file);
+    }
+  }
+
+  @Test
   void skipsNoResultForTheRowsOfAnotherHistory() throws Exception {
     Path file = directory.resolve("results.csv");
     produceEvents();
