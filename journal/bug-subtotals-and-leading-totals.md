@@ -5,4 +5,4 @@
 - **Cause:** [The check](bug-totals-row-missed.md) knew no caption with a group's name, included subtotals in the sums, and compared a row only with the rows above it.
 - **Fix:** A caption may have a group's name, and the sums are also compared without the captioned rows. If only the first row has a caption, it is compared with all later rows before any is sent.
 - **Tests:** `SavedFormsTest.refusesTheSubtotalsOfAGroup`, `refusesAGrandTotalThatOmitsEarlierSubtotals`, `refusesARowOfTotalsAboveTheEventsBeforeItReturnsAny`, and `JobCommandTest.refusesARowOfTotalsAboveTheEvents`.
-- **Cost:** A file without ids whose first row has a caption is read twice. A pipe sends that row before the later ones arrive, and its events may not wait for its end, so that case stays open, with an expected failure in `SavedFormsTest`. A subtotal is recognized only for the first group.
+- **Cost:** A file without ids whose first row has a caption is read twice. [A later fix](bug-later-subtotals-and-piped-totals.md) covers pipes and the other groups.

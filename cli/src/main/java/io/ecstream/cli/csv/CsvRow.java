@@ -136,6 +136,17 @@ public final class CsvRow {
     return end > boundaries[column] && (text[end - 1] < '0' || text[end - 1] > '9');
   }
 
+  /** Returns the {@link String#hashCode} of the field without surrounding spaces; 0 if blank. */
+  int hashField(int column) {
+    int start = skipLeadingSpace(text, boundaries[column], boundaries[column + 1]);
+    int end = skipTrailingSpace(text, start, boundaries[column + 1]);
+    int hash = 0;
+    for (int index = start; index < end; index++) {
+      hash = 31 * hash + text[index];
+    }
+    return hash;
+  }
+
   boolean isFieldBlank(int column) {
     return skipLeadingSpace(text, boundaries[column], boundaries[column + 1])
         == boundaries[column + 1];

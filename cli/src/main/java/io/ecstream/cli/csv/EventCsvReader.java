@@ -2,6 +2,7 @@ package io.ecstream.cli.csv;
 
 import com.google.common.base.Preconditions;
 import io.ecstream.cli.csv.EventParser.ParsedBlock;
+import io.ecstream.cli.csv.TotalsRowFinder.TotalsRow;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -181,14 +183,21 @@ public final class EventCsvReader implements Closeable {
       blocks = new BlockPipeline<>(this::readRowBlock, parser::parseBlock);
     }
     while (failure == null) {
-      ParsedBlock block = blocks.takeBlock();
-      if (block == null) {
+      ParsedBlock wholeBlock = blocks.takeBlock();
+      if (wholeBlock == null) {
+        reportLeadingTotalsOfPipe();
         return null;
       }
-      block = sequencer.truncateAtInvalidRow(block);
-      if (!isFirstRowChecked && sequencer.hasUncommittedLeadingCaption() && isRegularFile()) {
+      ParsedBlock block = sequencer.truncateAtInvalidRow(wholeBlock);
+      if (!isFirstRowChecked && sequencer.hasUncommittedLeadingCaption()) {
         isFirstRowChecked = true;
-        CsvException fault = findLeadingTotalsFault();
+        CsvException fault =
+            isRegularFile()
+                ? findLeadingTotalsFault()
+                : new PipeLookahead(parser, getHeader().names().size())
+                    .findLeadingTotalsRow(wholeBlock, blocks)
+                    .map(row -> row.createException(getInputName()))
+                    .orElse(null);
         block = fault == null ? block : block.truncateEvents(0, fault);
       }
       if (block.minusOneLine() > 0 && !isMinusOneLabelKnown) {
@@ -268,6 +277,17 @@ public final class EventCsvReader implements Closeable {
       return null; // This reader reports the invalid row, after the rows before it.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Call this at the end of the input, which {@link PipeLookahead} may not have reached. */
+  private void reportLeadingTotalsOfPipe() {
+    Optional<TotalsRow> row = sequencer.findLeadingTotalsRow();
+    if (row.isPresent() && !isRegularFile() && sequencer.hasUncommittedLeadingCaption()) {
+      throw new CsvException(
+          getInputName(),
+          row.get().line(),
+          "the row was read as an event, but the end of the pipe shows that it is a row of totals; discard its result, which has event_id 0");
     }
   }
 

@@ -2,8 +2,14 @@ package io.ecstream.cli.csv;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +26,11 @@ public final class TotalsRowFinder {
 
   /** Also the captions of a group's subtotals, such as "north Total" and "Total north". */
   private static final Pattern ROW_CAPTION =
-      Pattern.compile(CAPTION + "|.* (?:Total|Totaal|Totale|Ergebnis) *+|Total(?:e|:)? .*");
+      Pattern.compile(
+          CAPTION
+              + "|(?<prefix>.*) (?:Total|Totaal|Totale|Ergebnis) *+|Total(?:e|:)? (?<suffix>.*)");
+
+  private static final Pattern SUBTOTAL_CAPTION = Pattern.compile("(?i)\\s*sub-?totals?:?\\s*");
 
   /** A spreadsheet adds the exact values, but saves the rounded ones. */
   private static final double RELATIVE_TOLERANCE = 1e-3;
@@ -35,15 +45,30 @@ public final class TotalsRowFinder {
     }
   }
 
+  /** {@code groupKey} is the hash of the group name in a caption, or 0 if it has none. */
+  private record Caption(int groupKey, boolean isSubtotal) {
+    boolean refersToGroup(int key) {
+      return isSubtotal || (key != GroupSums.BLANK_KEY && key == groupKey);
+    }
+  }
+
+  private enum GroupMatch {
+    NONE,
+    INCONCLUSIVE,
+    CONCLUSIVE
+  }
+
   /** A row with a caption, and the sums of the rows before it in its block. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record CaptionedRow(TotalsRow position, double[] values, ColumnSums earlierSums) {}
+  private record CaptionedRow(
+      TotalsRow position, Caption caption, double[] values, ColumnSums earlierSums) {}
 
   private final ColumnSums sums;
   private final double[] captionedSums;
   private long rowCount;
   private long captionedEventCount;
   private @Nullable CaptionedRow leadingRow;
+  private @Nullable GroupSums groups;
 
   public TotalsRowFinder(int columnCount) {
     sums = new ColumnSums(columnCount);
@@ -52,25 +77,45 @@ public final class TotalsRowFinder {
 
   /**
    * Takes the next block, and returns its captioned rows whose numbers are mostly the sums of the
-   * earlier rows, with or without the captioned ones, which may be subtotals.
+   * earlier rows, with or without the captioned ones, which may be subtotals, or of the group above
+   * them.
    */
   public List<TotalsRow> findTotalsRows(BlockSums block) {
+    if (block.rows.isEmpty()) {
+      return List.of();
+    }
+    if (groups == null) {
+      groups = new GroupSums(block.rows.getFirst().keys().length, captionedSums.length);
+    }
     List<TotalsRow> totalsRows = new ArrayList<>();
+    List<CaptionedRow> subtotalRows = new ArrayList<>();
+    Set<Caption> eventCaptions = new HashSet<>();
+    int groupedCount = 0;
     for (CaptionedRow row : block.captionedRows) {
-      row.earlierSums().addSums(sums);
+      block.rows.subList(groupedCount, row.position().index()).forEach(groups::addRow);
+      groupedCount = row.position().index();
+      ColumnSums earlierRows = new ColumnSums(captionedSums.length);
+      earlierRows.addSums(row.earlierSums());
+      earlierRows.addSums(sums);
       long rowIndex = rowCount + row.position().index();
-      double[] earlierSums = row.earlierSums().sums;
+      double[] earlierSums = earlierRows.sums;
       // Among many captioned events, a sum within the range of its column recurs by chance.
       double[] thresholds =
-          captionedEventCount > 0
-              ? row.earlierSums().maxMagnitudes
-              : new double[earlierSums.length];
+          captionedEventCount > 0 ? earlierRows.maxMagnitudes : new double[earlierSums.length];
+      GroupSums.Row groupRow = block.rows.get(groupedCount);
       if (rowIndex > 1
           && (matchesSums(row.values(), earlierSums, thresholds)
               || matchesSums(row.values(), subtractCaptionedSums(earlierSums), thresholds))) {
         totalsRows.add(row.position());
       } else {
-        captionedEventCount++;
+        switch (matchGroups(row, groups, groupRow, earlierRows.maxMagnitudes)) {
+          case CONCLUSIVE -> subtotalRows.add(row);
+          case INCONCLUSIVE -> captionedEventCount++;
+          case NONE -> {
+            captionedEventCount++;
+            eventCaptions.add(row.caption());
+          }
+        }
       }
       if (rowIndex == 0) {
         leadingRow = row;
@@ -79,9 +124,15 @@ public final class TotalsRowFinder {
         captionedSums[column] += Double.isFinite(row.values()[column]) ? row.values()[column] : 0;
       }
     }
+    block.rows.subList(groupedCount, block.rowCount).forEach(groups::addRow);
+    groups.finishBlock(block.uncaptionedSums);
     sums.addSums(block.sums);
     rowCount += block.rowCount;
-    return totalsRows;
+    // A caption that also occurs in an event is a name, such as "Colgate Total".
+    subtotalRows.stream()
+        .filter(row -> !eventCaptions.contains(row.caption()))
+        .forEach(row -> totalsRows.add(row.position()));
+    return totalsRows.stream().sorted(Comparator.comparingInt(TotalsRow::index)).toList();
   }
 
   boolean hasLeadingCaption() {
@@ -95,6 +146,31 @@ public final class TotalsRowFinder {
         .filter(_ -> rowCount > 2 && captionedEventCount == 1)
         .filter(row -> matchesSums(row.values(), laterSums, new double[laterSums.length]))
         .map(CaptionedRow::position);
+  }
+
+  /** An event can equal the sums of a few rows by chance, but rarely beyond its columns' range. */
+  private GroupMatch matchGroups(
+      CaptionedRow row, GroupSums groups, GroupSums.Row groupRow, double[] maxMagnitudes) {
+    double[] zeros = new double[maxMagnitudes.length];
+    // All groups end at this row, so the row count determines the sums.
+    Map<Long, Boolean> isNamedByRowCount = new HashMap<>();
+    GroupMatch match = GroupMatch.NONE;
+    for (int column = 0; column < groupRow.keys().length; column++) {
+      boolean isNamed =
+          captionedEventCount == 0 && row.caption().refersToGroup(groups.getKey(column));
+      long groupRowCount = groups.countRows(column, groupRow);
+      if (Objects.equals(isNamedByRowCount.put(groupRowCount, isNamed), isNamed)) {
+        continue;
+      }
+      double[] groupSums = groups.computeSums(column, groupRow).values();
+      if (matchesSums(row.values(), groupSums, zeros)) {
+        if (isNamed || (groupRowCount > 1 && matchesSums(row.values(), groupSums, maxMagnitudes))) {
+          return GroupMatch.CONCLUSIVE;
+        }
+        match = GroupMatch.INCONCLUSIVE;
+      }
+    }
+    return match;
   }
 
   private double[] subtractCaptionedSums(double[] allSums) {
@@ -123,31 +199,45 @@ public final class TotalsRowFinder {
     private final ColumnSums sums;
     private final List<CaptionedRow> captionedRows = new ArrayList<>();
     private final Matcher captionMatcher = ROW_CAPTION.matcher("");
+    private final List<GroupSums.Row> rows = new ArrayList<>();
+    private GroupSums.Sums uncaptionedSums;
     private int rowCount;
 
     public BlockSums(int columnCount) {
       sums = new ColumnSums(columnCount);
+      uncaptionedSums = new GroupSums.Sums(0, new double[columnCount]);
     }
 
     /** {@code values} has the numbers of {@code row}; NaN for any other field. */
     public void addRow(CsvRow row, double[] values) {
-      if (hasCaption(row)) {
+      int[] keys = new int[row.getColumnCount()];
+      Arrays.setAll(keys, row::hashField);
+      rows.add(new GroupSums.Row(keys, uncaptionedSums));
+      Caption caption = findCaption(row);
+      if (caption == null) {
+        uncaptionedSums = uncaptionedSums.addSums(new GroupSums.Sums(1, values));
+      } else {
         ColumnSums earlierSums = new ColumnSums(values.length);
         earlierSums.addSums(sums);
         captionedRows.add(
-            new CaptionedRow(new TotalsRow(rowCount, row.getLine()), values.clone(), earlierSums));
+            new CaptionedRow(
+                new TotalsRow(rowCount, row.getLine()), caption, values.clone(), earlierSums));
       }
       sums.addValues(values);
       rowCount++;
     }
 
-    private boolean hasCaption(CsvRow row) {
+    private @Nullable Caption findCaption(CsvRow row) {
       for (int column = 0; column < row.getColumnCount(); column++) {
         if (row.endsWithNonDigit(column) && captionMatcher.reset(row.viewText(column)).matches()) {
-          return true;
+          String prefix = captionMatcher.group("prefix");
+          String name = prefix != null ? prefix : captionMatcher.group("suffix");
+          return new Caption(
+              name == null ? GroupSums.BLANK_KEY : name.strip().hashCode(),
+              SUBTOTAL_CAPTION.matcher(row.viewText(column)).matches());
         }
       }
-      return false;
+      return null;
     }
   }
 

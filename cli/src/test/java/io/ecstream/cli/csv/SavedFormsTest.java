@@ -5,12 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forms that tools save, and damaged files, give the right events or a refusal with the line. */
 class SavedFormsTest extends CsvReaderFixture {
+  private static final String LEADING_TOTALS = "depot,x,y\nTotal,2,4\na,1,2\na,1,2\n";
   private static final List<String> TWO_EVENTS =
       List.of("default|77|NaN|[1.0, 2.0]", "default|78|NaN|[3.0, 4.0]");
 
@@ -142,9 +151,51 @@ class SavedFormsTest extends CsvReaderFixture {
 
   @Test
   void refusesAGrandTotalThatOmitsEarlierSubtotals() {
-    String groups = "a,1,2\na Total,1,2\nb,3,4\nb,5,6\nb Total,8,10\n";
-    assertThatThrownBy(() -> readEvents("depot,x,y\n" + groups + "Grand Total,9,12\n"))
-        .hasMessageContainingAll("line 7", "row of totals");
+    String groups = "a,1,2\nTotal,1,2\nb,3,4\nTotal,3,4\n";
+    assertThatThrownBy(() -> readEvents("depot,x,y\n" + groups + "Grand Total,4,6\n"))
+        .hasMessageContainingAll("line 6", "row of totals");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 499, 1234})
+  void refusesTheSubtotalsOfALaterGroup(int rowCount) {
+    String rows = "north,9000,9000\n" + "south,1,2\n".repeat(rowCount);
+    String totalsRow = "south Total,%d,%d\n".formatted(rowCount, 2 * rowCount);
+    assertThatThrownBy(() -> readEvents("depot,x,y\n" + rows + totalsRow + "west,5,6\n"))
+        .hasMessageContainingAll("line " + (rowCount + 3), "row of totals");
+    assertThat(describeEvents()).hasSize(rowCount + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "south,a,1,2\n,b,3,4\nTotal south,,4,6\n",
+        "2025,a,1,2\n2025,b,3,4\n2025 Ergebnis,,4,6\n",
+        "south,a,1,2\nsouth,b,3,4\n,Subtotal,4,6\n",
+        "south,a,40,45\nsouth,b,30,35\nsouth,Total,70,80\n"
+      })
+  void refusesEachLayoutOfLaterSubtotals(String group) {
+    assertThatThrownBy(() -> readEvents("region,depot,x,y\nnorth,a,50,50\n" + group))
+        .hasMessageContainingAll("line 5", "row of totals");
+  }
+
+  @Test
+  void readsCaptionedEventsThatEqualTheSumsOfAGroupByChance() throws Exception {
+    String rows = "BP,9,9\nShell,1,1\nShell,2,2\nTotal,3,3\nColgate,1,1\nColgate Total,1,1\n";
+    assertThat(readEvents("brand,x,y\n" + rows)).hasSize(6);
+  }
+
+  @Test
+  void readsARowLikeASubtotalIfALaterEventHasItsCaption() throws Exception {
+    String rows = "Crest,9,9\nColgate,1,1\nColgate Total,1,1\nCrest,2,2\nColgate Total,5,5\n";
+    assertThat(readEvents("brand,x,y\n" + rows)).hasSize(5);
+  }
+
+  @Test
+  @ExpectedFailure("an event of the brand Total can have the same bytes")
+  void refusesSmallSubtotalsWhoseCaptionNamesNoGroup() {
+    assertThatThrownBy(() -> readEvents("depot,x,y\nnorth,9,9\nsouth,1,1\nsouth,2,2\nTotal,3,3\n"))
+        .hasMessageContaining("row of totals");
   }
 
   @ParameterizedTest
@@ -157,12 +208,61 @@ class SavedFormsTest extends CsvReaderFixture {
   }
 
   @Test
-  @ExpectedFailure("the first row of a pipe is sent before the later rows arrive")
   void refusesARowOfTotalsAboveTheEventsOfAPipe() throws Exception {
-    InputStream originalInput = System.in;
-    System.setIn(new ByteArrayInputStream("depot,x,y\nTotal,2,4\na,1,2\na,1,2\n".getBytes(UTF_8)));
-    try (EventCsvReader reader = EventCsvReader.open(Path.of("-"), options, job.build())) {
+    try (EventCsvReader reader = openPipe(LEADING_TOTALS)) {
       assertThatThrownBy(reader::readEvents).hasMessageContaining("row of totals");
+    }
+  }
+
+  @Test
+  void readsAPipeWhoseFirstEventHasACaption() throws Exception {
+    try (EventCsvReader reader = openPipe(LEADING_TOTALS + "a,1,2\n".repeat(2000))) {
+      int eventCount = 0;
+      for (EventColumns events = reader.readEvents();
+          events != null;
+          events = reader.readEvents()) {
+        eventCount += Columns.countEvents(events);
+      }
+      assertThat(eventCount).isEqualTo(2003);
+    }
+  }
+
+  @Test
+  void reportsARowOfTotalsAboveTheEventsOfASlowPipeAtItsEnd() throws Exception {
+    PipedOutputStream writer = new PipedOutputStream();
+    try (EventCsvReader reader = openUnfinishedPipe(writer)) {
+      assertThat(reader.readEvents()).isNotNull();
+      writer.close();
+      assertThatThrownBy(reader::readEvents).hasMessageContainingAll("line 2", "row of totals");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "the events of a pipe cannot wait for its end", isDeterministic = false)
+  void refusesARowOfTotalsAboveTheEventsOfASlowPipe() throws Exception {
+    PipedOutputStream writer = new PipedOutputStream();
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+        EventCsvReader reader = openUnfinishedPipe(writer)) {
+      var _ = timer.schedule(() -> IOUtils.closeQuietly(writer), 8, TimeUnit.SECONDS);
+      assertThatThrownBy(reader::readEvents).hasMessageContaining("row of totals");
+    }
+  }
+
+  private EventCsvReader openUnfinishedPipe(PipedOutputStream writer) throws IOException {
+    InputStream pipe = new PipedInputStream(writer);
+    writer.write(LEADING_TOTALS.getBytes(UTF_8));
+    return openPipe(pipe);
+  }
+
+  private EventCsvReader openPipe(String content) throws IOException {
+    return openPipe(new ByteArrayInputStream(content.getBytes(UTF_8)));
+  }
+
+  private EventCsvReader openPipe(InputStream pipe) throws IOException {
+    InputStream originalInput = System.in;
+    System.setIn(pipe);
+    try {
+      return EventCsvReader.open(Path.of("-"), options, job.build());
     } finally {
       System.setIn(originalInput);
     }
