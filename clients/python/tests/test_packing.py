@@ -4,6 +4,7 @@ import pickle
 from base64 import b64decode, b64encode
 from itertools import pairwise
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -14,8 +15,9 @@ from ecstream._packing.decoding import TextDictionary, unpack_integers, unpack_m
 from ecstream._packing.floats import pack_matrices
 from ecstream._packing.integers import pack_integers
 from ecstream._packing.text import TextColumn
+from ecstream._result_merger import MergeInput, take_results
 from ecstream.results import ResultPart
-from ecstream.v1.ecstream_pb2 import ResultBatch
+from ecstream.v1.ecstream_pb2 import FilteredResults, ResultBatch
 
 VECTOR_FILE = Path(__file__).resolve().parents[3] / "packing/src/test/resources/vectors.txt"
 SPECIAL_BITS = np.array(
@@ -206,3 +208,45 @@ def test_results_combine_both_encodings_and_both_kinds_of_id() -> None:
     assert remainder.event_ids.tolist() == event_ids[77:] * 2
     assert remainder.streams == streams[77:] * 2
     np.testing.assert_array_equal(remainder.served_predictions, served[77:] * 2)
+
+
+def create_merge_input(offsets: NDArray[np.int64], end_offset: int) -> MergeInput:
+    """Returns one filtered message, in which every column is a function of the offset."""
+    row_count = len(offsets)
+    events = Events(
+        [f"depot-{offset}" for offset in offsets],
+        [f"scan-{offset}" if offset % 3 else offset for offset in offsets.tolist()],
+        np.zeros((row_count, 1)),
+        labels=offsets + 1,
+        served_predictions=offsets + 2,
+    )
+    message = FilteredResults(
+        rows=ResultBatch(predictions=(offsets + 3.0).tobytes()),
+        batches=pack_integers(offsets[np.newaxis] + 4)[0],
+        model_versions=pack_integers(offsets[np.newaxis] + 5)[0],
+    )
+    events.encode_rows(0, row_count, message.rows.events)
+    merge_input = MergeInput()
+    merge_input.add_parts([ResultPart(message, offsets)], message.ByteSize())
+    merge_input.mark_offset = end_offset
+    return merge_input
+
+
+def test_results_decode_each_message_of_interleaved_sink_pairs_once() -> None:
+    offsets = np.arange(200)
+    inputs = [create_merge_input(offsets[offsets // 2 % 2 == pair], 200) for pair in range(2)]
+    parts, next_offset = take_results(inputs, 0, is_filtered=True)
+    assert len(parts) == 100
+
+    with patch("ecstream.results.unpack_matrix", wraps=unpack_matrix) as unpack_mock:
+        results = Results(next_offset, parts)
+
+    assert unpack_mock.call_count == 2 * len(inputs)  # The labels and the served predictions.
+    assert results.streams == [f"depot-{offset}" for offset in offsets]
+    assert results.event_ids.tolist() == [f"scan-{row}" if row % 3 else row for row in range(200)]
+    np.testing.assert_array_equal(results.offsets, offsets)
+    np.testing.assert_array_equal(results.labels, offsets + 1)
+    np.testing.assert_array_equal(results.served_predictions, offsets + 2)
+    np.testing.assert_array_equal(results.predictions, offsets + 3)
+    np.testing.assert_array_equal(results.batches, offsets + 4)
+    np.testing.assert_array_equal(results.model_versions, offsets + 5)

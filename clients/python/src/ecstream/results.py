@@ -1,10 +1,11 @@
 """Results in columns."""
 
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Sequence
 from functools import cached_property
-from itertools import accumulate, chain, pairwise
-from typing import Any, NamedTuple
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import pandas as pd
@@ -18,6 +19,10 @@ from ecstream._packing.decoding import (
     unpack_text,
 )
 from ecstream.v1.ecstream_pb2 import FilteredResults, ResultBatch, SubscribeResponse
+
+# Pairs of a slice of a message's rows and the slice of a `Results` that receives them.
+_RowMapping = list[tuple[slice, slice]]
+_ColumnT = TypeVar("_ColumnT", NDArray[Any], list[str])
 
 
 class ResultPart(NamedTuple):
@@ -93,17 +98,30 @@ class Results:
         self.event_ids: NDArray[Any] = np.empty(len(self), np.int64)
         self.labels = np.empty(len(self))
         self.served_predictions = np.full(len(self), np.nan)
-        self._encoded_streams: list[_EncodedText] = []
+        self._encoded_streams: list[tuple[_EncodedText, _RowMapping]] = []
+        # The merge of several sink pairs can split a filtered message into one part per row, so
+        # each message is decoded once for all its parts.
+        mappings_by_message_id: dict[int, _RowMapping] = defaultdict(list)
         for part, (start, end) in zip(parts, pairwise(bounds), strict=True):
-            self._decode_order(part, slice(start, end))
-            self._decode_events(part, slice(start, end))
+            offsets = part.offsets
+            self.offsets[start:end] = (
+                np.arange(offsets.start, offsets.stop) if isinstance(offsets, range) else offsets
+            )
+            mapping = mappings_by_message_id[id(part.message)]
+            mapping.append((part.get_row_slice(), slice(start, end)))
+        for message_id, part in {id(part.message): part for part in parts}.items():
+            self._decode_order(part, mappings_by_message_id[message_id])
+            self._decode_events(part, mappings_by_message_id[message_id])
 
     def __len__(self) -> int:
         return len(self.offsets)
 
     @cached_property
     def streams(self) -> list[str]:
-        return list(chain.from_iterable(text.decode_rows() for text in self._encoded_streams))
+        streams = [""] * len(self)
+        for text, mapping in self._encoded_streams:
+            _copy_rows(text.decode_rows(), streams, mapping)
+        return streams
 
     def to_frame(self) -> pd.DataFrame:
         """Returns every column except `served_predictions`."""
@@ -119,53 +137,54 @@ class Results:
             }
         )
 
-    def _decode_order(self, part: ResultPart, rows: slice) -> None:
-        message, offsets = part.message, part.offsets
+    def _decode_order(self, part: ResultPart, mapping: _RowMapping) -> None:
+        message = part.message
         if isinstance(message, ResultBatch):
-            self.offsets[rows] = np.arange(offsets[0], offsets[-1] + 1)
-            self.batches[rows] = message.batch
-            self.model_versions[rows] = message.model_version
+            for _, rows in mapping:
+                self.batches[rows] = message.batch
+                self.model_versions[rows] = message.model_version
         else:
-            count, selected = part.count_rows(), part.get_row_slice()
-            self.offsets[rows] = offsets
-            self.batches[rows] = unpack_integers(message.batches, count)[selected]
-            self.model_versions[rows] = unpack_integers(message.model_versions, count)[selected]
+            count = part.count_rows()
+            _copy_rows(unpack_integers(message.batches, count), self.batches, mapping)
+            _copy_rows(unpack_integers(message.model_versions, count), self.model_versions, mapping)
 
-    def _decode_events(self, part: ResultPart, rows: slice) -> None:
-        batch, selected, count = part.get_rows(), part.get_row_slice(), part.count_rows()
-        self.predictions[rows] = np.frombuffer(batch.predictions, "<f8")[selected]
+    def _decode_events(self, part: ResultPart, mapping: _RowMapping) -> None:
+        batch, count = part.get_rows(), part.count_rows()
+        _copy_rows(np.frombuffer(batch.predictions, "<f8"), self.predictions, mapping)
         # A plain numeric column is also a valid packed one.
         events = batch.packed_events if batch.HasField("packed_events") else batch.events
-        self.event_ids[rows] = unpack_integers(events.event_ids, count)[selected]
-        self.labels[rows] = unpack_matrix(events.labels, count, 1)[selected, 0]
-        if served_predictions := events.served_predictions:
-            self.served_predictions[rows] = unpack_matrix(served_predictions, count, 1)[selected, 0]
+        event_ids: NDArray[Any] = unpack_integers(events.event_ids, count)
+        if events.text_ids:
+            encoded_ids = _EncodedText(count, events.text_ids, batch.events.text_id_lengths)
+            text_ids = np.array(encoded_ids.decode_rows(), object)
+            event_ids = np.where(text_ids != "", text_ids, event_ids)
+            self.event_ids = self.event_ids.astype(object, copy=False)
+        _copy_rows(event_ids, self.event_ids, mapping)
+        _copy_rows(unpack_matrix(events.labels, count, 1)[:, 0], self.labels, mapping)
+        if served := events.served_predictions:
+            _copy_rows(unpack_matrix(served, count, 1)[:, 0], self.served_predictions, mapping)
         streams = part.indexed_streams or batch.packed_events.streams or batch.events.stream_names
         self._encoded_streams.append(
-            _EncodedText(selected, count, streams, batch.events.stream_lengths)
+            (_EncodedText(count, streams, batch.events.stream_lengths), mapping)
         )
-        if events.text_ids:
-            encoded_ids = _EncodedText(
-                selected, count, events.text_ids, batch.events.text_id_lengths
-            )
-            text_ids = np.array(encoded_ids.decode_rows(), object)
-            self.event_ids = self.event_ids.astype(object, copy=False)
-            np.copyto(self.event_ids[rows], text_ids, where=text_ids != "")
+
+
+def _copy_rows(source: _ColumnT, target: _ColumnT, mapping: _RowMapping) -> None:
+    for source_rows, target_rows in mapping:
+        target[target_rows] = source[source_rows]
 
 
 class _EncodedText(NamedTuple):
     """`data` is a packed column if `plain_lengths` is empty."""
 
-    selected_rows: slice
     row_count: int
     data: bytes | IndexedText
     plain_lengths: bytes
 
     def decode_rows(self) -> list[str]:
         if isinstance(self.data, IndexedText):
-            return self.data.decode_rows(self.row_count)[self.selected_rows]
+            return self.data.decode_rows(self.row_count)
         if not self.plain_lengths:
-            return unpack_text(self.data, self.row_count)[self.selected_rows]
+            return unpack_text(self.data, self.row_count)
         offsets = [0, *np.frombuffer(self.plain_lengths, "<u2").cumsum().tolist()]
-        bounds = list(pairwise(offsets))[self.selected_rows]
-        return [self.data[start:end].decode() for start, end in bounds]
+        return [self.data[start:end].decode() for start, end in pairwise(offsets)]
