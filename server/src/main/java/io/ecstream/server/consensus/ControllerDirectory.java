@@ -37,14 +37,16 @@ public final class ControllerDirectory {
   private ControllerDirectory() {}
 
   /**
-   * Returns the locked directory. Blocks, also while the disk is full.
+   * Returns the locked directory. Blocks, also while the disk has no space for the log files.
    *
    * @throws UncheckedIOException if {@code dataDirectory} is inaccessible or in use
    */
   public static FileDisk openDisk(Path dataDirectory, String clusterId) {
     Path directory = dataDirectory.resolve("raft");
     try {
-      waitForFreeSpace(directory);
+      if (!hasReservedSpace(directory)) {
+        waitForFreeSpace(directory);
+      }
       FileDisk disk = new FileDisk(directory);
       try {
         migrateRatisLog(directory, disk, clusterId);
@@ -57,6 +59,22 @@ public final class ControllerDirectory {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot use data_directory " + directory + ": " + e, e);
     }
+  }
+
+  /** Allocates both log files, so that the controller can commit after its disk has filled up. */
+  public static void reserveSpace(FileDisk disk) {
+    try {
+      LogFiles.reserveSpace(disk);
+    } catch (IOException e) {
+      // As after any failed write, the controller runs, and votes once a write succeeds.
+      LOGGER.warn("Cannot allocate the log files in {}: {}", disk, e.toString());
+    }
+  }
+
+  /** Such a controller must not wait: on a shared disk, only its commits can release results. */
+  static boolean hasReservedSpace(Path directory) {
+    return LogFiles.FILE_NAMES.stream()
+        .allMatch(name -> directory.resolve(name).toFile().length() >= LogFiles.MIN_FILE_BYTES);
   }
 
   /** Ratis's directory is authoritative until its rename, so a crash repeats the migration. */

@@ -44,8 +44,11 @@ final class LogFiles {
   private static final int LENGTH_OFFSET = 24;
   private static final int HEADER_BYTES = 28;
 
+  /** The size that {@link #reserveSpace} gives each file. */
+  static final int MIN_FILE_BYTES = 1 << 20;
+
   /** Zeros that extend a file, because a sync that changes its size takes more operations. */
-  private static final ByteString PADDING = ByteString.copyFrom(new byte[1 << 20]);
+  private static final ByteString PADDING = ByteString.copyFrom(new byte[MIN_FILE_BYTES]);
 
   private record Content(long generation, List<RaftLogRecord> records) {}
 
@@ -59,6 +62,22 @@ final class LogFiles {
   LogFiles(Disk disk, String clusterId) {
     this.disk = disk;
     this.clusterId = clusterId;
+  }
+
+  /**
+   * Extends both files with zeros. A write that finds the disk full starts the next generation, so
+   * the log then continues within the existing files.
+   */
+  static void reserveSpace(Disk disk) throws IOException {
+    for (String fileName : FILE_NAMES) {
+      if (!disk.listFiles().contains(fileName)) {
+        disk.createFile(fileName);
+      }
+      int fileBytes = Disk.roundUpToBlock(Math.toIntExact(disk.getFileBytes(fileName)));
+      if (fileBytes < MIN_FILE_BYTES) {
+        disk.write(fileName, fileBytes, List.of(PADDING.substring(fileBytes)));
+      }
+    }
   }
 
   /**
@@ -182,7 +201,8 @@ final class LogFiles {
       start = Disk.roundUpToBlock(end);
     }
     if (records.isEmpty()) {
-      if (!bytes.isEmpty()) {
+      // A file that has never had a record is empty, or has the zeros of reserveSpace.
+      if (!PADDING.startsWith(bytes)) {
         LOGGER.warn("Ignoring {} in {}: its first record is torn or damaged", fileName, disk);
       }
       return new Content(0, records);

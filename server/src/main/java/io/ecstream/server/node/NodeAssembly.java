@@ -59,6 +59,7 @@ final class NodeAssembly {
   /** Tests inject faults of the log's disk through {@code diskDecorator}. */
   void startController(UnaryOperator<Disk> diskDecorator) {
     FileDisk disk = ControllerDirectory.openDisk(node.dataDirectory(), config.clusterId());
+    ControllerDirectory.reserveSpace(disk);
     RaftConsensus consensus =
         new RaftConsensus(
             environment,

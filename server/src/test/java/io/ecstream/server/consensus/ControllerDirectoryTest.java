@@ -153,6 +153,17 @@ class ControllerDirectoryTest {
     assertThatThrownBy(() -> openLog(CLUSTER_ID)).hasMessageContaining("format version 4");
   }
 
+  @Test
+  void needsNoFreeSpaceOnceBothLogFilesAreAllocated() throws IOException {
+    try (FileDisk disk = ControllerDirectory.openDisk(dataDirectory, CLUSTER_ID)) {
+      assertThat(ControllerDirectory.hasReservedSpace(raftDirectory)).isFalse();
+      ControllerDirectory.reserveSpace(disk);
+    }
+
+    assertThat(ControllerDirectory.hasReservedSpace(raftDirectory)).isTrue();
+    assertThat(openLog(CLUSTER_ID).getLastPosition()).isEqualTo(LAST_POSITION);
+  }
+
   private RaftLog openLog(String clusterId) throws IOException {
     try (FileDisk disk = ControllerDirectory.openDisk(dataDirectory, clusterId)) {
       return new LogFiles(disk, clusterId).recoverLog();

@@ -1,6 +1,7 @@
 package io.ecstream.server.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Checksums;
@@ -51,6 +52,27 @@ final class LogFilesTest {
     }
 
     assertThat(recoverEntryTerms()).containsExactly(2L, 2L);
+  }
+
+  @Test
+  void continuesInTheReservedFilesOnAFullDisk() throws IOException {
+    LogFiles.reserveSpace(disk);
+    disk.setForeignBytes(disk.getTotalBytes());
+    assertThat(recoverEntryTerms()).containsExactly(2L, 2L);
+    LogFiles files = new LogFiles(disk, "cluster");
+    files.recoverLog();
+    int blockCount = LogFiles.MIN_FILE_BYTES / Disk.BLOCK_BYTES;
+
+    for (long term : List.of(3L, 4L, 5L)) {
+      files.writeRecord(createRecord(term, 1).setSnapshot(RaftSnapshot.getDefaultInstance()), term);
+      for (int index = 2; index <= blockCount; index++) {
+        files.writeRecord(createRecord(term, index), term);
+      }
+
+      assertThatThrownBy(() -> files.writeRecord(createRecord(term, blockCount + 1), term))
+          .hasMessageContaining("No space left");
+      assertThat(recoverEntryTerms()).hasSize(blockCount).containsOnly(term);
+    }
   }
 
   private ByteString readBlock(int index) throws IOException {
