@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateExpiredException;
+import java.util.Base64;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
@@ -29,16 +30,49 @@ class CertificateValidityTest {
   @CsvSource({"+2d, ca.pem is not valid before", "-2d, ca.pem expired at"})
   void nodesAndClientsNameTheValidityPeriodAndTheClock(String startDate, String expectedMessage)
       throws Exception {
-    LocalCluster cluster =
-        LocalCluster.create(
-            directory,
-            new ClusterSpec(SmallCluster.JOB, 1, new CodeParameters(1, 0), 2, List.of(), true));
+    LocalCluster cluster = createCluster();
     Files.write(directory.resolve("tls/ca.pem"), createOneDayCertificate(startDate));
 
     assertThat(runForFailure("subscription", "list", "--config", directory))
         .contains(expectedMessage, "clock reads");
     assertThat(runForFailure("cluster", "status", directory))
         .contains(expectedMessage, "clock reads");
+    assertThat(runFailingNode(cluster)).contains(expectedMessage, "clock reads");
+  }
+
+  @Test
+  void aCurrentIssuerDoesNotHideAnExpiredCertificate() throws Exception {
+    LocalCluster cluster = createCluster();
+    String chain =
+        "-----BEGIN CERTIFICATE-----\n"
+            + Base64.getMimeEncoder().encodeToString(createOneDayCertificate("-2d"))
+            + "\n-----END CERTIFICATE-----\n"
+            + Files.readString(directory.resolve("tls/ca.pem"));
+    Files.writeString(directory.resolve("tls/client.pem"), chain);
+    Files.writeString(directory.resolve("tls/controller-0.pem"), chain);
+
+    assertThat(runFailingNode(cluster)).contains("controller-0.pem expired at");
+    assertThat(runForFailure("subscription", "list", "--config", directory))
+        .contains("client.pem expired at");
+  }
+
+  @Test
+  void aNodeRefusesTheKeyOfAnotherCertificate() throws Exception {
+    LocalCluster cluster = createCluster();
+    Files.write(
+        directory.resolve("tls/controller-0.key"),
+        Files.readAllBytes(directory.resolve("tls/controller-1.key")));
+
+    assertThat(runFailingNode(cluster)).contains("controller-0.key is not the key");
+  }
+
+  private LocalCluster createCluster() throws Exception {
+    return LocalCluster.create(
+        directory,
+        new ClusterSpec(SmallCluster.JOB, 1, new CodeParameters(1, 0), 2, List.of(), true));
+  }
+
+  private static String runFailingNode(LocalCluster cluster) throws Exception {
     Process node =
         JavaProcess.createProcessBuilder(
                 List.of(),
@@ -48,9 +82,7 @@ class CertificateValidityTest {
             .start();
     try {
       assertThat(node.waitFor(LocalCluster.SERVING_TIMEOUT)).isTrue();
-      assertThat(node.getInputStream())
-          .asString(StandardCharsets.UTF_8)
-          .contains(expectedMessage, "clock reads");
+      return new String(node.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     } finally {
       node.destroyForcibly();
     }

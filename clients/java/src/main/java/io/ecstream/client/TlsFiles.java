@@ -25,8 +25,9 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
   /** Reads the files, for a plain gRPC channel. */
   public ChannelCredentials loadCredentials() {
     try {
-      checkValidityPeriod(caCertificate);
-      checkValidityPeriod(certificate);
+      checkValidityPeriod(caCertificate, Integer.MAX_VALUE);
+      // The further certificates of a chain are issuers, not alternatives.
+      checkValidityPeriod(certificate, 1);
       return TlsChannelCredentials.newBuilder()
           .trustManager(caCertificate.toFile())
           .keyManager(certificate.toFile(), privateKey.toFile())
@@ -36,11 +37,12 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
     }
   }
 
-  private static void checkValidityPeriod(Path file) throws IOException {
+  private static void checkValidityPeriod(Path file, int maxCertificateCount) throws IOException {
     List<X509Certificate> certificates;
     try (InputStream input = new FileInputStream(file.toFile())) {
       certificates =
           CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .limit(maxCertificateCount)
               .map(X509Certificate.class::cast)
               .toList();
     } catch (CertificateException e) {

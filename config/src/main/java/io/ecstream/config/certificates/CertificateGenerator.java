@@ -86,7 +86,7 @@ public final class CertificateGenerator {
               + files.keyFile()
               + ": restore it, or run this command on the machine that has it");
     }
-    return new CertificateAuthority(Credential.read(files));
+    return new CertificateAuthority(Credential.readVerifiedPair(files));
   }
 
   /** A new authority would replace the old one's key, and no node would accept what it signs. */

@@ -9,10 +9,13 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
@@ -33,6 +36,35 @@ public record Credential(List<X509Certificate> chain, PrivateKey key) {
     List<X509Certificate> chain = readCertificates(files.certificateFile());
     String algorithm = chain.getFirst().getPublicKey().getAlgorithm();
     return new Credential(chain, readKey(files.keyFile(), algorithm));
+  }
+
+  /** Like {@link #read}, but also throws unless the key belongs to the first certificate. */
+  public static Credential readVerifiedPair(TlsFiles files) {
+    Credential credential = read(files);
+    try {
+      if (credential.hasMatchingKey()) {
+        return credential;
+      }
+    } catch (GeneralSecurityException e) {
+      throw createReadError(files.keyFile(), e);
+    }
+    throw new ConfigException(
+        "%s is not the key of the first certificate in %s; copy the two files that were written together"
+            .formatted(files.keyFile(), files.certificateFile()));
+  }
+
+  private boolean hasMatchingKey() throws GeneralSecurityException {
+    PublicKey publicKey = chain.getFirst().getPublicKey();
+    if (key instanceof RSAKey rsaKey && publicKey instanceof RSAKey rsaPublicKey) {
+      return rsaKey.getModulus().equals(rsaPublicKey.getModulus());
+    }
+    Signature signature =
+        Signature.getInstance(
+            key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : key.getAlgorithm());
+    signature.initSign(key);
+    byte[] signatureBytes = signature.sign();
+    signature.initVerify(publicKey);
+    return signature.verify(signatureBytes);
   }
 
   /** Returns at least one certificate, or throws {@link ConfigException}. */

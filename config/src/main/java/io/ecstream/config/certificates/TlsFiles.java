@@ -4,6 +4,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ConfigException;
 import io.ecstream.protocol.CertificateValidity;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -30,12 +31,16 @@ public record TlsFiles(Path authorityFile, Path certificateFile, Path keyFile) {
 
   /** Throws {@link ConfigException} if the clock is outside the validity period of a file. */
   public void checkValidityPeriods() {
-    for (Path file : List.of(authorityFile, certificateFile)) {
-      Optional<String> error =
-          CertificateValidity.findFileError(file, Credential.readCertificates(file), Instant.now());
-      if (error.isPresent()) {
-        throw new ConfigException(error.get());
-      }
+    checkValidityPeriod(authorityFile, Credential.readCertificates(authorityFile));
+    // The further certificates of a chain are issuers, not alternatives.
+    checkValidityPeriod(
+        certificateFile, Credential.readCertificates(certificateFile).subList(0, 1));
+  }
+
+  private static void checkValidityPeriod(Path file, List<X509Certificate> certificates) {
+    Optional<String> error = CertificateValidity.findFileError(file, certificates, Instant.now());
+    if (error.isPresent()) {
+      throw new ConfigException(error.get());
     }
   }
 

@@ -3,6 +3,7 @@ package io.ecstream.server.node;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.certificates.Credential;
 import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.runtime.NodeRemovedException;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ public final class NodeMain {
     TlsFiles tlsFiles = TlsFiles.findFiles(config, nodeId);
     if (tlsFiles != null) {
       tlsFiles.checkValidityPeriods();
+      Credential.readVerifiedPair(tlsFiles);
     }
     CompletableFuture<Void> preparation = NodePreparation.startTasks(config, node);
     NodeAssembly.startNode(new NodeProcess(config, node, failureHandler), configFile, preparation);

@@ -73,6 +73,19 @@ class CertificateGeneratorTest {
   }
 
   @Test
+  void refusesToSignWithTheKeyOfAnotherAuthority(@TempDir Path otherDirectory) throws Exception {
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
+    CertificateGenerator.writeCertificates(createConfig(otherDirectory, SOURCE));
+    Files.write(directory.resolve("ca.key"), Files.readAllBytes(otherDirectory.resolve("ca.key")));
+
+    assertThatThrownBy(
+            () -> CertificateGenerator.writeCertificates(createConfig(directory, SOURCE, SINK)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("ca.key is not the key");
+    assertThat(directory.resolve("sink-0.pem")).doesNotExist();
+  }
+
+  @Test
   void aMissingFileIsNamed() {
     assertThatThrownBy(() -> TlsContexts.createServerContext(TlsFiles.locate(directory, "sink-0")))
         .isInstanceOf(ConfigException.class)
