@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.state.KeyValueIterator;
 import org.apache.kafka.streams.state.KeyValueStore;
@@ -50,14 +50,19 @@ final class ArrivalQueue {
   }
 
   /**
-   * Passes the arrivals up to {@code lastNanos} to {@code handler}, which must delete them, until
-   * {@code isOverdue} is true after one. Returns whether none remains.
+   * Passes the arrivals up to {@code lastNanos} to {@code handler}, which must delete each or
+   * return false to get it again, until {@code isOverdue} is true after one. Returns whether none
+   * remains.
    */
-  boolean drainArrivals(long lastNanos, Consumer<Arrival> handler, BooleanSupplier isOverdue) {
+  boolean drainArrivals(long lastNanos, Predicate<Arrival> handler, BooleanSupplier isOverdue) {
     while (firstNanos <= lastNanos) {
       List<Arrival> arrivals = scanArrivals(lastNanos);
       for (Arrival arrival : arrivals) {
-        handler.accept(arrival);
+        while (!handler.test(arrival)) {
+          if (isOverdue.getAsBoolean()) {
+            return false;
+          }
+        }
         firstNanos = arrival.nanos() + 1;
         if (isOverdue.getAsBoolean()) {
           return false;

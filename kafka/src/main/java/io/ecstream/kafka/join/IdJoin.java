@@ -20,6 +20,9 @@ final class IdJoin {
 
   private static final long NO_ARRIVAL = -1;
 
+  /** The most events that one call writes, and entries that it expires, to bound a transaction. */
+  static final int MAX_STEP_ENTRY_COUNT = 2_000;
+
   private final JoinState state;
   private final String id;
   private final IdEntries entries;
@@ -28,11 +31,18 @@ final class IdJoin {
   private final MissingResults missingResults;
   private final ResultPairing pairing;
   private final Output output;
+  private int remainingWriteCount = MAX_STEP_ENTRY_COUNT;
 
-  IdJoin(JoinState state, String id, long barrierNanos, JoinOptions options, Output output) {
+  IdJoin(
+      JoinState state,
+      String id,
+      EntryPages pages,
+      long barrierNanos,
+      JoinOptions options,
+      Output output) {
     this.state = state;
     this.id = id;
-    this.entries = new IdEntries(state, id);
+    this.entries = new IdEntries(state, id, pages);
     this.barrierNanos = barrierNanos;
     this.options = options;
     this.missingResults = new MissingResults(state, entries);
@@ -40,10 +50,7 @@ final class IdJoin {
     this.output = output;
   }
 
-  void addInput(JoinInput input) {
-    if (input.entry().kind() == Kind.UNSCORED_EVENT) {
-      state.incrementCounter(JoinCounter.KEPT_EVENTS);
-    }
+  void addInput(JoinInput input, int maxEntryCount) {
     if (input.entry().isEvent()) {
       // A result that precedes the barrier cannot be that of the new event.
       pairing.pairResults();
@@ -52,31 +59,51 @@ final class IdJoin {
     if (!entries.findEntries(Kind.WAITING_LABEL).isEmpty()) {
       state.addPendingArrival(entry.arrivalNanos(), id);
     }
-    entries.evictOldestEntries(IdEntries.MAX_ENTRY_COUNT);
+    entries.evictOldestEntries(maxEntryCount);
     entries.storeChanges();
   }
 
-  void applyLabels() {
+  /** Returns false if a further call is needed. */
+  boolean applyLabels() {
     pairing.pairResults();
-    resolveGroups(NO_ARRIVAL);
+    boolean isComplete = resolveGroups(NO_ARRIVAL);
     entries.storeChanges();
+    return isComplete;
   }
 
-  /** Every record that was written within the entry's window must precede the barrier. */
-  void expireEntry(long arrivalNanos) {
-    Predicate<JoinEntry> isExpired = entry -> entry.arrivalNanos() == arrivalNanos;
+  /**
+   * Expires the entry that arrived at {@code firstNanos}, and further ones up to {@code lastNanos}.
+   * Every record that was written within their windows must precede the barrier. Returns false if
+   * the first one needs a further call.
+   */
+  boolean expireEntries(long firstNanos, long lastNanos) {
+    Predicate<JoinEntry> isExpired = entry -> entry.arrivalNanos() <= lastNanos;
     pairing.pairResults();
-    for (JoinEntry entry : entries.findEntries(isExpired)) {
-      if (entry.kind() == Kind.UNSCORED_EVENT || entry.kind() == Kind.RESULT) {
-        pairing.pairAmbiguously(Objects.requireNonNull(entry.stream()));
+    entries.findEntries(isExpired).stream()
+        .filter(entry -> entry.kind() == Kind.UNSCORED_EVENT || entry.kind() == Kind.RESULT)
+        .map(entry -> Objects.requireNonNull(entry.stream()))
+        .distinct()
+        .forEach(pairing::pairAmbiguously);
+    boolean isComplete = resolveGroups(lastNanos);
+    if (isComplete) {
+      if (!entries.containsArrival(firstNanos)) {
+        state.deleteArrival(firstNanos);
       }
+      entries.findEntries(isExpired).stream()
+          .limit(MAX_STEP_ENTRY_COUNT)
+          .forEach(this::expireEntry);
     }
-    resolveGroups(arrivalNanos);
-    List<JoinEntry> expired = entries.findEntries(isExpired);
-    if (expired.isEmpty()) {
-      state.deleteArrival(arrivalNanos);
-    }
-    for (JoinEntry entry : expired) {
+    entries.storeChanges();
+    return isComplete;
+  }
+
+  boolean hasChanges() {
+    return entries.hasChanges();
+  }
+
+  private void expireEntry(JoinEntry entry) {
+    // The expiry of an unscored event replaces its stream's count of missing results.
+    if (entries.containsArrival(entry.arrivalNanos())) {
       removeExpiredEntry(entry);
       switch (entry.kind()) {
         case SCORED_EVENT ->
@@ -88,7 +115,6 @@ final class IdJoin {
         case RESULT, EXPIRED_EVENT, DROPPED_EVENT, WAITING_LABEL, SETTLED_LABEL -> {}
       }
     }
-    entries.storeChanges();
   }
 
   private void removeExpiredEntry(JoinEntry entry) {
@@ -109,10 +135,12 @@ final class IdJoin {
   }
 
   /**
-   * The group of the entry that arrived at {@code expiringNanos} waits for no further correction.
+   * A group with an entry that arrived up to {@code expiringNanos} waits for no further correction.
+   * Returns false if it stops at {@link #MAX_STEP_ENTRY_COUNT}.
    */
-  private void resolveGroups(long expiringNanos) {
-    for (LabelGroup group : LabelGroup.formGroups(entries, options.getReuseDelay())) {
+  private boolean resolveGroups(long expiringNanos) {
+    List<JoinEntry> candidates = entries.findEntries(entry -> entry.kind() != Kind.RESULT);
+    for (LabelGroup group : LabelGrouping.formGroups(candidates, options.getReuseDelay())) {
       List<JoinEntry> labels = group.labels().stream().filter(this::precedesBarrier).toList();
       if (group.isSettled()) {
         labels.stream()
@@ -120,10 +148,14 @@ final class IdJoin {
             .forEach(
                 label -> removeRepeat(label, labels.getFirst(), JoinCounter.CONFLICTING_LABELS));
       } else if (isComplete(group)
-          && (group.containsArrival(expiringNanos) || !awaitsCorrection(group, labels))) {
+          && (group.containsArrivalUpTo(expiringNanos) || !awaitsCorrection(group, labels))) {
         resolveGroup(group, labels);
       }
+      if (remainingWriteCount == 0) {
+        return false;
+      }
     }
+    return true;
   }
 
   private boolean isComplete(LabelGroup group) {
@@ -155,7 +187,11 @@ final class IdJoin {
       }
     } else {
       List<JoinEntry> scoredEvents =
-          events.stream().filter(event -> event.kind() == Kind.SCORED_EVENT).toList();
+          events.stream()
+              .filter(event -> event.kind() == Kind.SCORED_EVENT)
+              .limit(remainingWriteCount)
+              .toList();
+      remainingWriteCount -= scoredEvents.size();
       scoredEvents.forEach(event -> writeEvent(event, label));
       if (scoredEvents.size() < events.size()) {
         if (!scoredEvents.isEmpty()) {
@@ -175,9 +211,7 @@ final class IdJoin {
 
   /** A repeat is compared with only the last settled label of its stream. */
   private void settleLabel(JoinEntry label) {
-    entries.findEntries(Kind.SETTLED_LABEL).stream()
-        .filter(settled -> Objects.equals(settled.stream(), label.stream()))
-        .forEach(entries::removeEntry);
+    entries.findEntries(Kind.SETTLED_LABEL, label.stream()).forEach(entries::removeEntry);
     entries.replaceEntry(label.withKind(Kind.SETTLED_LABEL));
   }
 

@@ -2,8 +2,10 @@ package io.ecstream.kafka.join;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.CacheBuilder;
 import io.ecstream.kafka.format.JoinJson;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -32,6 +34,8 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   /** Leaves a part of each tick interval to the inputs. */
   private static final Duration MAX_WORK_TIME = Duration.ofMillis(200);
 
+  private static final int MAX_CACHED_ID_COUNT = 10_000;
+
   private final FormatCache<JoinJson> json;
   private final JoinOptions options;
   private final JoinServices services;
@@ -42,6 +46,14 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
 
   @SuppressWarnings("NullAway.Init")
   private JoinState state;
+
+  /** For recently used ids, the barrier up to which their pending arrivals are applied. */
+  private final Map<String, Long> appliedNanosById =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(MAX_CACHED_ID_COUNT)
+          .<String, Long>build()
+          .asMap();
 
   private long lastTickMillis;
   private @Nullable InputBarrier awaitedBarrier;
@@ -69,6 +81,7 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
     this.state = new JoinState(context);
     this.lastTickMillis = Long.MAX_VALUE;
     this.awaitedBarrier = null;
+    appliedNanosById.clear();
     this.barrierNanos = -1;
     this.previousBarrierNanos = -1;
     context.schedule(TICK_INTERVAL, PunctuationType.WALL_CLOCK_TIME, _ -> handleTick());
@@ -78,7 +91,7 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   public void process(Record<String, byte[]> record) {
     advanceClock();
     if (record.key() != null) {
-      openJoin(record.key()).addInput(JoinInput.parseBytes(record.value()));
+      addInput(record.key(), JoinInput.parseBytes(record.value()));
     } else if (InputBarrier.parseBytes(context.taskId().partition(), record.value())
         .equals(awaitedBarrier)) {
       previousBarrierNanos = barrierNanos;
@@ -112,18 +125,53 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
     long endNanos = services.nanoTime().getAsLong() + workNanos;
     BooleanSupplier isOverdue = () -> services.nanoTime().getAsLong() - endNanos >= 0;
     if (state.getPendingArrivals().drainArrivals(barrierNanos, this::applyLabels, isOverdue)) {
+      appliedNanosById.clear();
+      long lastNanos = previousBarrierNanos - TimeUnit.NANOSECONDS.convert(options.window());
       state
           .getArrivals()
-          .drainArrivals(
-              previousBarrierNanos - TimeUnit.NANOSECONDS.convert(options.window()),
-              arrival -> openJoin(arrival.id()).expireEntry(arrival.nanos()),
-              isOverdue);
+          .drainArrivals(lastNanos, arrival -> expireEntries(arrival, lastNanos), isOverdue);
     }
   }
 
-  private void applyLabels(ArrivalQueue.Arrival arrival) {
-    openJoin(arrival.id()).applyLabels();
+  /** Reads all pages of an id only once per page of inputs. A later tick pairs their results. */
+  private void addInput(String id, JoinInput input) {
+    if (input.entry().kind() == JoinEntry.Kind.UNSCORED_EVENT) {
+      state.incrementCounter(JoinCounter.KEPT_EVENTS);
+    }
+    EntryPages pages = new EntryPages(state, id);
+    if (pages.hasEarlierPages() && !pages.isNewestPageFull()) {
+      JoinEntry entry = state.addArrival(id, input.entry(), input.json());
+      pages.appendEntry(entry);
+      state.addPendingArrival(entry.arrivalNanos(), id);
+    } else {
+      openJoin(id, pages).addInput(input, services.maxEntryCount());
+    }
+  }
+
+  private boolean applyLabels(ArrivalQueue.Arrival arrival) {
+    if (arrival.nanos() > appliedNanosById.getOrDefault(arrival.id(), -1L)) {
+      IdJoin join = openJoin(arrival.id(), new EntryPages(state, arrival.id()));
+      if (!join.applyLabels()) {
+        return false;
+      }
+      // A settled label can turn a waiting one into a repeat, which only the next call removes.
+      if (!join.hasChanges()) {
+        appliedNanosById.put(arrival.id(), barrierNanos);
+      }
+    }
     state.getPendingArrivals().deleteArrival(arrival.nanos());
+    return true;
+  }
+
+  private boolean expireEntries(ArrivalQueue.Arrival arrival, long lastNanos) {
+    // The call for an earlier arrival of the id may have deleted this one.
+    if (state.getArrivals().readJson(arrival.nanos()) == null) {
+      return true;
+    }
+    // With one call per entry, the expiry of several pages would take quadratic time.
+    EntryPages pages = new EntryPages(state, arrival.id());
+    return openJoin(arrival.id(), pages)
+        .expireEntries(arrival.nanos(), pages.hasEarlierPages() ? lastNanos : arrival.nanos());
   }
 
   private void requestBarrier() {
@@ -133,8 +181,8 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
     services.requestBarrier().accept(awaitedBarrier);
   }
 
-  private IdJoin openJoin(String id) {
-    return new IdJoin(state, id, barrierNanos, options, this::writeEvent);
+  private IdJoin openJoin(String id, EntryPages pages) {
+    return new IdJoin(state, id, pages, barrierNanos, options, this::writeEvent);
   }
 
   private void writeEvent(String stream, byte[] event, double label, double servedPrediction) {

@@ -1,12 +1,6 @@
 package io.ecstream.kafka.join;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -63,26 +57,19 @@ final class JoinState {
         defineStore(COUNTER_STORE, Serdes.String(), Serdes.Long()).withCachingEnabled());
   }
 
-  /** Returns a mutable list, in the order of arrival. */
-  List<JoinEntry> readEntries(String id) {
+  /** Returns a record of {@link EntryPages}. */
+  byte @Nullable [] readEntries(byte[] key) {
     tombstoneCheck.requireCompleteStore();
-    List<JoinEntry> list = new ArrayList<>();
-    ByteBuffer input =
-        ByteBuffer.wrap(Objects.requireNonNullElse(entries.get(id.getBytes(UTF_8)), new byte[0]));
-    while (input.hasRemaining()) {
-      list.add(JoinEntry.readEntry(input));
-    }
-    return list;
+    return entries.get(key);
   }
 
-  void writeEntries(String id, List<JoinEntry> list) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    list.forEach(entry -> output.writeBytes(entry.toBytes()));
-    if (!tombstoneCheck.hasSentinel() || (list.isEmpty() && !hasReplacedSentinel)) {
+  /** Deletes {@code key} if {@code page} is null. */
+  void writeEntries(byte[] key, byte @Nullable [] page) {
+    if (!tombstoneCheck.hasSentinel() || (page == null && !hasReplacedSentinel)) {
       tombstoneCheck.replaceSentinel(createUniqueTime());
       hasReplacedSentinel = true;
     }
-    entries.put(id.getBytes(UTF_8), list.isEmpty() ? null : output.toByteArray());
+    entries.put(key, page);
   }
 
   /** Only a tick deletes ids, and Kafka Streams commits only between ticks. */

@@ -120,6 +120,7 @@ public final class LabelJoin {
         new JoinServices(
             jobs::getFormat,
             JoinSettings.getMaxRecordBytes(config),
+            IdEntries.MAX_ENTRY_COUNT,
             barriers::requestBarrier,
             counters,
             listener::onSkip,

@@ -73,8 +73,9 @@ record ResultPairing(
   }
 
   private boolean hasIncompleteHistory(String stream) {
-    return !entries.findEntries(Kind.MISSING_RESULTS, stream).isEmpty()
-        || !entries.findEntries(Kind.DROPPED_EVENT, stream).isEmpty();
+    return entries.hasEntry(Kind.MISSING_RESULTS, stream)
+        || entries.hasEntry(Kind.DROPPED_EVENT, stream)
+        || entries.hasEntry(Kind.DROPPED_EVENT, null);
   }
 
   /**

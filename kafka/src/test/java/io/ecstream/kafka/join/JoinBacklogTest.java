@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog of an input, or of the export, causes no loss and no wrong value. */
 class JoinBacklogTest extends TopologyFixture {
@@ -126,7 +129,7 @@ class JoinBacklogTest extends TopologyFixture {
   void writesTheEventsOfAnIdThatIsReusedBeforeEachBarrier() {
     startJoin(1, false);
     List<String> expected = new ArrayList<>();
-    for (int index = 0; index < IdEntries.MAX_ENTRY_COUNT + 100; index++) {
+    for (int index = 0; index < EntryPages.PAGE_ENTRY_COUNT + 100; index++) {
       sendScoredEvent("a", "p", index);
       sendLabel("p", index % 2);
       expected.add(formatOutput("a", "p", index, index % 2, index / 10.0));
@@ -139,6 +142,42 @@ class JoinBacklogTest extends TopologyFixture {
     assertThat(output).hasSizeGreaterThan(expected.size() - 150);
     output.addAll(readOutput());
     assertThat(output).isEqualTo(expected);
+  }
+
+  /** The results follow all labels, as after an outage of the cluster. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void writesEveryEventOfAnIdWithSeveralPagesInABacklog(int streamCount) {
+    startJoin(1, false);
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < IdJoin.MAX_STEP_ENTRY_COUNT + 10; index++) {
+      String stream = "s" + index % streamCount;
+      sendEvent(stream, "p", index);
+      sendRecord("labels", stream, "{'parcel':'p','late':%d}".formatted(index % 2));
+      expected.add(formatOutput(stream, "p", index, index % 2, index / 10.0));
+    }
+    for (int index = 0; index < expected.size(); index++) {
+      sendResult("s" + index % streamCount, "p", index / 10.0);
+    }
+
+    assertThat(readOutput()).isEqualTo(expected);
+    advanceClock(WINDOW_SECONDS + 2);
+    assertStoresAreEmpty();
+  }
+
+  @Test
+  void expiresEveryEventOfAnIdWithSeveralPages() {
+    startJoin(1, false);
+    long eventCount = IdJoin.MAX_STEP_ENTRY_COUNT + 10;
+    for (int index = 0; index < eventCount; index++) {
+      sendScoredEvent("a", "p", index);
+    }
+    advanceClock(2 * WINDOW_SECONDS + 3);
+
+    assertThat(readNonzeroCounters())
+        .isEqualTo(
+            Map.of(JoinCounter.KEPT_EVENTS, eventCount, JoinCounter.EXPIRED_EVENTS, eventCount));
+    assertStoresAreEmpty();
   }
 
   /** Each result follows the next event, as it would if the first event had none. */

@@ -79,10 +79,12 @@ class JoinKnownIssueTest extends TopologyFixture {
   }
 
   @Test
-  @ExpectedFailure("an id keeps at most 900 entries, and none is resolved within a backlog")
+  @ExpectedFailure(
+      "an id keeps at most maxEntryCount entries, and none is resolved within a backlog")
   void writesEveryEventOfAnIdThatFillsABacklog() {
+    maxEntryCount = EntryPages.PAGE_ENTRY_COUNT; // The default would take minutes to reach.
     startJoin(1, false);
-    int eventCount = IdEntries.MAX_ENTRY_COUNT / 3 + 10;
+    int eventCount = maxEntryCount / 3 + 10;
     for (int index = 0; index < eventCount; index++) {
       sendScoredEvent("a", "p", index);
       sendLabel("p", 1);

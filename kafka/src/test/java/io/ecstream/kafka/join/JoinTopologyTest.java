@@ -156,15 +156,16 @@ class JoinTopologyTest extends TopologyFixture {
 
   @Test
   void evictsTheOldestEntryOfAFullId() {
+    maxEntryCount = EntryPages.PAGE_ENTRY_COUNT;
     startJoin(1, false);
-    for (int index = 0; index <= IdEntries.MAX_ENTRY_COUNT; index++) {
+    for (int index = 0; index <= maxEntryCount; index++) {
       sendEvent("a", "p", index);
     }
     advanceClock(2 * WINDOW_SECONDS + 2);
 
     assertThat(readNonzeroCounters())
         .containsEntry(EVICTED_RECORDS, 2L)
-        .containsEntry(UNSCORED_EVENTS, IdEntries.MAX_ENTRY_COUNT - 1L);
+        .containsEntry(UNSCORED_EVENTS, maxEntryCount - 1L);
     // A later event's result shows that the missing ones will not arrive.
     sendScoredEvent("a", "later", 1);
     sendLabel("later", 1);

@@ -43,6 +43,7 @@ abstract class TopologyFixture {
   @TempDir private Path directory;
   TopologyTestDriver driver;
   boolean idsSpanStreams;
+  int maxEntryCount = IdEntries.MAX_ENTRY_COUNT;
   EventFormat format = createFormat(JOB);
 
   /** The simulated duration of each step of a tick. */
@@ -73,6 +74,7 @@ abstract class TopologyFixture {
         new JoinServices(
             () -> format,
             MAX_RECORD_BYTES,
+            maxEntryCount,
             requestedBarriers::add,
             counters,
             skippedRecords::add,
