@@ -36,10 +36,6 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
 
   /** {@code sample} must follow the fencing of the earlier writers. */
   void rewriteResults(TransactionWriter writer, TopicSample sample) throws InterruptedException {
-    // Subscriptions of some streams may share a topic, and a result does not name its own.
-    if (SubscriptionRequests.countEntries(check.subscription().getFilter()) > 0) {
-      return;
-    }
     Map<TopicPartition, OffsetRange> ranges = findUnverifiedRanges(sample);
     if (ranges.isEmpty()) {
       return;
@@ -145,6 +141,7 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
     long offset = ResultJson.decodeOffset(record.value());
     return share.includesShard(shard)
         && offset < check.position().getNextOffset(shard)
+        && services.positionTopic().isNamedBy(record.headers(), !check.hasStreamFilter())
         && check.owner().isOwnResult(record.headers(), offset);
   }
 }

@@ -58,7 +58,7 @@ final class ExportRun implements AutoCloseable {
             new TruncationMonitor(services.kafka(), services.admin(), options.topic(), endOffsets);
         Subscriber subscriber = check.openSubscriber(share)) {
       new AbortedResults(services, check, share).rewriteResults(writer, monitor.getSample());
-      copyResults(subscriber, position, check.owner(), compactionCheck, monitor);
+      copyResults(subscriber, position, check, compactionCheck, monitor);
     }
   }
 
@@ -83,13 +83,7 @@ final class ExportRun implements AutoCloseable {
 
   private void reconcileTopic(PositionCheck check) throws InterruptedException {
     check.reportGap(listener);
-    new Reconciler(
-            services.cluster(),
-            check.owner(),
-            options.topic(),
-            services.positionTopic(),
-            check.getCommittedOffset(),
-            check.resultCount())
+    new Reconciler(check, services.positionTopic())
         .reconcileTopic(services.kafka(), services.admin(), writer, listener);
   }
 
@@ -98,16 +92,16 @@ final class ExportRun implements AutoCloseable {
   private void copyResults(
       Subscriber subscriber,
       ExportPosition position,
-      PositionOwner owner,
+      PositionCheck check,
       CompactionCheck compactionCheck,
       TruncationMonitor monitor)
       throws InterruptedException {
-    ShardSelection selection = new ShardSelection(position, share, owner);
+    ShardSelection selection = new ShardSelection(position, share, check.owner());
     ResultRecords records =
         new ResultRecords(
             subscriber,
             options.topic(),
-            owner.clusterId(),
+            check.createResultHeaders(services.positionTopic()),
             options.endOffset(),
             selection::includesResult,
             _ -> false);

@@ -126,7 +126,7 @@ public final class KafkaExporter implements AutoCloseable {
         new ResultRecords(
                 subscriber,
                 options.topic(),
-                selector.clusterId(),
+                List.of(),
                 Long.MAX_VALUE,
                 ResultRecords.Filter.ALL,
                 _ -> false)

@@ -1,5 +1,6 @@
 package io.ecstream.kafka;
 
+import org.apache.kafka.common.header.Header;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.ResultColumns;
@@ -72,6 +73,16 @@ record PositionCheck(
     }
     // A position that needs a reconciliation does not bound the offsets in the topic.
     return position.computeUnmarkedEndOffset(selector.clusterId(), reconciles ? Long.MAX_VALUE : 0);
+  }
+
+  boolean hasStreamFilter() {
+    return SubscriptionRequests.countEntries(subscription.getFilter()) > 0;
+  }
+
+  /** Returns the headers of each exported result. */
+  List<Header> createResultHeaders(PositionTopic positionTopic) {
+    Header clusterHeader = PositionOwner.createHeader(PositionOwner.CLUSTER_HEADER, owner.clusterId());
+    return hasStreamFilter() ? List.of(clusterHeader, positionTopic.createNameHeader()) : List.of(clusterHeader);
   }
 
   /** Returns the subscription's position without the offsets that were skipped for a filter. */
@@ -175,7 +186,7 @@ record PositionCheck(
 
   /** Subscriptions of some streams may share a topic. */
   private void checkFirstStart() {
-    if (SubscriptionRequests.countEntries(subscription.getFilter()) == 0
+    if (!hasStreamFilter()
         && position.getOtherEndOffset() > subscription.getPosition()) {
       throw new IllegalArgumentException(
           "topic '%s' has the results of another subscription through offset %d, and '%s' starts at offset %d; to write only the results that the topic lacks, run the export once with --reconcile"

@@ -2,6 +2,8 @@ package io.ecstream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
 import io.ecstream.kafka.sharing.Assignment;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,9 @@ final class PositionTopic {
   private static final int REPLICA_COUNT = 3;
 
   private static final int MIN_IN_SYNC_REPLICA_COUNT = 2;
+
+  /** Subscriptions with stream filters may share a topic, so their results have this header. */
+  static final String NAME_HEADER = "ecstream.position";
 
   private final String resultTopic;
   private final TopicPartition partition;
@@ -76,6 +81,16 @@ final class PositionTopic {
 
   String getName() {
     return name;
+  }
+
+  Header createNameHeader() {
+    return PositionOwner.createHeader(NAME_HEADER, name);
+  }
+
+  /** Returns whether a result names this position, or {@code defaultValue} if it names none. */
+  boolean isNamedBy(Headers resultHeaders, boolean defaultValue) {
+    String resultName = PositionOwner.findHeader(resultHeaders, NAME_HEADER);
+    return resultName == null ? defaultValue : resultName.equals(name);
   }
 
   TopicPartition getPartition() {

@@ -1,5 +1,6 @@
 package io.ecstream.kafka;
 
+import org.apache.kafka.common.header.Header;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
 import io.ecstream.client.ClientConfig;
@@ -36,6 +37,7 @@ final class Reconciler {
   private final ClientConfig cluster;
   private final PositionOwner owner;
   private final String topic;
+  private final List<Header> resultHeaders;
   private final MatchedRecords matchedRecords;
   private final long firstOffset;
   private final long endOffset;
@@ -48,19 +50,14 @@ final class Reconciler {
 
   private long skippedCount;
 
-  Reconciler(
-      ClientConfig cluster,
-      PositionOwner owner,
-      String topic,
-      PositionTopic positionTopic,
-      long firstOffset,
-      long endOffset) {
-    this.cluster = cluster;
-    this.owner = owner;
-    this.topic = topic;
+  Reconciler(PositionCheck check, PositionTopic positionTopic) {
+    this.cluster = check.cluster();
+    this.owner = check.owner();
+    this.topic = check.topic();
+    this.resultHeaders = check.createResultHeaders(positionTopic);
     this.matchedRecords = new MatchedRecords(cluster, owner.subscription(), positionTopic);
-    this.firstOffset = firstOffset;
-    this.endOffset = endOffset;
+    this.firstOffset = check.getCommittedOffset();
+    this.endOffset = check.resultCount();
   }
 
   void reconcileTopic(
@@ -109,7 +106,7 @@ final class Reconciler {
 
   private ResultRecords createRecords(Subscriber subscriber, Predicate<byte[]> isSkipped) {
     return new ResultRecords(
-        subscriber, topic, owner.clusterId(), endOffset, ResultRecords.Filter.ALL, isSkipped);
+        subscriber, topic, resultHeaders, endOffset, ResultRecords.Filter.ALL, isSkipped);
   }
 
   /** Returns the last result, as the value of a position. */

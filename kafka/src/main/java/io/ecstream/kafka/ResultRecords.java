@@ -48,13 +48,13 @@ final class ResultRecords {
   ResultRecords(
       Subscriber subscriber,
       String topic,
-      String clusterId,
+      List<Header> headers,
       long endOffset,
       Filter filter,
       Predicate<byte[]> isSkipped) {
     this.subscriber = subscriber;
     this.topic = topic;
-    this.headers = List.of(PositionOwner.createHeader(PositionOwner.CLUSTER_HEADER, clusterId));
+    this.headers = headers;
     this.filter = filter;
     this.endOffset = endOffset;
     this.isSkipped = isSkipped;

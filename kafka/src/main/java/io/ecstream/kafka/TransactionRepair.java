@@ -1,5 +1,7 @@
 package io.ecstream.kafka;
 
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 import io.ecstream.kafka.TransactionInspector.OpenTransaction;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
@@ -144,12 +146,16 @@ final class TransactionRepair {
     }
     TopicPartition partition = transaction.partition();
     boolean hasCommittedResult = false;
+    Header nameHeader = null;
     try (Consumer<byte[], byte[]> consumer = services.kafka().createUncommittedConsumer()) {
       consumer.assign(List.of(partition));
       consumer.seek(partition, transaction.startOffset());
       while (consumer.position(partition) < transaction.endOffset()) {
         for (var record : KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
-          if (!mayBelongTo(transaction, record)) {
+          if (record.offset() == transaction.startOffset()) {
+            nameHeader = record.headers().lastHeader(PositionTopic.NAME_HEADER);
+          }
+          if (!mayBelongTo(transaction, record, nameHeader)) {
             continue;
           }
           if (ResultJson.decodeOffset(record.value())
@@ -166,16 +172,16 @@ final class TransactionRepair {
     return hasCommittedResult;
   }
 
-  /** A consumer does not get a record's producer id. */
-  private boolean mayBelongTo(OpenTransaction transaction, ConsumerRecord<byte[], byte[]> record) {
+  /** A consumer does not get a record's producer id. {@code nameHeader} is that of the transaction's first record. */
+  private boolean mayBelongTo(OpenTransaction transaction, ConsumerRecord<byte[], byte[]> record, @Nullable Header nameHeader) {
     String clusterId = PositionOwner.findHeader(record.headers(), PositionOwner.CLUSTER_HEADER);
     return record.offset() < transaction.endOffset()
         && record.key() != null
         && ResultJson.isResult(record.value())
         && getShare(transaction).includesShard(ExportPosition.computeShard(record.key()))
         && (record.offset() == transaction.startOffset()
-            || clusterId == null
-            || clusterId.equals(services.selector().clusterId()));
+            || (Objects.equals(record.headers().lastHeader(PositionTopic.NAME_HEADER), nameHeader)
+             && (clusterId == null || clusterId.equals(services.selector().clusterId()))));
   }
 
   private Assignment getShare(OpenTransaction transaction) {

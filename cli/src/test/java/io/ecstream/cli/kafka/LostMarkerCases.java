@@ -8,6 +8,9 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
@@ -106,15 +109,24 @@ abstract class LostMarkerCases extends JoinFixture {
     assertThat(readIds(topic)).isEqualTo(EVENT_IDS);
   }
 
-  @Test
-  void writesResultsAgainThatTheFirstTransactionAfterTheOutageHasAborted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesResultsAgainThatTheFirstTransactionAfterTheOutageHasAborted(boolean hasStreamFilter) throws Exception {
     String topic = outputTopic + "0";
-    NewTopic positionTopic = createExportTopics(topic, 1);
+    NewTopic positionTopic = hasStreamFilter ? createExportTopics(topic, 1, "--stream=stream-0") : createExportTopics(topic, 1);
     runSuccessfully(listTopicArguments(topic, "--count=" + (firstOffset + 1)));
     Headers headers =
         readRecords(List.of(new TopicPartition(positionTopic.name(), 0))).getLast().headers();
     byte[] key = results.getFirst().stream().getBytes(UTF_8);
-    List<Header> resultHeaders = List.of(headers.lastHeader("ecstream.cluster"));
+    Headers resultHeaders = readRecords(List.of(new TopicPartition(topic, 0))).getLast().headers();
+    // The aborted copy of another subscription's export must not be written again.
+    try (var otherWriter = createInitializedProducer("ecstream-export:" + topic + ":other")) {
+      otherWriter.beginTransaction();
+      var copy = new ProducerRecord<>(topic, key, ResultJson.encodeResult(results.getFirst()));
+      copy.headers().add(headers.lastHeader("ecstream.cluster")).add("ecstream.position", "other".getBytes(UTF_8));
+      otherWriter.send(copy).get();
+      otherWriter.abortTransaction();
+    }
     try (var writer = createInitializedProducer("ecstream-export:" + topic + ":" + topic)) {
       writer.beginTransaction();
       for (Result result : results.subList(1, 3)) {
@@ -242,8 +254,8 @@ abstract class LostMarkerCases extends JoinFixture {
   }
 
   /** Creates a subscription, and {@code topic} on the second broker. Returns the position topic. */
-  private NewTopic createExportTopics(String topic, int positionBrokerId) throws Exception {
-    runSuccessfully("subscription", "create", cluster.getConfigOption(), topic);
+  private NewTopic createExportTopics(String topic, int positionBrokerId, String... filterOptions) throws Exception {
+    runSuccessfully(Stream.concat(Stream.of("subscription", "create", cluster.getConfigOption(), topic), Stream.of(filterOptions)).toArray());
     runSuccessfully(
         "consume", cluster.getConfigOption(), "--subscription", topic, "--count", firstOffset);
     NewTopic positionTopic =
