@@ -1,7 +1,6 @@
 package io.ecstream.kafka;
 
 import com.google.protobuf.ByteString;
-import io.ecstream.config.SubscriptionRequests;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
 import java.time.Duration;

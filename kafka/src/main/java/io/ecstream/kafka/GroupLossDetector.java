@@ -1,20 +1,24 @@
 package io.ecstream.kafka;
 
+import com.google.common.collect.Range;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * Applies the import's checks for compaction and for a truncated backlog to a topic that a consumer
  * group reads. The backlog ends are stored as the offsets of a second group. Thread-safe.
  */
-public final class GroupLossDetector {
+public final class GroupLossDetector implements AutoCloseable {
   public static final Duration REFRESH_INTERVAL = TopicInspector.REFRESH_INTERVAL;
 
   private final KafkaClients kafka;
@@ -23,6 +27,7 @@ public final class GroupLossDetector {
   private final String topic;
   private final Uuid topicId;
   private final TopicInspector inspector;
+  private final GapInspector gapInspector;
   private final LossReporter losses;
 
   public GroupLossDetector(
@@ -34,20 +39,50 @@ public final class GroupLossDetector {
     this.topic = topic;
     this.topicId = KafkaClients.describeTopic(admin, topic).topicId();
     this.inspector = new TopicInspector(admin, topic, topicId);
+    this.gapInspector = new GapInspector(kafka, inspector);
     this.losses = losses;
   }
 
   /**
-   * Checks the offsets below {@code endOffset} for which the consumer returned no record. Calls
-   * {@code fetchFirstOffset} only for a compacted topic.
+   * Checks the offsets below {@code endOffset} that a poll has passed without a record.
+   *
+   * @param readOffset the end of the previous poll, or negative. Another member may have read on
+   * @param fetchGroupOffset returns the offset at which the group resumes the partition
+   * @throws RetriableException if the partition's leader is unavailable
    */
-  public void checkGap(int partition, LongSupplier fetchFirstOffset, long endOffset)
+  public void checkGaps(
+      int partition,
+      long readOffset,
+      LongSupplier fetchGroupOffset,
+      List<? extends ConsumerRecord<?, ?>> records,
+      long endOffset)
       throws InterruptedException {
-    if (inspector.isCompacted()) {
-      long firstOffset = fetchFirstOffset.getAsLong();
-      if (firstOffset < endOffset) {
-        losses.reportCompaction(partition, firstOffset, endOffset);
-      }
+    if (readOffset >= 0
+        && findCompactedGaps(partition, GapInspector.listGaps(readOffset, records, endOffset))
+            .isEmpty()) {
+      return;
+    }
+    long firstOffset = Math.max(readOffset, fetchGroupOffset.getAsLong());
+    for (Range<Long> gap :
+        findCompactedGaps(partition, GapInspector.listGaps(firstOffset, records, endOffset))) {
+      losses.reportCompaction(partition, gap.lowerEndpoint(), gap.upperEndpoint());
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (gapInspector) {
+      gapInspector.close();
+    }
+  }
+
+  private List<Range<Long>> findCompactedGaps(int partition, List<Range<Long>> gaps)
+      throws InterruptedException {
+    if (gaps.isEmpty()) {
+      return gaps;
+    }
+    synchronized (gapInspector) {
+      return gapInspector.findCompactedGaps(partition, gaps);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.ecstream.kafka;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Producer;
@@ -11,6 +10,7 @@ import io.ecstream.kafka.sharing.GroupId;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -83,7 +83,8 @@ public final class ImportCursors implements AutoCloseable {
   ImportOrigin prepareOrigin(KafkaClients kafka, StartPosition start, ConnectorListener listener)
       throws InterruptedException {
     return prepareOrigin(
-        () -> ImportOrigin.createAt(new SecureRandom().nextLong(), fetchStartPosition(kafka, start)),
+        () ->
+            ImportOrigin.createAt(new SecureRandom().nextLong(), fetchStartPosition(kafka, start)),
         () -> reportIgnoredStart(start, listener));
   }
 
@@ -97,12 +98,14 @@ public final class ImportCursors implements AutoCloseable {
     String previousId = Objects.requireNonNull(previousCluster.clusterId());
     if (previousId.equals(clusterId)) {
       throw new IllegalArgumentException(
-          "--move-from and --config both have cluster %s, expected two clusters".formatted(clusterId));
+          "--move-from and --config both have cluster %s, expected two clusters"
+              .formatted(clusterId));
     }
     ImportOrigin origin =
         prepareOrigin(
             () -> {
-              try (var previous = new ImportCursors(previousCluster, admin, topic.getName(), producerId)) {
+              try (var previous =
+                  new ImportCursors(previousCluster, admin, topic.getName(), producerId)) {
                 return ImportOrigin.createMoved(previousId, previous.moveShards(clusterId));
               }
             },
@@ -138,11 +141,13 @@ public final class ImportCursors implements AutoCloseable {
   private MovedCursor moveShard(ImportOrigin origin, int shard, String nextClusterId)
       throws InterruptedException {
     while (true) {
-      try (Producer producer = Producer.open(cluster, getGroupId(origin).getShardProducerId(shard))) {
+      try (Producer producer =
+          Producer.open(cluster, getGroupId(origin).getShardProducerId(shard))) {
         ByteString cursor = producer.getCursor();
         MovedCursor moved =
             MovedCursor.parseCursor(cursor)
-                .orElseGet(() -> MovedCursor.createAt(nextClusterId, loadShardPosition(origin, cursor)));
+                .orElseGet(
+                    () -> MovedCursor.createAt(nextClusterId, loadShardPosition(origin, cursor)));
         producer.commitCursor(moved.toCursor());
         return moved;
       } catch (ProducerFencedException _) {
@@ -189,7 +194,10 @@ public final class ImportCursors implements AutoCloseable {
   }
 
   TopicPosition loadShardPosition(ImportOrigin origin, ByteString shardCursor) {
-    return loadPosition(shardCursor.isEmpty() ? origin.startCursor() : MovedCursor.parseCursor(shardCursor).map(MovedCursor::position).orElse(shardCursor));
+    return loadPosition(
+        shardCursor.isEmpty()
+            ? origin.startCursor()
+            : MovedCursor.parseCursor(shardCursor).map(MovedCursor::position).orElse(shardCursor));
   }
 
   /** Returns empty if a new origin may replace the cursor of {@code state}. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The choices of a {@link KafkaImporter}.
  *
  * @param start applies if the producer id has no offsets
- * @param previousCluster unless it is null, its import is stopped, and its offsets replace {@code start}
+ * @param previousCluster unless it is null, its import is stopped, and its offsets replace {@code
+ *     start}
  * @param deadLetterTopic gets the skipped invalid records, unless it is null
  * @param stopsAtEnd return after the records that the topic has at the start
  * @param skipsInvalidRecords report an invalid record and continue, instead of failing

@@ -1,9 +1,9 @@
 package io.ecstream.kafka;
 
-import java.security.SecureRandom;
 import com.google.protobuf.ByteString;
 import io.ecstream.client.Producer;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.Optional;
 
 /**

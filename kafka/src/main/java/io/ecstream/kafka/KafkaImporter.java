@@ -1,6 +1,5 @@
 package io.ecstream.kafka;
 
-import java.util.Optional;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Producer;
 import io.ecstream.client.ProducerFencedException;
@@ -13,6 +12,7 @@ import io.ecstream.kafka.sharing.ShardedTask;
 import io.ecstream.protocol.v1.JobDescription;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -63,7 +63,10 @@ public final class KafkaImporter implements AutoCloseable {
     // Loads the consumer's classes before the other processes stop reading this one's shards.
     kafka.createConsumer().close();
     ClientConfig previousCluster = options.previousCluster();
-    ImportOrigin origin = previousCluster == null ? cursors.prepareOrigin(kafka, options.start(), listener) : cursors.prepareMovedOrigin(previousCluster, admin);
+    ImportOrigin origin =
+        previousCluster == null
+            ? cursors.prepareOrigin(kafka, options.start(), listener)
+            : cursors.prepareMovedOrigin(previousCluster, admin);
     List<Long> endOffsets = options.stopsAtEnd() ? cursors.fetchEndOffsets() : List.of();
     new ShardScheduler(new Shards(origin, deadLetters, endOffsets), listener)
         .runShards(cluster, cursors.getGroupId(origin));

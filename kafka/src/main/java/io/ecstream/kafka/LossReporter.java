@@ -58,7 +58,7 @@ public final class LossReporter {
   void reportCompaction(int partition, long firstOffset, long endOffset) {
     reportLoss(
         partition,
-        "offsets %d to %d hold no committed record, and cleanup.policy includes 'compact', so Kafka may have removed events there"
+        "offsets %d to %d hold no committed record, and Kafka has removed records there, as it does while cleanup.policy includes 'compact'"
             .formatted(firstOffset, endOffset - 1),
         "without them");
   }

@@ -1,7 +1,7 @@
 package io.ecstream.kafka;
 
-import io.ecstream.client.Producer;
 import com.google.protobuf.ByteString;
+import io.ecstream.client.Producer;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
@@ -28,7 +28,8 @@ record MovedCursor(String clusterId, ByteString position) {
     }
     int idEnd = PREFIX_BYTES + cursor.substring(1).asReadOnlyByteBuffer().getInt();
     return Optional.of(
-        new MovedCursor(cursor.substring(PREFIX_BYTES, idEnd).toStringUtf8(), cursor.substring(idEnd)));
+        new MovedCursor(
+            cursor.substring(PREFIX_BYTES, idEnd).toStringUtf8(), cursor.substring(idEnd)));
   }
 
   ByteString toCursor() {

@@ -1,5 +1,9 @@
 package io.ecstream.kafka;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.SetMultimap;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +25,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 
 /** A thread that reads some partitions into a {@link StepQueue}, and never skips silently. */
 final class PartitionReader implements AutoCloseable {
@@ -35,6 +40,7 @@ final class PartitionReader implements AutoCloseable {
   private final TopicInspector topic;
   private final LossReporter losses;
   private final EpochCheck epochCheck;
+  private final GapInspector gapInspector;
   private final StepQueue queue;
   private final Queue<List<Assignment>> newAssignments = new ConcurrentLinkedQueue<>();
   private final ExecutorService executor =
@@ -46,18 +52,21 @@ final class PartitionReader implements AutoCloseable {
   /** The position before the next poll. */
   private final Map<TopicPartition, OffsetAndMetadata> pollPositions = new HashMap<>();
 
-  /** Starts the thread. The reader closes {@code consumer}. */
+  /** The gaps of the last poll from which Kafka has removed a record, by partition. */
+  private final SetMultimap<Integer, Range<Long>> compactedGaps = HashMultimap.create();
+
+  /** Starts the thread. */
   PartitionReader(
-      Consumer<byte[], ByteBuffer> consumer,
+      KafkaClients kafka,
       TopicInspector topic,
       LossReporter losses,
-      EpochCheck epochCheck,
       StepQueue queue,
       List<Assignment> assignments) {
-    this.consumer = consumer;
+    this.consumer = kafka.createImportConsumer();
     this.topic = topic;
     this.losses = losses;
-    this.epochCheck = epochCheck;
+    this.epochCheck = new EpochCheck(kafka, topic, losses);
+    this.gapInspector = new GapInspector(kafka, topic);
     this.queue = queue;
     newAssignments.add(assignments);
     executor.execute(this::readRecords);
@@ -72,6 +81,7 @@ final class PartitionReader implements AutoCloseable {
   public void close() {
     executor.shutdownNow();
     executor.close();
+    gapInspector.close();
     KafkaClients.closeConsumer(consumer);
   }
 
@@ -82,7 +92,7 @@ final class PartitionReader implements AutoCloseable {
           assignPartitions(newAssignments.remove());
         }
         try {
-          queueRecords(consumer.poll(POLL_TIMEOUT));
+          queueRecords(inspectGaps(consumer.poll(POLL_TIMEOUT)));
         } catch (OffsetOutOfRangeException e) {
           handleMissingOffsets(e);
         }
@@ -109,6 +119,28 @@ final class PartitionReader implements AutoCloseable {
         queueNextOffset(assignment.partition(), assignment.nextOffset());
       }
     }
+  }
+
+  /** Returns the partitions whose gaps are classified. The consumer fetches the others again. */
+  private ConsumerRecords<byte[], ByteBuffer> inspectGaps(
+      ConsumerRecords<byte[], ByteBuffer> polled) throws InterruptedException {
+    compactedGaps.clear();
+    Map<TopicPartition, List<ConsumerRecord<byte[], ByteBuffer>>> records = new HashMap<>();
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> next : polled.nextOffsets().entrySet()) {
+      TopicPartition partition = next.getKey();
+      int index = partition.partition();
+      List<Range<Long>> gaps =
+          GapInspector.listGaps(
+              nextOffsets[index], polled.records(partition), next.getValue().offset());
+      try {
+        compactedGaps.putAll(index, gapInspector.findCompactedGaps(index, gaps));
+        records.put(partition, polled.records(partition));
+      } catch (RetriableException _) {
+        consumer.seek(partition, Objects.requireNonNull(pollPositions.get(partition)));
+      }
+    }
+    return new ConsumerRecords<>(
+        records, Maps.filterKeys(polled.nextOffsets(), records::containsKey));
   }
 
   private void queueRecords(ConsumerRecords<byte[], ByteBuffer> polled)
@@ -149,12 +181,12 @@ final class PartitionReader implements AutoCloseable {
   }
 
   /**
-   * Checks the offsets from the position to {@code endOffset}, for which the consumer returned no
-   * record. Without compaction they are transaction markers and aborted records. With it they can
-   * also be removed events, which the consumer does not distinguish from those.
+   * Checks the offsets from the position to {@code endOffset}, for which the poll has no record.
    */
-  private void checkGap(int partition, long endOffset) throws InterruptedException {
-    if (nextOffsets[partition] != endOffset && topic.isCompacted()) {
+  private void checkGap(int partition, long endOffset) {
+    if (nextOffsets[partition] < endOffset
+        && compactedGaps.containsEntry(
+            partition, Range.closedOpen(nextOffsets[partition], endOffset))) {
       losses.reportCompaction(partition, nextOffsets[partition], endOffset);
     }
   }

@@ -1,6 +1,5 @@
 package io.ecstream.kafka;
 
-import org.apache.kafka.common.header.Header;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.ResultColumns;
@@ -13,6 +12,7 @@ import io.ecstream.protocol.v1.Subscription;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,8 +81,11 @@ record PositionCheck(
 
   /** Returns the headers of each exported result. */
   List<Header> createResultHeaders(PositionTopic positionTopic) {
-    Header clusterHeader = PositionOwner.createHeader(PositionOwner.CLUSTER_HEADER, owner.clusterId());
-    return hasStreamFilter() ? List.of(clusterHeader, positionTopic.createNameHeader()) : List.of(clusterHeader);
+    Header clusterHeader =
+        PositionOwner.createHeader(PositionOwner.CLUSTER_HEADER, owner.clusterId());
+    return hasStreamFilter()
+        ? List.of(clusterHeader, positionTopic.createNameHeader())
+        : List.of(clusterHeader);
   }
 
   /** Returns the subscription's position without the offsets that were skipped for a filter. */
@@ -186,8 +189,7 @@ record PositionCheck(
 
   /** Subscriptions of some streams may share a topic. */
   private void checkFirstStart() {
-    if (!hasStreamFilter()
-        && position.getOtherEndOffset() > subscription.getPosition()) {
+    if (!hasStreamFilter() && position.getOtherEndOffset() > subscription.getPosition()) {
       throw new IllegalArgumentException(
           "topic '%s' has the results of another subscription through offset %d, and '%s' starts at offset %d; to write only the results that the topic lacks, run the export once with --reconcile"
               .formatted(

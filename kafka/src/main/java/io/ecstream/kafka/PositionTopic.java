@@ -2,8 +2,6 @@ package io.ecstream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.Headers;
 import io.ecstream.kafka.sharing.Assignment;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +16,8 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
 
 /**
  * The compacted topic that holds the {@link PositionRecord}s of each subscription. A consumer

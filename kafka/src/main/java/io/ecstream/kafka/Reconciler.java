@@ -1,6 +1,5 @@
 package io.ecstream.kafka;
 
-import org.apache.kafka.common.header.Header;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
 import io.ecstream.client.ClientConfig;
@@ -21,6 +20,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 
 /**
  * Writes those results from {@code firstOffset} up to {@code endOffset} whose events have none in

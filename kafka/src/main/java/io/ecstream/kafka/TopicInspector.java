@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -13,21 +14,21 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** Reads the metadata of the topic that has a given name and id. Thread-safe. */
 final class TopicInspector {
-  /** The greatest age of the partition count and of the cleanup policy that an import uses. */
+  /** The greatest age of the partition count that an import uses. */
   static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
 
   private final Admin admin;
   private final String topic;
   private final Uuid topicId;
   private final SharedCall<TopicDescription> descriptions;
-  private boolean isCompacted;
-  private long policyExpiryNanos = System.nanoTime();
 
   TopicInspector(Admin admin, String topic, Uuid topicId) {
     this.admin = admin;
@@ -66,14 +67,16 @@ final class TopicInspector {
     return description;
   }
 
-  synchronized boolean isCompacted() throws InterruptedException {
-    if (System.nanoTime() - policyExpiryNanos >= 0) {
-      isCompacted =
-          KafkaClients.fetchCleanupPolicy(admin, topic)
-              .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
-      policyExpiryNanos = System.nanoTime() + REFRESH_INTERVAL.toNanos();
-    }
-    return isCompacted;
+  /** Omits the partitions that have no leader. */
+  static Map<Integer, Node> findLeaders(TopicDescription description) {
+    return description.partitions().stream()
+        .filter(info -> info.leader() != null && !info.leader().isEmpty())
+        .collect(Collectors.toMap(TopicPartitionInfo::partition, TopicPartitionInfo::leader));
+  }
+
+  boolean isCompacted() throws InterruptedException {
+    return KafkaClients.fetchCleanupPolicy(admin, topic)
+        .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
   }
 
   /** Returns an offset for each of the partitions 0 to {@code partitionCount - 1}. */

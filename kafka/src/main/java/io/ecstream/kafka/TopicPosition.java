@@ -174,7 +174,9 @@ final class TopicPosition {
     while (getPartitionCount() < source.getPartitionCount()) {
       addPartition(0);
     }
-    for (int partition = shard; partition < source.getPartitionCount(); partition += ImportCursors.SHARD_COUNT) {
+    for (int partition = shard;
+        partition < source.getPartitionCount();
+        partition += ImportCursors.SHARD_COUNT) {
       nextOffsets.set(partition, source.getNextOffset(partition));
       backlogEnds.compute(partition, (index, _) -> source.getBacklogEnd(index));
     }

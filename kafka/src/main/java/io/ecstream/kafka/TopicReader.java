@@ -198,15 +198,7 @@ final class TopicReader implements AutoCloseable {
     if (reader != null) {
       reader.addPartitions(assignments);
     } else {
-      readers.put(
-          readerIndex,
-          new PartitionReader(
-              kafka.createImportConsumer(),
-              topic,
-              losses,
-              new EpochCheck(kafka, topic, losses),
-              queue,
-              assignments));
+      readers.put(readerIndex, new PartitionReader(kafka, topic, losses, queue, assignments));
     }
   }
 

@@ -1,7 +1,5 @@
 package io.ecstream.kafka;
 
-import org.apache.kafka.common.header.Header;
-import org.jspecify.annotations.Nullable;
 import io.ecstream.kafka.TransactionInspector.OpenTransaction;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
@@ -17,6 +15,8 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the hanging transactions of an export's fenced writers, before the next writer starts.
@@ -172,8 +172,14 @@ final class TransactionRepair {
     return hasCommittedResult;
   }
 
-  /** A consumer does not get a record's producer id. {@code nameHeader} is that of the transaction's first record. */
-  private boolean mayBelongTo(OpenTransaction transaction, ConsumerRecord<byte[], byte[]> record, @Nullable Header nameHeader) {
+  /**
+   * A consumer does not get a record's producer id. {@code nameHeader} is that of the transaction's
+   * first record.
+   */
+  private boolean mayBelongTo(
+      OpenTransaction transaction,
+      ConsumerRecord<byte[], byte[]> record,
+      @Nullable Header nameHeader) {
     String clusterId = PositionOwner.findHeader(record.headers(), PositionOwner.CLUSTER_HEADER);
     return record.offset() < transaction.endOffset()
         && record.key() != null
@@ -181,7 +187,7 @@ final class TransactionRepair {
         && getShare(transaction).includesShard(ExportPosition.computeShard(record.key()))
         && (record.offset() == transaction.startOffset()
             || (Objects.equals(record.headers().lastHeader(PositionTopic.NAME_HEADER), nameHeader)
-             && (clusterId == null || clusterId.equals(services.selector().clusterId()))));
+                && (clusterId == null || clusterId.equals(services.selector().clusterId()))));
   }
 
   private Assignment getShare(OpenTransaction transaction) {

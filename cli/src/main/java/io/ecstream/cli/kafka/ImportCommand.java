@@ -1,12 +1,9 @@
 package io.ecstream.cli.kafka;
 
-import io.ecstream.config.ClusterConfigFile;
-import io.ecstream.client.ClientConfig;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ParameterException;
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ProgressReporter;
+import io.ecstream.client.ClientConfig;
+import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.kafka.ImportOptions;
 import io.ecstream.kafka.KafkaImporter;
 import io.ecstream.kafka.StartPosition;
@@ -14,12 +11,15 @@ import io.ecstream.launcher.ClientConfigs;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
@@ -47,7 +47,8 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--move-from",
       paramLabel = "FILE",
-      description = "The configuration of the previous cluster. Stops its import permanently, and continues at its offsets.")
+      description =
+          "The configuration of the previous cluster. Stops its import permanently, and continues at its offsets.")
   private @Nullable Path previousConfig;
 
   @Option(names = "--until-end", description = "Exit after the records present at the start.")

@@ -62,12 +62,42 @@ abstract class ImportLossCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("a consumer cannot tell a compacted record from a transaction marker")
   void reportsRecordsThatWereCompactedBeforeAChangeOfThePolicy() throws Exception {
     compactUnreadRecord();
     setTopicConfig(inputTopic, Map.of("cleanup.policy", "delete"));
 
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("offsets 1 to 1");
+    createJoinTopics();
+    assertThat(runJoinForFailure()).contains("offsets 0 to 1");
+  }
+
+  /** The batch keeps its last offset, so the gap is as long as a transaction marker. */
+  @Test
+  void reportsACompactedRecordAtTheEndOfABatchButNoTransactionMarker() throws Exception {
+    setTopicConfig(inputTopic, Map.of("cleanup.policy", "compact"));
+    try (var transactional = createTransactionalProducer()) {
+      transactional.beginTransaction();
+      transactional.send(createRecord(1, 0)).get();
+      transactional.abortTransaction();
+    }
+    runSuccessfully(listImportArguments("--until-end"));
+    setTopicConfig(inputTopic, Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0.0"));
+    String value = createRecord(0, 1).value();
+    try (var batching =
+        createProducer(Map.of("bootstrap.servers", broker.address(), "linger.ms", 60_000))) {
+      var _ = batching.send(new ProducerRecord<>(inputTopic, 0, "first", value));
+      var _ = batching.send(createRecord(0, 2));
+    }
+    sendEvent(0, 3);
+    long timestamp = System.currentTimeMillis() + 1000;
+    producer.send(new ProducerRecord<>(inputTopic, 0, timestamp, "last", value)).get();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> readValues(List.of(new TopicPartition(inputTopic, 0))).size() == 3);
+    setTopicConfig(inputTopic, Map.of("cleanup.policy", "delete"));
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("partition 0: offsets 1 to 1");
   }
 
   @Test

@@ -8,9 +8,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
@@ -29,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -37,13 +35,14 @@ import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that end while a partition has no leader, so that Kafka omits their marker. */
 @SuppressWarnings("NullAway.Init") // startSecondBroker sets the fields.
@@ -111,9 +110,13 @@ abstract class LostMarkerCases extends JoinFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void writesResultsAgainThatTheFirstTransactionAfterTheOutageHasAborted(boolean hasStreamFilter) throws Exception {
+  void writesResultsAgainThatTheFirstTransactionAfterTheOutageHasAborted(boolean hasStreamFilter)
+      throws Exception {
     String topic = outputTopic + "0";
-    NewTopic positionTopic = hasStreamFilter ? createExportTopics(topic, 1, "--stream=stream-0") : createExportTopics(topic, 1);
+    NewTopic positionTopic =
+        hasStreamFilter
+            ? createExportTopics(topic, 1, "--stream=stream-0")
+            : createExportTopics(topic, 1);
     runSuccessfully(listTopicArguments(topic, "--count=" + (firstOffset + 1)));
     Headers headers =
         readRecords(List.of(new TopicPartition(positionTopic.name(), 0))).getLast().headers();
@@ -123,7 +126,9 @@ abstract class LostMarkerCases extends JoinFixture {
     try (var otherWriter = createInitializedProducer("ecstream-export:" + topic + ":other")) {
       otherWriter.beginTransaction();
       var copy = new ProducerRecord<>(topic, key, ResultJson.encodeResult(results.getFirst()));
-      copy.headers().add(headers.lastHeader("ecstream.cluster")).add("ecstream.position", "other".getBytes(UTF_8));
+      copy.headers()
+          .add(headers.lastHeader("ecstream.cluster"))
+          .add("ecstream.position", "other".getBytes(UTF_8));
       otherWriter.send(copy).get();
       otherWriter.abortTransaction();
     }
@@ -254,8 +259,13 @@ abstract class LostMarkerCases extends JoinFixture {
   }
 
   /** Creates a subscription, and {@code topic} on the second broker. Returns the position topic. */
-  private NewTopic createExportTopics(String topic, int positionBrokerId, String... filterOptions) throws Exception {
-    runSuccessfully(Stream.concat(Stream.of("subscription", "create", cluster.getConfigOption(), topic), Stream.of(filterOptions)).toArray());
+  private NewTopic createExportTopics(String topic, int positionBrokerId, String... filterOptions)
+      throws Exception {
+    runSuccessfully(
+        Stream.concat(
+                Stream.of("subscription", "create", cluster.getConfigOption(), topic),
+                Stream.of(filterOptions))
+            .toArray());
     runSuccessfully(
         "consume", cluster.getConfigOption(), "--subscription", topic, "--count", firstOffset);
     NewTopic positionTopic =

@@ -141,7 +141,8 @@ abstract class MoveCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("--from looks like the start of a second cluster that should score the same events")
+  @ExpectedFailure(
+      "--from looks like the start of a second cluster that should score the same events")
   void scoresAnEventOnceWhileBothImportsRun() throws Exception {
     runSuccessfully(listImportArguments("--until-end"));
     String offsets = runSuccessfully(listArguments("offsets", inputTopic)).output().strip();

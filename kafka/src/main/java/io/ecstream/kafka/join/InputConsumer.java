@@ -144,28 +144,32 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
   }
 
   private void checkGaps(ConsumerRecords<byte[], byte[]> records) throws InterruptedException {
+    nextOffsets.keySet().retainAll(assignment());
     for (Map.Entry<TopicPartition, OffsetAndMetadata> end : records.nextOffsets().entrySet()) {
-      TopicPartition partition = end.getKey();
-      long nextOffset = nextOffsets.getOrDefault(partition, UNKNOWN_OFFSET);
-      for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-        checkGap(partition, nextOffset, record.offset());
-        nextOffset = record.offset() + 1;
-      }
-      checkGap(partition, nextOffset, end.getValue().offset());
-      nextOffsets.put(partition, end.getValue().offset());
+      checkPartitionGaps(end.getKey(), records.records(end.getKey()), end.getValue().offset());
+      nextOffsets.put(end.getKey(), end.getValue().offset());
     }
   }
 
-  private void checkGap(TopicPartition partition, long nextOffset, long endOffset)
+  private void checkPartitionGaps(
+      TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long endOffset)
       throws InterruptedException {
+    long nextOffset = nextOffsets.getOrDefault(partition, UNKNOWN_OFFSET);
+    boolean hasRewound = nextOffset > (records.isEmpty() ? endOffset : records.getFirst().offset());
     // The repartition topic has no detector.
     GroupLossDetector detector = detectorsByTopic.get(partition.topic());
-    if (detector != null && nextOffset != endOffset) {
-      long readOffset = nextOffset < endOffset ? nextOffset : UNKNOWN_OFFSET;
-      detector.checkGap(
-          partition.partition(),
-          () -> Math.max(readOffset, fetchStartOffset(partition)),
-          endOffset);
+    while (detector != null) {
+      try {
+        detector.checkGaps(
+            partition.partition(),
+            hasRewound ? UNKNOWN_OFFSET : nextOffset,
+            () -> fetchStartOffset(partition),
+            records,
+            endOffset);
+        return;
+      } catch (RetriableException _) {
+        // Kafka Streams would continue after the records of this poll.
+      }
     }
   }
 

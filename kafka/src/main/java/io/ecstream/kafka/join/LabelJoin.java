@@ -181,6 +181,7 @@ public final class LabelJoin {
     } finally {
       background.shutdownNow();
       streams.close(CLOSE_TIMEOUT);
+      clients.detectorsByTopic().values().forEach(GroupLossDetector::close);
     }
   }
 

@@ -1,0 +1,121 @@
+package io.ecstream.kafka;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Classifies gaps, which are offsets for which a consumer returned no record. The log still has a
+ * transaction marker or an aborted record at its offset, and nothing at that of a compacted record.
+ * The topic's cleanup.policy would not tell, since it can have changed. For one thread.
+ */
+final class GapInspector implements AutoCloseable {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final KafkaClients kafka;
+  private final TopicInspector topic;
+  private final Map<Integer, Node> leaders = new HashMap<>();
+
+  /** Created at the first gap. */
+  private @Nullable BatchFetcher fetcher;
+
+  GapInspector(KafkaClients kafka, TopicInspector topic) {
+    this.kafka = kafka;
+    this.topic = topic;
+  }
+
+  /** Returns the gaps of a poll that has passed {@code firstOffset} up to {@code endOffset}. */
+  static List<Range<Long>> listGaps(
+      long firstOffset, List<? extends ConsumerRecord<?, ?>> records, long endOffset) {
+    List<Range<Long>> gaps = new ArrayList<>();
+    long nextOffset = firstOffset;
+    for (ConsumerRecord<?, ?> record : records) {
+      if (record.offset() > nextOffset) {
+        gaps.add(Range.closedOpen(nextOffset, record.offset()));
+      }
+      nextOffset = record.offset() + 1;
+    }
+    if (endOffset > nextOffset) {
+      gaps.add(Range.closedOpen(nextOffset, endOffset));
+    }
+    return gaps;
+  }
+
+  /**
+   * Returns those {@code gaps} from which Kafka has removed a record.
+   *
+   * @throws RetriableException after a delay, if the partition's leader does not serve the offsets
+   */
+  List<Range<Long>> findCompactedGaps(int partition, List<Range<Long>> gaps)
+      throws InterruptedException {
+    RangeSet<Long> presentOffsets = TreeRangeSet.create();
+    long fetchedEndOffset = 0;
+    for (Range<Long> gap : gaps) {
+      try {
+        while (fetchedEndOffset < gap.upperEndpoint()) {
+          fetchedEndOffset =
+              addPresentOffsets(
+                  partition, Math.max(fetchedEndOffset, gap.lowerEndpoint()), presentOffsets);
+        }
+      } catch (OffsetOutOfRangeException _) {
+        // Kafka has deleted the gap since the poll, so it cannot be verified.
+      } catch (RetriableException e) {
+        leaders.clear();
+        Thread.sleep(RETRY_DELAY);
+        throw e;
+      }
+    }
+    return gaps.stream().filter(gap -> !presentOffsets.encloses(gap)).toList();
+  }
+
+  @Override
+  public void close() {
+    if (fetcher != null) {
+      fetcher.close();
+    }
+  }
+
+  /** Adds the complete batches of one fetch, and returns the offset after its last batch. */
+  private long addPresentOffsets(int partition, long firstOffset, RangeSet<Long> presentOffsets)
+      throws InterruptedException {
+    if (!leaders.containsKey(partition)) {
+      leaders.putAll(TopicInspector.findLeaders(topic.describeSameTopic()));
+    }
+    Node leader = leaders.get(partition);
+    if (leader == null) {
+      throw new LeaderNotAvailableException("partition %d has no leader".formatted(partition));
+    }
+    if (fetcher == null) {
+      fetcher = new BatchFetcher(kafka);
+    }
+    long endOffset = firstOffset;
+    var source = new TopicIdPartition(topic.getTopicId(), partition, topic.getName());
+    for (RecordBatch batch : fetcher.fetchBatches(leader, source, firstOffset)) {
+      endOffset = batch.nextOffset();
+      // Compaction keeps the first and last offset in the header of a batch.
+      Integer recordCount = batch.countOrNull();
+      if (recordCount != null && recordCount == endOffset - batch.baseOffset()) {
+        presentOffsets.add(Range.closedOpen(batch.baseOffset(), endOffset));
+      }
+    }
+    if (endOffset <= firstOffset) {
+      throw new OffsetNotAvailableException(
+          "the fetch at offset %d of %s was empty".formatted(firstOffset, source));
+    }
+    return endOffset;
+  }
+}
