@@ -1,28 +1,32 @@
 package io.ecstream.kafka;
 
+import com.google.common.net.HostAndPort;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * Detects a truncation of unread records. A consumer validates only its own position against a new
  * leader's log, so this validates the last known end of the partition too.
  */
-record BacklogCheck(KafkaClients kafka, String topic, TopicPosition position, LossReporter losses) {
+record BacklogCheck(
+    KafkaClients kafka, TopicInspector topic, TopicPosition position, LossReporter losses) {
 
   /**
    * Validates and removes the backlog end of {@code partition} if {@code observed} has a later
    * leader epoch.
    */
-  void checkBacklog(int partition, OffsetAndMetadata observed) {
+  void checkBacklog(int partition, OffsetAndMetadata observed) throws InterruptedException {
     OffsetAndMetadata end = position.getBacklogEnd(partition);
     if (end != null && TopicPosition.getEpoch(observed) > TopicPosition.getEpoch(end)) {
-      findDivergence(
-              kafka, new TopicPartition(topic, partition), end, position.getNextOffset(partition))
+      findDivergence(kafka, topic, partition, end, position.getNextOffset(partition))
           .ifPresent(
               divergence ->
                   losses.reportBacklogTruncation(partition, divergence.offset(), end.offset()));
@@ -33,10 +37,21 @@ record BacklogCheck(KafkaClients kafka, String topic, TopicPosition position, Lo
   /** Returns the offset below {@code end} to which the log was truncated, if it was. */
   static Optional<OffsetAndMetadata> findDivergence(
       KafkaClients kafka,
-      TopicPartition partition,
+      TopicInspector topic,
+      int partitionIndex,
       OffsetAndMetadata end,
-      OffsetAndMetadata defaultOffset) {
-    try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
+      OffsetAndMetadata defaultOffset)
+      throws InterruptedException {
+    TopicPartition partition = new TopicPartition(topic.getName(), partitionIndex);
+    Map<String, Object> settings = kafka.copyProperties();
+    // The broker whose failure has changed the leader can be the bootstrap server.
+    Node leader = TopicInspector.findLeaders(topic.describeSameTopic()).get(partitionIndex);
+    if (leader != null) {
+      settings.put(
+          CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
+          HostAndPort.fromParts(leader.host(), leader.port()).toString());
+    }
+    try (Consumer<byte[], byte[]> consumer = new KafkaClients(settings).createConsumer()) {
       consumer.assign(List.of(partition));
       KafkaClients.loadLeaders(consumer, List.of(partition));
       consumer.seek(partition, end);

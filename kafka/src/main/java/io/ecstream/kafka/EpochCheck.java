@@ -1,11 +1,6 @@
 package io.ecstream.kafka;
 
-import com.google.common.net.HostAndPort;
-import java.util.Map;
-import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 
 /**
  * Detects a leader whose log lacks the epoch of the last record that was read. Kafka's consumer
@@ -26,8 +21,9 @@ record EpochCheck(KafkaClients kafka, TopicInspector topic, LossReporter losses)
     // The leader answers with the end of its last epoch up to the requested one.
     OffsetAndMetadata epochEnd =
         BacklogCheck.findDivergence(
-                createLeaderClients(partition),
-                new TopicPartition(topic.getName(), partition),
+                kafka,
+                topic,
+                partition,
                 new OffsetAndMetadata(Long.MAX_VALUE, previous.leaderEpoch(), ""),
                 previous)
             .orElse(previous);
@@ -35,19 +31,5 @@ record EpochCheck(KafkaClients kafka, TopicInspector topic, LossReporter losses)
     if (TopicPosition.getEpoch(epochEnd) < epoch && !topic.isCompacted()) {
       losses.reportReplacement(partition, previous.offset());
     }
-  }
-
-  /** The broker whose failure has changed the leader can be the bootstrap server. */
-  private KafkaClients createLeaderClients(int partition) throws InterruptedException {
-    Map<String, Object> settings = kafka.copyProperties();
-    for (var info : topic.describeSameTopic().partitions()) {
-      Node leader = info.leader();
-      if (info.partition() == partition && leader != null && !leader.isEmpty()) {
-        settings.put(
-            CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
-            HostAndPort.fromParts(leader.host(), leader.port()).toString());
-      }
-    }
-    return new KafkaClients(settings);
   }
 }

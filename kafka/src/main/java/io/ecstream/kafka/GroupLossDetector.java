@@ -105,7 +105,10 @@ public final class GroupLossDetector implements AutoCloseable {
     fetchGroupOffsets(backlogGroupId, partitionCount).forEach(position::setBacklogEnd);
     Map<Integer, OffsetAndMetadata> endOffsets =
         KafkaClients.awaitResult(inspector.requestEndOffsets(IntStream.range(0, partitionCount)));
-    endOffsets.forEach(new BacklogCheck(kafka, topic, position, losses)::checkBacklog);
+    BacklogCheck check = new BacklogCheck(kafka, inspector, position, losses);
+    for (Map.Entry<Integer, OffsetAndMetadata> end : endOffsets.entrySet()) {
+      check.checkBacklog(end.getKey(), end.getValue());
+    }
     Map<TopicPartition, OffsetAndMetadata> update = new HashMap<>();
     endOffsets.forEach((partition, end) -> update.put(new TopicPartition(topic, partition), end));
     KafkaClients.awaitResult(admin.alterConsumerGroupOffsets(backlogGroupId, update).all());

@@ -65,7 +65,7 @@ final class TopicReader implements AutoCloseable {
     this.queue = new StepQueue(decoder);
     this.losses =
         new LossReporter(options.topic(), options.skipsDeletedRecords(), listener::onSkip);
-    this.backlogCheck = new BacklogCheck(kafka, options.topic(), position, losses);
+    this.backlogCheck = new BacklogCheck(kafka, topic, position, losses);
     this.sampler =
         new EndOffsetSampler(
             () -> topic.requestEndOffsets(listPartitions(0, sampledPartitionCount)),
@@ -79,7 +79,9 @@ final class TopicReader implements AutoCloseable {
     endOffsets.forEach((partition, end) -> unreachedEndOffsets.put(partition, end.offset()));
     position.addMissingEpochs(endOffsets);
     assignPartitions(0, partitionCount);
-    endOffsets.forEach(this::recordBacklogEnd);
+    for (Map.Entry<Integer, OffsetAndMetadata> end : endOffsets.entrySet()) {
+      recordBacklogEnd(end.getKey(), end.getValue());
+    }
     if (options.stopsAtEnd() && !endOffsets.isEmpty()) {
       reportOpenTransactions(partitionCount, endOffsets);
     }
@@ -105,7 +107,9 @@ final class TopicReader implements AutoCloseable {
       return Optional.empty();
     }
     ImportStep step = queue.awaitStep(verifiedSteps.remove());
-    step.nextOffsets().forEach(backlogCheck::checkBacklog);
+    for (Map.Entry<Integer, OffsetAndMetadata> next : step.nextOffsets().entrySet()) {
+      backlogCheck.checkBacklog(next.getKey(), next.getValue());
+    }
     deadLetters.writeLetters(step.skippedRecords());
     step.nextOffsets()
         .forEach(
@@ -145,11 +149,13 @@ final class TopicReader implements AutoCloseable {
     List<EndOffsetSampler.Sample> samples = sampler.takeSamples();
     if (!samples.isEmpty()) {
       topic.describeSameTopic();
-      samples.forEach(sample -> recordBacklogEnd(sample.partition(), sample.end()));
+      for (EndOffsetSampler.Sample sample : samples) {
+        recordBacklogEnd(sample.partition(), sample.end());
+      }
     }
   }
 
-  private void recordBacklogEnd(int partition, OffsetAndMetadata end) {
+  private void recordBacklogEnd(int partition, OffsetAndMetadata end) throws InterruptedException {
     backlogCheck.checkBacklog(partition, end);
     position.setBacklogEnd(partition, end);
     // After a truncation, the log may never reach its initial end again.

@@ -4,13 +4,13 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
@@ -65,18 +65,18 @@ final class TruncationMonitor implements AutoCloseable {
       List<Long> lastStableOffsets = inspector.fetchStableOffsets(partitionCount);
       TopicPosition endOffsets = loadOffsets(inspector, sample.endOffsets(), partitionCount);
       TopicPosition stableOffsets = loadOffsets(inspector, sample.stableOffsets(), partitionCount);
-      ends.forEach(
-          (partition, end) -> {
-            OffsetAndMetadata previous = endOffsets.getNextOffset(partition);
-            advanceEndOffset(endOffsets, partition, end);
-            long lastStableOffset = lastStableOffsets.get(partition);
-            // Before its first transaction, the writer has no open one.
-            if (sample.stableOffsets().isEmpty() || lastStableOffset >= end.offset()) {
-              stableOffsets.setNextOffset(partition, end);
-            } else if (lastStableOffset >= previous.offset()) {
-              stableOffsets.setNextOffset(partition, previous);
-            }
-          });
+      for (int partition = 0; partition < partitionCount; partition++) {
+        OffsetAndMetadata end = Objects.requireNonNull(ends.get(partition));
+        OffsetAndMetadata previous = endOffsets.getNextOffset(partition);
+        advanceEndOffset(inspector, endOffsets, partition, end);
+        long lastStableOffset = lastStableOffsets.get(partition);
+        // Before its first transaction, the writer has no open one.
+        if (sample.stableOffsets().isEmpty() || lastStableOffset >= end.offset()) {
+          stableOffsets.setNextOffset(partition, end);
+        } else if (lastStableOffset >= previous.offset()) {
+          stableOffsets.setNextOffset(partition, previous);
+        }
+      }
       int maxBytes =
           TopicPosition.HEADER_BYTES + MAX_PARTITION_BYTES * endOffsets.getPartitionCount();
       sample = new TopicSample(endOffsets.toCursor(maxBytes), stableOffsets.toCursor(maxBytes));
@@ -100,13 +100,15 @@ final class TruncationMonitor implements AutoCloseable {
     return offsets;
   }
 
-  private void advanceEndOffset(TopicPosition offsets, int partition, OffsetAndMetadata end) {
+  private void advanceEndOffset(
+      TopicInspector inspector, TopicPosition offsets, int partition, OffsetAndMetadata end)
+      throws InterruptedException {
     OffsetAndMetadata previous = offsets.getNextOffset(partition);
     int epochIncrease = TopicPosition.getEpoch(end) - TopicPosition.getEpoch(previous);
     if (epochIncrease > 0 && previous.offset() > 0) {
       Optional<OffsetAndMetadata> divergence =
           BacklogCheck.findDivergence(
-              kafka, new TopicPartition(topic, partition), previous, new OffsetAndMetadata(0));
+              kafka, inspector, partition, previous, new OffsetAndMetadata(0));
       if (divergence.isPresent()) {
         throw new IllegalArgumentException(
             "topic '%s', partition %d: Kafka truncated the log to offset %d, as an unclean leader election does; the exported results through at least its offset %d are lost. To continue without those that the subscription has released, run the export once with --reconcile"

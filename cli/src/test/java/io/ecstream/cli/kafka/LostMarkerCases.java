@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
@@ -245,12 +246,41 @@ abstract class LostMarkerCases extends JoinFixture {
     }
   }
 
-  private static void moveTopic(String topic, int brokerId) throws Exception {
+  /** An open transaction leaves unread records, whose end the import validates too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAnImportAfterItsBootstrapServerHasFailed(boolean hasBacklog) throws Exception {
+    moveTopic(inputTopic, 2);
+    moveTopic(inputTopic, 2, 1);
+    Object[] arguments =
+        Stream.of(listImportArguments())
+            .map(argument -> argument.toString().replace(broker.address(), secondBroker.address()))
+            .toArray();
+    sendEvent(0, 0);
+    try (var transactional = createTransactionalProducer()) {
+      transactional.beginTransaction();
+      if (hasBacklog) {
+        transactional.send(createRecord(0, 1)).get();
+      }
+      try (var importer =
+          MonitoredProcess.startCommand(
+              ObjectArrays.concat(arguments, "--producer-id=" + inputTopic))) {
+        importer.waitForMetric("records_total", "1");
+        secondBroker.shutDown();
+        transactional.send(createRecord(0, 2)).get();
+        transactional.commitTransaction();
+
+        importer.waitForMetric("records_total", hasBacklog ? "3" : "2");
+      }
+    }
+  }
+
+  private static void moveTopic(String topic, Integer... brokerIds) throws Exception {
     Map<TopicPartition, Optional<NewPartitionReassignment>> reassignments = new HashMap<>();
     for (var info : KafkaClients.describeTopic(admin, topic).partitions()) {
       reassignments.put(
           new TopicPartition(topic, info.partition()),
-          Optional.of(new NewPartitionReassignment(List.of(brokerId))));
+          Optional.of(new NewPartitionReassignment(List.of(brokerIds))));
     }
     admin.alterPartitionReassignments(reassignments).all().get();
     await()
