@@ -17,7 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Finds the open transactions that a topic had when this object was created. */
 final class TransactionInspector {
-  private static final Set<TransactionState> ENDED_STATES =
+  static final Set<TransactionState> ENDED_STATES =
       Set.of(
           TransactionState.EMPTY,
           TransactionState.COMPLETE_ABORT,
@@ -35,7 +35,7 @@ final class TransactionInspector {
       long endOffset,
       boolean isHanging) {}
 
-  private record TransactionStart(TopicPartition partition, long producerId, long offset) {}
+  record TransactionStart(TopicPartition partition, long producerId, long offset) {}
 
   private final Admin admin;
   private final String topic;
@@ -73,7 +73,7 @@ final class TransactionInspector {
             });
     // Each of these began before the coordinator's answer, and is still open after it.
     List<OpenTransaction> transactions = new ArrayList<>();
-    for (TransactionStart start : fetchTransactionStarts(partitions)) {
+    for (TransactionStart start : fetchTransactionStarts(admin, partitions)) {
       String id = idsByProducerId.get(start.producerId);
       long endOffset = endOffsets.get(start.partition.partition());
       if (id != null && start.offset < endOffset) {
@@ -85,8 +85,8 @@ final class TransactionInspector {
     return transactions;
   }
 
-  private List<TransactionStart> fetchTransactionStarts(List<TopicPartition> partitions)
-      throws InterruptedException {
+  static List<TransactionStart> fetchTransactionStarts(
+      Admin admin, Collection<TopicPartition> partitions) throws InterruptedException {
     List<TransactionStart> starts = new ArrayList<>();
     KafkaClients.awaitResult(admin.describeProducers(partitions).all())
         .forEach(

@@ -16,6 +16,8 @@ import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.Main;
 import io.ecstream.client.Result;
 import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.MarkerCheckingProducer;
+import io.ecstream.kafka.WrittenTopics;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
@@ -27,6 +29,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
@@ -175,11 +180,10 @@ abstract class LostMarkerCases extends JoinFixture {
     assertThat(readIds(topic)).isEqualTo(EVENT_IDS);
   }
 
-  @Test
-  @ExpectedFailure(
-      value = "the join does not end the hanging transactions of Kafka Streams",
-      isDeterministic = false)
-  void joinsAnEventOnceAlthoughAnAbortMarkerIsLost() throws Exception {
+  /** With another state directory, the second process has other transactional ids. */
+  @ParameterizedTest
+  @ValueSource(strings = {"state", "other"})
+  void joinsAnEventOnceAlthoughAnAbortMarkerIsLost(String secondStateName) throws Exception {
     // The kill must precede the commit.
     Files.writeString(
         propertiesFile, "commit.interval.ms=3000\ntransaction.timeout.ms=120000\n", APPEND);
@@ -209,13 +213,64 @@ abstract class LostMarkerCases extends JoinFixture {
     runWithoutSecondBroker(
         List.of(() -> Futures.getUnchecked(admin.fenceProducers(transactionalIds).all())));
 
-    try (var join = startJoin()) {
+    try (var join = startJoinWithState(secondStateName, "1h")) {
       waitForCounter("labelled_events", 1);
+      waitForTransactionMarkers(labelledTopic);
       stopJoin(join);
     }
 
     // A hanging transaction blocks the read.
     await().untilAsserted(() -> assertThat(readValues(listPartitions(labelledTopic))).hasSize(1));
+  }
+
+  @Test
+  void keepsALabelledEventWhoseCommitMarkerIsLost() throws Exception {
+    moveTopic(labelledTopic, 2);
+    try (var writer = createInitializedProducer(applicationId + "-" + UUID.randomUUID() + "-1")) {
+      writer.beginTransaction();
+      writer.send(createLabelledRecord(1)).get();
+      runWithoutSecondBroker(List.of(writer::commitTransaction));
+    }
+
+    try (var _ = startJoin()) {
+      waitForTransactionMarkers(labelledTopic);
+    }
+
+    assertThat(readIds(labelledTopic)).containsExactly(1L);
+  }
+
+  @Test
+  void keepsACommitOfTheJoinsProducerIfItsNextTransactionIsAborted() throws Exception {
+    moveTopic(labelledTopic, 2);
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address(), "transactional.id", applicationId);
+    WrittenTopics topics = new WrittenTopics(admin, List.of(labelledTopic), _ -> {});
+    try (var writer = new MarkerCheckingProducer(settings, admin, topics)) {
+      writer.initTransactions();
+      writer.beginTransaction();
+      writer.send(createLabelledRecord(1)).get();
+      FutureTask<Boolean> commit = new FutureTask<>(writer::commitTransaction, true);
+      Callable<TransactionState> fetchState =
+          () ->
+              admin
+                  .describeTransactions(List.of(applicationId))
+                  .description(applicationId)
+                  .get()
+                  .state();
+      runWithoutSecondBroker(
+          List.of(
+              () -> Thread.startVirtualThread(commit),
+              () ->
+                  await()
+                      .atMost(TIMEOUT)
+                      .until(fetchState, TransactionState.COMPLETE_COMMIT::equals)));
+      commit.get();
+      writer.beginTransaction();
+      writer.send(createLabelledRecord(2)).get();
+      writer.abortTransaction();
+    }
+
+    assertThat(readIds(labelledTopic)).containsExactly(1L);
   }
 
   @Test
@@ -272,6 +327,21 @@ abstract class LostMarkerCases extends JoinFixture {
 
         importer.waitForMetric("records_total", hasBacklog ? "3" : "2");
       }
+    }
+  }
+
+  private ProducerRecord<byte[], byte[]> createLabelledRecord(int eventId) {
+    return new ProducerRecord<>(
+        labelledTopic, 0, new byte[0], "{\"event_id\":%d}".formatted(eventId).getBytes(UTF_8));
+  }
+
+  private static void waitForTransactionMarkers(String topic) {
+    List<TopicPartition> partitions = listPartitions(topic);
+    try (var committed = createConsumer("read_committed");
+        var uncommitted = createConsumer("read_uncommitted")) {
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> committed.endOffsets(partitions).equals(uncommitted.endOffsets(partitions)));
     }
   }
 

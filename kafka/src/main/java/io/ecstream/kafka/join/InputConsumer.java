@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -34,6 +35,7 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
   private final JobTracker jobs;
   private final Function<String, LossReporter> lossesByTopic;
   private final Map<String, GroupLossDetector> detectorsByTopic;
+  private final Consumer<Set<TopicPartition>> onAssignment;
 
   /** The position after the last poll. A rebalance or an aborted transaction makes it stale. */
   private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
@@ -46,9 +48,11 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
       GroupInputs inputs,
       JobTracker jobs,
       Function<String, LossReporter> lossesByTopic,
-      Map<String, GroupLossDetector> detectorsByTopic) {
+      Map<String, GroupLossDetector> detectorsByTopic,
+      Consumer<Set<TopicPartition>> onAssignment) {
     super(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     this.inputs = inputs;
+    this.onAssignment = onAssignment;
     this.jobs = jobs;
     this.lossesByTopic = lossesByTopic;
     this.detectorsByTopic = detectorsByTopic;
@@ -79,6 +83,7 @@ final class InputConsumer extends KafkaConsumer<byte[], byte[]> {
       throws InterruptedException {
     try {
       ConsumerRecords<byte[], byte[]> records = super.poll(timeout);
+      onAssignment.accept(assignment());
       checkTopicIds(records.nextOffsets().keySet());
       checkEpochs(records);
       checkGaps(records);

@@ -4,19 +4,28 @@ import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.LossReporter;
+import io.ecstream.kafka.MarkerCheckingProducer;
+import io.ecstream.kafka.WrittenTopics;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.streams.KafkaClientSupplier;
 
-/** The clients of Kafka Streams. */
+/**
+ * The clients of Kafka Streams.
+ *
+ * @param onAssignment gets the partitions of a main consumer after each poll
+ */
 record JoinClients(
+    Admin admin,
+    WrittenTopics writtenTopics,
+    java.util.function.Consumer<Set<TopicPartition>> onAssignment,
     GroupInputs inputs,
     JobTracker jobs,
     Function<String, LossReporter> lossesByTopic,
@@ -29,12 +38,12 @@ record JoinClients(
 
   @Override
   public Producer<byte[], byte[]> getProducer(Map<String, Object> settings) {
-    return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    return new MarkerCheckingProducer(settings, admin, writtenTopics);
   }
 
   @Override
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> settings) {
-    return new InputConsumer(settings, inputs, jobs, lossesByTopic, detectorsByTopic);
+    return new InputConsumer(settings, inputs, jobs, lossesByTopic, detectorsByTopic, onAssignment);
   }
 
   @Override

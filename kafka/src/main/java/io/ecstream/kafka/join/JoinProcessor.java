@@ -90,6 +90,9 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
   @Override
   public void process(Record<String, byte[]> record) {
     advanceClock();
+    if (record.value() == null) {
+      return; // The tombstone only carries a transaction marker.
+    }
     if (record.key() != null) {
       addInput(record.key(), JoinInput.parseBytes(record.value()));
     } else if (InputBarrier.parseBytes(context.taskId().partition(), record.value())

@@ -1,7 +1,9 @@
 package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.DeadLetters;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.AutoOffsetReset;
 import org.apache.kafka.streams.StreamsBuilder;
@@ -22,6 +24,15 @@ final class JoinTopology {
 
   static String getRepartitionTopic(String applicationId) {
     return "%s-%s-repartition".formatted(applicationId, REPARTITION_NAME);
+  }
+
+  /** Returns the repartition topic and the changelog topics. */
+  static List<String> listInternalTopics(String applicationId) {
+    return Stream.concat(
+            Stream.of(getRepartitionTopic(applicationId)),
+            JoinState.defineStores().stream()
+                .map(store -> "%s-%s-changelog".formatted(applicationId, store.name())))
+        .toList();
   }
 
   static Topology createTopology(JoinOptions options, JoinServices services) {

@@ -1,5 +1,6 @@
 package io.ecstream.kafka.join;
 
+import io.ecstream.kafka.AbandonedTransactions;
 import io.ecstream.kafka.DeadLetters;
 import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupInputsTopic;
@@ -8,6 +9,7 @@ import io.ecstream.kafka.JobTracker;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
 import io.ecstream.kafka.Progress;
+import io.ecstream.kafka.WrittenTopics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,9 +23,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsConfig;
@@ -48,6 +52,7 @@ public final class LabelJoin {
   private final int threadCount;
   private final JoinCounters counters = new JoinCounters();
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private final AtomicBoolean hasPolledFirstPartition = new AtomicBoolean();
   private volatile @Nullable GroupInputs loadedInputs;
 
   public LabelJoin(KafkaClients kafka, String applicationId, Path stateDirectory, int threadCount) {
@@ -111,7 +116,13 @@ public final class LabelJoin {
                 isFirstStart,
                 config.getInt(StreamsConfig.REPLICATION_FACTOR_CONFIG).shortValue());
     loadedInputs = inputs;
-    JoinClients clients = createClients(admin, inputs, jobs, options, listener);
+    List<String> writtenNames = new ArrayList<>(JoinTopology.listInternalTopics(applicationId));
+    writtenNames.add(options.topics().output());
+    if (deadLetterTopic != null) {
+      writtenNames.add(deadLetterTopic);
+    }
+    WrittenTopics writtenTopics = new WrittenTopics(admin, writtenNames, listener::onSkip);
+    JoinClients clients = createClients(admin, writtenTopics, inputs, jobs, options, listener);
     // By default RocksDB extracts its library to a temporary file, which each kill leaves behind.
     NativeLibraryLoader.getInstance()
         .loadLibrary(Files.createDirectories(stateDirectory).toString());
@@ -129,11 +140,22 @@ public final class LabelJoin {
             System::nanoTime);
     KafkaStreams streams =
         new KafkaStreams(JoinTopology.createTopology(options, services), config, clients);
-    runStreams(streams, clients, barriers, listener);
+    var abandoned =
+        new AbandonedTransactions(
+            admin,
+            writtenTopics,
+            applicationId,
+            config.getProducerConfigs(applicationId + "-repair"));
+    runStreams(streams, clients, barriers, abandoned, listener);
   }
 
   private JoinClients createClients(
-      Admin admin, GroupInputs inputs, JobTracker jobs, JoinOptions options, JoinListener listener)
+      Admin admin,
+      WrittenTopics writtenTopics,
+      GroupInputs inputs,
+      JobTracker jobs,
+      JoinOptions options,
+      JoinListener listener)
       throws InterruptedException {
     Function<String, LossReporter> lossesByTopic =
         topic -> new LossReporter(topic, options.skipsDeletedRecords(), listener::onSkip);
@@ -144,11 +166,25 @@ public final class LabelJoin {
       detector.refreshBacklogEnds();
       detectors.put(topic, detector);
     }
-    return new JoinClients(inputs, jobs, lossesByTopic, detectors);
+    TopicPartition firstPartition =
+        new TopicPartition(JoinTopology.getRepartitionTopic(applicationId), 0);
+    return new JoinClients(
+        admin,
+        writtenTopics,
+        partitions ->
+            hasPolledFirstPartition.compareAndSet(false, partitions.contains(firstPartition)),
+        inputs,
+        jobs,
+        lossesByTopic,
+        detectors);
   }
 
   private void runStreams(
-      KafkaStreams streams, JoinClients clients, BarrierSender barriers, JoinListener listener)
+      KafkaStreams streams,
+      JoinClients clients,
+      BarrierSender barriers,
+      AbandonedTransactions abandoned,
+      JoinListener listener)
       throws IOException, InterruptedException {
     streams.setUncaughtExceptionHandler(
         failure -> {
@@ -168,6 +204,7 @@ public final class LabelJoin {
               repeatStep(barriers::sendBarriers);
             }
           });
+      background.execute(() -> repeatStep(() -> endAbandonedTransactions(abandoned)));
       for (GroupLossDetector detector : clients.detectorsByTopic().values()) {
         background.execute(
             () ->
@@ -193,6 +230,15 @@ public final class LabelJoin {
     if (Files.notExists(versionFile)) {
       streams.cleanUp();
       Files.createFile(versionFile);
+    }
+  }
+
+  /** Two processes would abort each other's repair, so only the owner of partition 0 runs it. */
+  private void endAbandonedTransactions(AbandonedTransactions abandoned)
+      throws InterruptedException {
+    Thread.sleep(AbandonedTransactions.CHECK_INTERVAL);
+    if (hasPolledFirstPartition.getAndSet(false)) {
+      abandoned.endTransactions();
     }
   }
 

@@ -1,0 +1,84 @@
+package io.ecstream.kafka;
+
+import com.google.common.collect.Multimaps;
+import io.ecstream.kafka.TransactionInspector.TransactionStart;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * Ends the hanging transactions of a join's ids that no {@link MarkerCheckingProducer} uses any
+ * more. They would block every reader of their partition. For one thread.
+ */
+public final class AbandonedTransactions {
+  /** The time between two calls, within which a live producer ends its own transaction. */
+  public static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
+
+  private final Admin admin;
+  private final WrittenTopics topics;
+  private final Map<String, Object> producerSettings;
+  private final Pattern idPattern;
+  private Set<TransactionStart> previousTransactions = Set.of();
+
+  public AbandonedTransactions(
+      Admin admin,
+      WrittenTopics topics,
+      String applicationId,
+      Map<String, Object> producerSettings) {
+    this.admin = admin;
+    this.topics = topics;
+    this.producerSettings = producerSettings;
+    // Kafka Streams appends the UUID of the process and the index of the thread.
+    this.idPattern = Pattern.compile(Pattern.quote(applicationId) + "-[0-9a-f-]{36}-[0-9]+");
+  }
+
+  /** Ends the transactions that were hanging at the previous call too. */
+  public void endTransactions() throws InterruptedException {
+    Set<TransactionStart> previous = previousTransactions;
+    previousTransactions = new HashSet<>();
+    List<TransactionStart> open = topics.fetchOpenTransactions(topics.fetchPartitions());
+    if (open.isEmpty()) {
+      return;
+    }
+    var openByProducerId = Multimaps.index(open, TransactionStart::producerId);
+    ListTransactionsOptions filter =
+        new ListTransactionsOptions()
+            .filterProducerIds(openByProducerId.keySet())
+            .filterStates(TransactionInspector.ENDED_STATES);
+    for (TransactionListing ended :
+        KafkaClients.awaitResult(admin.listTransactions(filter).all())) {
+      List<TransactionStart> transactions = openByProducerId.get(ended.producerId());
+      previousTransactions.addAll(transactions);
+      if (idPattern.matcher(ended.transactionalId()).matches()
+          && transactions.stream().anyMatch(previous::contains)) {
+        initializeId(ended.transactionalId());
+      }
+    }
+  }
+
+  private void initializeId(String transactionalId) {
+    Map<String, Object> settings = new HashMap<>(producerSettings);
+    settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+    Producer<byte[], byte[]> producer = new MarkerCheckingProducer(settings, admin, topics);
+    try {
+      producer.initTransactions();
+    } catch (KafkaException | IllegalStateException e) {
+      // After a fencing, the id's own process ends the transaction.
+      if (!TransactionWriter.isFencing(e)) {
+        throw e;
+      }
+    } finally {
+      KafkaClients.closeTransactionalProducer(producer);
+    }
+  }
+}
