@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -44,6 +45,13 @@ public final class KafkaClients {
   /** Kafka's default of both transaction.timeout.ms and max.block.ms. */
   private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
 
+  /**
+   * Kafka replaces an unresponsive broker after 9 s, but a client notices that only when its
+   * request times out. Two requests with the default of 30 s would exhaust {@link
+   * #DEFAULT_TIMEOUT_MILLIS}.
+   */
+  private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
+
   /** Bounds the abort of an open transaction, which otherwise waits for a broker indefinitely. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -76,13 +84,19 @@ public final class KafkaClients {
     return new HashMap<>(properties);
   }
 
+  private Map<String, Object> createSettings() {
+    Map<String, Object> settings = copyProperties();
+    settings.putIfAbsent(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, REQUEST_TIMEOUT_MILLIS);
+    return settings;
+  }
+
   public Admin createAdmin() {
-    return Admin.create(properties);
+    return Admin.create(createSettings());
   }
 
   /** Returns a client that fences transactional ids as fast as a producer does. */
   Admin createFencingAdmin() {
-    Map<String, Object> settings = copyProperties();
+    Map<String, Object> settings = createSettings();
     settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);
     return Admin.create(settings);
   }
@@ -100,14 +114,14 @@ public final class KafkaClients {
 
   /** Like {@link #createConsumer()}, but a value is a view of the fetched bytes, not a copy. */
   Consumer<byte[], ByteBuffer> createImportConsumer() {
-    Map<String, Object> settings = copyProperties();
+    Map<String, Object> settings = createSettings();
     settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, IMPORT_POLL_RECORD_COUNT);
     return createConsumer(settings, new ByteBufferDeserializer());
   }
 
   /** Returns a consumer that only reads the offsets of {@code groupId}, and never joins it. */
   Consumer<byte[], byte[]> createOffsetConsumer(String groupId) {
-    Map<String, Object> settings = copyProperties();
+    Map<String, Object> settings = createSettings();
     settings.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
     settings.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
     settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
@@ -116,7 +130,7 @@ public final class KafkaClients {
 
   /** Returns a consumer that seeks often. Each seek waits for the end of a pending fetch. */
   Consumer<byte[], byte[]> createSeekingConsumer() {
-    Map<String, Object> settings = copyProperties();
+    Map<String, Object> settings = createSettings();
     settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, SEEKING_FETCH_WAIT_MILLIS);
     return createConsumer(settings, new ByteArrayDeserializer());
   }
@@ -176,14 +190,14 @@ public final class KafkaClients {
 
   /** Returns a producer without transactions. */
   public Producer<byte[], byte[]> createProducer() {
-    Map<String, Object> settings = copyProperties();
+    Map<String, Object> settings = createSettings();
     settings.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
     return createDurableProducer(settings);
   }
 
   /** Returns a transactional producer of records of up to {@link #getMaxCopyBytes}. */
   Producer<byte[], byte[]> createCopyingProducer(String transactionalId) {
-    Map<String, Object> settings = copyProperties();
+    Map<String, Object> settings = createSettings();
     settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, getMaxCopyBytes());
     settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
@@ -205,7 +219,7 @@ public final class KafkaClients {
   }
 
   Producer<byte[], byte[]> createTransactionalProducer(String transactionalId) {
-    Map<String, Object> settings = copyProperties();
+    Map<String, Object> settings = createSettings();
     settings.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
     settings.putIfAbsent(ProducerConfig.SEND_BUFFER_CONFIG, AUTOMATIC_SOCKET_BUFFER);
     settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);

@@ -215,7 +215,7 @@ abstract class LostMarkerCases extends JoinFixture {
 
     try (var join = startJoinWithState(secondStateName, "1h")) {
       waitForCounter("labelled_events", 1);
-      waitForTransactionMarkers(labelledTopic);
+      waitForTransactionMarkers(listPartitions(labelledTopic));
       stopJoin(join);
     }
 
@@ -233,7 +233,7 @@ abstract class LostMarkerCases extends JoinFixture {
     }
 
     try (var _ = startJoin()) {
-      waitForTransactionMarkers(labelledTopic);
+      waitForTransactionMarkers(listPartitions(labelledTopic));
     }
 
     assertThat(readIds(labelledTopic)).containsExactly(1L);
@@ -301,6 +301,28 @@ abstract class LostMarkerCases extends JoinFixture {
     }
   }
 
+  @Test
+  void continuesAnExportWhoseLeaderStopsAnswering() throws Exception {
+    String topic = outputTopic + "0";
+    createExportTopics(topic, 1);
+    waitForTransactionMarkers(List.of(new TopicPartition(topic, 0)));
+    moveTopic(topic, 2, 1);
+    try (var exporter =
+        MonitoredProcess.startCommand(listArguments("export", topic, "--subscription=" + topic))) {
+      exporter.waitForMetric("records_total", "4");
+      sendSignal(secondBroker.process(), "STOP");
+      try {
+        produceEvents(1, ByteString.EMPTY);
+        // Kafka's default of request.timeout.ms is 30 s.
+        await()
+            .atMost(Duration.ofSeconds(29))
+            .until(() -> exporter.fetchMetric("records_total") == 5);
+      } finally {
+        sendSignal(secondBroker.process(), "CONT");
+      }
+    }
+  }
+
   /** An open transaction leaves unread records, whose end the import validates too. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -335,8 +357,7 @@ abstract class LostMarkerCases extends JoinFixture {
         labelledTopic, 0, new byte[0], "{\"event_id\":%d}".formatted(eventId).getBytes(UTF_8));
   }
 
-  private static void waitForTransactionMarkers(String topic) {
-    List<TopicPartition> partitions = listPartitions(topic);
+  private static void waitForTransactionMarkers(List<TopicPartition> partitions) {
     try (var committed = createConsumer("read_committed");
         var uncommitted = createConsumer("read_uncommitted")) {
       await()
