@@ -142,10 +142,15 @@ public final class KafkaExporter implements AutoCloseable {
     private final Lock runLock = new ReentrantLock();
 
     private final ExportServices services;
+    private final BrokerProbe probe;
+    private volatile Assignment lastShare = Assignment.ALL;
     private volatile boolean isComplete;
 
     Shards(ExportServices services) {
       this.services = services;
+      this.probe =
+          new BrokerProbe(
+              admin, List.of(options.topic(), services.positionTopic().getPartition().topic()));
     }
 
     @Override
@@ -161,6 +166,7 @@ public final class KafkaExporter implements AutoCloseable {
 
     @Override
     public boolean runShards(Assignment share) throws InterruptedException {
+      lastShare = share;
       try (ExportRun run = new ExportRun(services, share)) {
         runLock.lockInterruptibly();
         try {
@@ -182,10 +188,11 @@ public final class KafkaExporter implements AutoCloseable {
 
     @Override
     public boolean probeConnections() throws InterruptedException {
-      KafkaClients.checkConnection(admin);
+      boolean reachesBrokers =
+          probe.probeBrokers(List.of(services.positionTopic().getTransactionalId(lastShare)));
       try {
         client.listSubscriptions(); // A sink answers this.
-        return true;
+        return reachesBrokers;
       } catch (ClientException _) {
         return false;
       }

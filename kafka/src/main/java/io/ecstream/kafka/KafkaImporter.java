@@ -97,6 +97,7 @@ public final class KafkaImporter implements AutoCloseable {
   }
 
   private final class Shards implements ShardedTask {
+    private final BrokerProbe probe = new BrokerProbe(admin, List.of(options.topic()));
     private final ImportOrigin origin;
     private final @Nullable DeadLetters deadLetters;
     private final List<Long> initialEndOffsets;
@@ -153,8 +154,7 @@ public final class KafkaImporter implements AutoCloseable {
     /** The heartbeats themselves need the sources. */
     @Override
     public boolean probeConnections() throws InterruptedException {
-      KafkaClients.checkConnection(admin);
-      return true;
+      return probe.probeBrokers(List.of());
     }
 
     @Override

@@ -274,9 +274,6 @@ abstract class LostMarkerCases extends JoinFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "the probe that permits a heartbeat needs an answer from only one broker",
-      isDeterministic = false)
   void takesOverTheShardsOfAnImportThatReachesOnlySomeBrokers() throws Exception {
     moveTopic(inputTopic, 2);
     Object[] arguments = listImportArguments("--producer-id=" + inputTopic);
