@@ -1,8 +1,10 @@
 package io.ecstream.kafka;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Multimaps;
 import io.ecstream.kafka.TransactionInspector.TransactionStart;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.DisconnectException;
 
 /**
  * Ends the hanging transactions of a join's ids that no {@link MarkerCheckingProducer} uses any
@@ -55,14 +58,26 @@ public final class AbandonedTransactions {
         new ListTransactionsOptions()
             .filterProducerIds(openByProducerId.keySet())
             .filterStates(TransactionInspector.ENDED_STATES);
-    for (TransactionListing ended :
-        KafkaClients.awaitResult(admin.listTransactions(filter).all())) {
+    for (TransactionListing ended : listTransactions(filter)) {
       List<TransactionStart> transactions = openByProducerId.get(ended.producerId());
       previousTransactions.addAll(transactions);
       if (idPattern.matcher(ended.transactionalId()).matches()
           && transactions.stream().anyMatch(previous::contains)) {
         initializeId(ended.transactionalId());
       }
+    }
+  }
+
+  private Collection<TransactionListing> listTransactions(ListTransactionsOptions filter)
+      throws InterruptedException {
+    try {
+      return KafkaClients.awaitResult(admin.listTransactions(filter).all());
+    } catch (KafkaException e) {
+      // Kafka's client fails with "Unexpected key set" if a broker disconnects during this call.
+      if (Throwables.getRootCause(e) instanceof IllegalArgumentException) {
+        throw new DisconnectException(e);
+      }
+      throw e;
     }
   }
 

@@ -45,12 +45,13 @@ final class BrokerProbe {
   boolean probeBrokers(List<String> transactionalIds) throws InterruptedException {
     topics.forEach(this::requestLeaders);
     KafkaClients.checkConnection(admin);
+    boolean hasMetadata = leadersByTopic.keySet().containsAll(topics);
     Map<String, KafkaFuture<?>> requests = sendRequests(transactionalIds);
     targetsByName.keySet().retainAll(requests.keySet());
     requests.forEach(
         (name, request) ->
             targetsByName.computeIfAbsent(name, _ -> new Target()).addRequest(name, request));
-    return targetsByName.values().stream().allMatch(Target::isReachable);
+    return hasMetadata && targetsByName.values().stream().allMatch(Target::isReachable);
   }
 
   private void requestLeaders(String topic) {

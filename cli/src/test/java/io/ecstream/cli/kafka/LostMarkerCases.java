@@ -41,6 +41,7 @@ import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
@@ -100,6 +101,19 @@ abstract class LostMarkerCases extends JoinFixture {
   }
 
   @Test
+  void ignoresTheResultsOfAnotherExportAfterAHangingTransaction() throws Exception {
+    String topic = outputTopic + "0";
+    try (var writer = beginTransaction(topic, "", 1)) {
+      abortResultOfOtherExport(topic, results.getLast(), List.of());
+      runWithoutSecondBroker(List.of(writer::commitTransaction));
+    }
+
+    runSuccessfully(listTopicArguments(topic, getCountOption()));
+
+    assertThat(readIds(topic)).isEqualTo(EVENT_IDS);
+  }
+
+  @Test
   void needsAReconciliationIfThePositionHangsToo() throws Exception {
     String topic = outputTopic + "0";
     try (var writer = beginTransaction(topic, "", 2)) {
@@ -129,15 +143,8 @@ abstract class LostMarkerCases extends JoinFixture {
     byte[] key = results.getFirst().stream().getBytes(UTF_8);
     Headers resultHeaders = readRecords(List.of(new TopicPartition(topic, 0))).getLast().headers();
     // The aborted copy of another subscription's export must not be written again.
-    try (var otherWriter = createInitializedProducer("ecstream-export:" + topic + ":other")) {
-      otherWriter.beginTransaction();
-      var copy = new ProducerRecord<>(topic, key, ResultJson.encodeResult(results.getFirst()));
-      copy.headers()
-          .add(headers.lastHeader("ecstream.cluster"))
-          .add("ecstream.position", "other".getBytes(UTF_8));
-      otherWriter.send(copy).get();
-      otherWriter.abortTransaction();
-    }
+    abortResultOfOtherExport(
+        topic, results.getFirst(), List.of(headers.lastHeader("ecstream.cluster")));
     try (var writer = createInitializedProducer("ecstream-export:" + topic + ":" + topic)) {
       writer.beginTransaction();
       for (Result result : results.subList(1, 3)) {
@@ -205,8 +212,13 @@ abstract class LostMarkerCases extends JoinFixture {
                   uncommitted.endOffsets(listPartitions(labelledTopic)).values().stream()
                       .anyMatch(offset -> offset > 0));
     }
+    // This call fails if the client still has the address of an earlier second broker.
     List<String> transactionalIds =
-        admin.listTransactions().all().get().stream()
+        await()
+            .atMost(TIMEOUT)
+            .ignoreExceptions()
+            .until(() -> admin.listTransactions().all().get(), _ -> true)
+            .stream()
             .map(TransactionListing::transactionalId)
             .filter(id -> id.startsWith(applicationId))
             .toList();
@@ -225,11 +237,25 @@ abstract class LostMarkerCases extends JoinFixture {
 
   @Test
   void keepsALabelledEventWhoseCommitMarkerIsLost() throws Exception {
+    assertRepairOfCommit(false);
+  }
+
+  @Test
+  @ExpectedFailure("the initialization of a transactional id erases its last outcome")
+  void keepsALabelledEventAfterAnInterruptedRepair() throws Exception {
+    assertRepairOfCommit(true);
+  }
+
+  private void assertRepairOfCommit(boolean isInterrupted) throws Exception {
+    String transactionalId = applicationId + "-" + UUID.randomUUID() + "-1";
     moveTopic(labelledTopic, 2);
-    try (var writer = createInitializedProducer(applicationId + "-" + UUID.randomUUID() + "-1")) {
+    try (var writer = createInitializedProducer(transactionalId)) {
       writer.beginTransaction();
       writer.send(createLabelledRecord(1)).get();
       runWithoutSecondBroker(List.of(writer::commitTransaction));
+    }
+    if (isInterrupted) {
+      createInitializedProducer(transactionalId).close();
     }
 
     try (var _ = startJoin()) {
@@ -304,20 +330,24 @@ abstract class LostMarkerCases extends JoinFixture {
     createExportTopics(topic, 1);
     waitForTransactionMarkers(List.of(new TopicPartition(topic, 0)));
     moveTopic(topic, 2, 1);
-    try (var exporter =
-        MonitoredProcess.startCommand(listArguments("export", topic, "--subscription=" + topic))) {
-      exporter.waitForMetric("records_total", "4");
+    String logOption = "-Dorg.slf4j.simpleLogger.log.org.apache.kafka.clients.NetworkClient=info";
+    Object[] arguments = listArguments("export", topic, "--subscription=" + topic);
+    try (var _ = JavaProcess.startCommandWithOption(logFile, logOption, arguments)) {
+      await().atMost(TIMEOUT).until(() -> cluster.getPosition(topic) == firstOffset + 4);
       sendSignal(secondBroker.process(), "STOP");
       try {
         produceEvents(1, ByteString.EMPTY);
-        // Kafka's default of request.timeout.ms is 30 s.
-        await()
-            .atMost(Duration.ofSeconds(29))
-            .until(() -> exporter.fetchMetric("records_total") == 5);
+        await().atMost(TIMEOUT).until(() -> cluster.getPosition(topic) == firstOffset + 5);
       } finally {
         sendSignal(secondBroker.process(), "CONT");
       }
     }
+
+    // Unlike the elapsed time, this does not depend on the machine's load.
+    assertThat(logFile)
+        .content()
+        .containsPattern("PRODUCE request .*request timeout: 10000ms")
+        .doesNotContain("request timeout: 30000ms");
   }
 
   /** An open transaction leaves unread records, whose end the import validates too. */
@@ -346,6 +376,18 @@ abstract class LostMarkerCases extends JoinFixture {
 
         importer.waitForMetric("records_total", hasBacklog ? "3" : "2");
       }
+    }
+  }
+
+  private static void abortResultOfOtherExport(String topic, Result result, List<Header> headers)
+      throws Exception {
+    byte[] key = result.stream().getBytes(UTF_8);
+    var record = new ProducerRecord<>(topic, 0, key, ResultJson.encodeResult(result), headers);
+    record.headers().add("ecstream.position", "other".getBytes(UTF_8));
+    try (var writer = createInitializedProducer("ecstream-export:" + topic + ":other")) {
+      writer.beginTransaction();
+      writer.send(record).get();
+      writer.abortTransaction();
     }
   }
 
