@@ -303,10 +303,11 @@ abstract class LostMarkerCases extends JoinFixture {
   void takesOverTheShardsOfAnImportThatReachesOnlySomeBrokers() throws Exception {
     moveTopic(inputTopic, 2);
     Object[] arguments = listImportArguments("--producer-id=" + inputTopic);
-    Path emptyHostsFile = Files.createTempFile(directory, "hosts", "");
+    // No broker listens on that address. Without an entry, the JDK would use 127.0.0.1.
+    Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 localhost\n");
     ProcessBuilder isolatedImport =
         JavaProcess.createProcessBuilder(
-                List.of("-Xmx1g", "-Djdk.net.hosts.file=" + emptyHostsFile),
+                List.of("-Xmx1g", "-Djdk.net.hosts.file=" + hostsFile),
                 Main.class.getName(),
                 List.of(arguments))
             .redirectErrorStream(true)
