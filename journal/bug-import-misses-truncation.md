@@ -5,6 +5,6 @@
 - **Cause:** A start offset had no leader epoch. The sending thread, which can block, sampled the end offsets. Each shard's cursor held the offsets of all partitions, which left no room for the ends.
 - **Fix:** An offset without an epoch gets the leader's current one, also after `--skip-deleted`. A thread of its own samples the ends, and keeps the last of each epoch. A shard's cursor has zeros for the other shards' partitions.
 - **No fix exists** for records that are written and truncated between two samples, or while no import runs: the new leader's log equals one in which they were never written, and clients are not told whether an election was unclean.
-- **Still open:** compaction before a change to `delete`. A consumer sees the same gap for a transaction marker. Fetching each gap batch by batch would tell most of them apart, at one round trip per marker; that is not built. And a broker that has not yet seen a topic's deletion can confirm the old topic id; the import then stops only at a later check.
-- **Test:** `ImportLossCases.reportsATruncationBelowItsStartOffset`, `EndOffsetSamplerTest`, `TopicPositionTest.storesEveryBacklogEndOfAShard`. Expected failures: `reportsATruncationOfRecordsThatItNeverSaw`, `reportsRecordsThatWereCompactedBeforeAChangeOfThePolicy`, and `reportsARecreatedTopicAlthoughABrokerHasOldMetadata`, which simulates that broker's answer.
+- **Still open:** A broker that has not yet seen a topic's deletion can confirm the old topic id; the import then stops only at a later check.
+- **Test:** `ImportLossCases.reportsATruncationBelowItsStartOffset`, `EndOffsetSamplerTest`, `TopicPositionTest.storesEveryBacklogEndOfAShard`. Expected failures: `reportsATruncationOfRecordsThatItNeverSaw` and `reportsARecreatedTopicAlthoughABrokerHasOldMetadata`, which simulates that broker's answer.
 - **Cost:** None; the cursor's format is unchanged.

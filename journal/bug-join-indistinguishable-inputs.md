@@ -21,7 +21,4 @@ A written label cannot be corrected, because the model's update cannot be withdr
 | Still open, without such a proof | Reason |
 | --- | --- |
 | Nothing is written during a backlog or an open transaction | An unread record can be an earlier event or label of any id. For an open transaction, waiting is the only safe choice. So it is for a backlog: producers choose the timestamps, so the last unread record of a partition can have the earliest |
-| A backlog with over 900 records of one id evicts the oldest | An id's entries are one Kafka record, and none is resolved before the barrier. A fix needs one record per entry, and a grouping that is not quadratic in them, since a tick must end within the transaction timeout; that was not attempted |
-
-Kafka 4.4 can also lose a transaction marker of a partition without a leader (KAFKA-20734). The join then wrote events twice and
-stalled, in one run. The export repairs its own transactions; those of Kafka Streams are not repaired. Expected failure: `LostMarkerCases.joinsAnEventOnceAlthoughAnAbortMarkerIsLost`.
+| An id with over 200,000 records evicts the oldest | See [bug-join-evicts-backlog.md](bug-join-evicts-backlog.md) |
