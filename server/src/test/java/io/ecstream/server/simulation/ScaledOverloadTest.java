@@ -2,7 +2,11 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.config.NodeRole;
 import io.ecstream.server.simulation.ScaledCluster.Link;
+import io.ecstream.testing.ExpectedFailure;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,14 +19,39 @@ final class ScaledOverloadTest {
   void anOverloadDoesNotLowerTheOutput(int sourceCount, long bytesPerSecond, int producerCount) {
     ScaledCluster run =
         new ScaledCluster(1, sourceCount, DELAY_MILLIS, Link.SOURCE_OUTPUT, bytesPerSecond);
-    run.setProducerCount(producerCount);
-    run.measureInterval(1);
-    long sustainedRate = run.measureInterval(2).resultsPerSecond();
 
-    run.setProducerCount(120);
-    run.measureInterval(3);
+    assertOutputUnderOverload(run, producerCount);
+  }
 
-    assertThat(run.measureInterval(4).resultsPerSecond()).isGreaterThanOrEqualTo(sustainedRate);
+  /** Proposals wait in one queue with the copies and the pieces, as in a router. */
+  @Test
+  @ExpectedFailure("an overload lowers the output if it delays the sources' proposals")
+  void anOverloadDoesNotLowerTheOutputOnLinksWithASharedQueue() {
+    ScaledCluster run = new ScaledCluster(1, 4, DELAY_MILLIS, Link.PROCESSOR_OUTPUT, 400_000_000);
+    for (String sourceId : run.cluster.config.getNodeIds(NodeRole.SOURCE)) {
+      var _ =
+          new GrayFaults(run.cluster)
+              .limitLinkWithSharedQueue((senderId, _) -> senderId.equals(sourceId), 2_000_000);
+    }
+
+    assertOutputUnderOverload(run, 10);
+  }
+
+  /** The pauses model the wait for a core. With more credit, about 15,000 events/s are scored. */
+  @Test
+  @ExpectedFailure("without spare CPU, the credit keeps the output below the capacity")
+  void anOverloadUsesTheCapacityWithoutSpareCpu() {
+    ScaledCluster run = new ScaledCluster(1, 4, 0, Link.PROCESSOR_OUTPUT, 400_000);
+    for (SimulatedNode node : run.cluster.getAllNodes()) {
+      var _ =
+          new GrayFaults(run.cluster)
+              .pauseInDutyCycle(node, Duration.ofMillis(40), Duration.ofMillis(5));
+    }
+
+    run.setProducerCount(60);
+    run.measureInterval(4);
+
+    assertThat(run.measureInterval(4).resultsPerSecond()).isGreaterThan(10_000);
   }
 
   @ParameterizedTest
@@ -38,5 +67,16 @@ final class ScaledOverloadTest {
     run.measureInterval(3);
 
     assertThat(run.measureInterval(3).quietLatencyMillis()).isBetween(1L, baseLatencyMillis + 240);
+  }
+
+  private static void assertOutputUnderOverload(ScaledCluster run, int producerCount) {
+    run.setProducerCount(producerCount);
+    run.measureInterval(1);
+    long sustainedRate = run.measureInterval(2).resultsPerSecond();
+
+    run.setProducerCount(120);
+    run.measureInterval(3);
+
+    assertThat(run.measureInterval(4).resultsPerSecond()).isGreaterThanOrEqualTo(sustainedRate);
   }
 }
