@@ -99,7 +99,8 @@ public final class NodeLiveness {
     return peer != null && peer.hasSentMessage && getState(nodeId, nowNanos) == State.UP;
   }
 
-  private boolean isInactive(String nodeId, long durationNanos, long nowNanos) {
+  /** Returns whether {@code nodeId} is unknown or has sent nothing for {@code durationNanos}. */
+  public boolean isInactive(String nodeId, long durationNanos, long nowNanos) {
     Peer peer = peers.get(nodeId);
     return peer == null || nowNanos - peer.lastMessageNanos >= durationNanos;
   }

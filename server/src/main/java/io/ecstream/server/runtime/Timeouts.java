@@ -95,6 +95,9 @@ public final class Timeouts {
    */
   public static final long SCORING_OUTAGE_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
 
+  /** Without any message from a node that was sent a copy, until that copy is hedged. */
+  public static final long MAX_COPY_TARGET_TIMEOUT_NANOS = MILLISECONDS.toNanos(240);
+
   /** Without a finished record, until a source reports itself unhealthy. */
   public static final long REPLICATION_STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 

@@ -94,6 +94,10 @@ final class PendingRecord {
     }
   }
 
+  int getSendCount() {
+    return sentNodes.size();
+  }
+
   /** The first two synced nodes that are partners become the holders. */
   void recordSync(int node) {
     stopAwaiting(node);

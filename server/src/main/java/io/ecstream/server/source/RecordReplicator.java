@@ -1,5 +1,6 @@
 package io.ecstream.server.source;
 
+import static io.ecstream.server.runtime.Timeouts.MAX_COPY_TARGET_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.REPLICATION_STALL_TIMEOUT_NANOS;
 import static io.ecstream.server.runtime.Timeouts.REPLICATION_TIMEOUT_NANOS;
 import static io.ecstream.server.source.CopyCandidates.LOCAL_INDEX;
@@ -37,6 +38,9 @@ final class RecordReplicator {
    * them, and could not fail along with this source.
    */
   private static final double IDLE_TIME_CONSTANT_NANOS = 100e6;
+
+  /** Two copies, and one more each for a failed source and a failed sink. */
+  private static final int MAX_FAST_SEND_COUNT = 4;
 
   private final Environment environment;
   private final NodeServices services;
@@ -180,7 +184,9 @@ final class RecordReplicator {
         pending.stopAwaiting(node);
         List<Integer> targets = listTargets(pending, nowNanos);
         if (!targets.isEmpty()
-            && policy.tryHedge(node, policy.selectPeer(targets, nowNanos), ageNanos, 1, nowNanos)) {
+            && (hasTargetTimedOut(pending, node, nowNanos)
+                || policy.tryHedge(
+                    node, policy.selectPeer(targets, nowNanos), ageNanos, 1, nowNanos))) {
           hedgeCounter.increment();
           // A node whose last outcome was lost seems as slow as a failed one until it is tried.
           sendCopy(
@@ -192,6 +198,16 @@ final class RecordReplicator {
         }
       }
     }
+  }
+
+  /** Bounds the timeouts that the policy derives from the latencies of earlier records. */
+  private boolean hasTargetTimedOut(PendingRecord pending, int node, long nowNanos) {
+    return node != LOCAL_INDEX
+        && pending.getSendCount() < MAX_FAST_SEND_COUNT
+        && pending.getAgeNanos(node, nowNanos) >= MAX_COPY_TARGET_TIMEOUT_NANOS
+        && services
+            .getLiveness()
+            .isInactive(candidates.getIds().get(node), MAX_COPY_TARGET_TIMEOUT_NANOS, nowNanos);
   }
 
   private void sendMissingCopies(PendingRecord pending, long nowNanos) {

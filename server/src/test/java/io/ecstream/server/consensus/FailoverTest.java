@@ -67,6 +67,37 @@ class FailoverTest {
   }
 
   @Test
+  void electsALeaderWithin20MillisOfADisconnection() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      ControllerGroup group = startGroup(seed, Link.HEALTHY);
+
+      group.stopController(group.waitForLeader());
+      group.scheduler.runFor(Duration.ofMillis(20));
+
+      assertThat(group.findLeaderId()).as("seed %d", seed).isPresent();
+    }
+  }
+
+  @Test
+  void keepsTheTermThroughAPauseOfBothFollowers() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      ControllerGroup group = startGroup(seed, Link.HEALTHY);
+      String leaderId = group.waitForLeader();
+      long term = group.getController(leaderId).consensus.getAppliedTerm();
+
+      listFollowerIds(leaderId).forEach(id -> group.getController(id).process.setPaused(true));
+      group.scheduler.runFor(Duration.ofSeconds(1));
+      listFollowerIds(leaderId).forEach(id -> group.getController(id).process.setPaused(false));
+      group.scheduler.runFor(Duration.ofMillis(200));
+
+      group.waitForConvergence();
+      assertThat(group.getController(leaderId).consensus.getAppliedTerm())
+          .as("seed %d", seed)
+          .isEqualTo(term);
+    }
+  }
+
+  @Test
   void replacesALeaderWhoseLinkSlowsDownGradually() {
     ControllerGroup group = startGroup(1, Link.HEALTHY);
     String leaderId = group.waitForLeader();

@@ -119,6 +119,17 @@ final class RunBuilderTest {
   }
 
   @Test
+  void discardsCommittedDuplicatesWhileTheCreditIsExhausted() {
+    addRequests("resent", 100, 100, 0);
+    discardedProducerIds.add("resent");
+    assertThat(takeRunWithCredit(0)).isEmpty();
+
+    discardedProducerIds.clear();
+
+    assertThat(takeRunWithCredit(1000)).isEmpty();
+  }
+
+  @Test
   void creditIsSuspendedWhenNoSinkSendsAny() {
     addRequests("a", 3, 100, 0);
     assertThat(takeRunWithCredit(0)).isEmpty();
