@@ -84,6 +84,20 @@ class ProducerTest {
     assertThat(first.maxBundledCount).hasValue(31);
   }
 
+  /** 27 requests of 10,000 bytes exceed 256 KiB. */
+  @Test
+  void closesABundleAt256KiB() throws Exception {
+    second.close();
+    EventColumnsBuilder builder = new EventColumnsBuilder();
+    for (int id = 1000; id < 3000; id++) {
+      builder.addEvent(Event.createUnlabelled("s", Integer.toString(id).repeat(250), 1));
+    }
+
+    producer.send(builder.takeColumns()).get();
+
+    assertThat(first.maxBundledCount).hasValueBetween(1, 26);
+  }
+
   @Test
   void sendsAPartialBatchWithoutAFlush() throws Exception {
     CompletableFuture<Long> bulk = producer.send(createEvents(0, 5));
