@@ -84,7 +84,11 @@ final class SinkPairFaultTest {
   void outputContinuesIfASinkGetsNoReplyDuringAPartitionOfThePair(String sinkId) {
     Runnable reconnectSinks = blockLinks("sink.*", "sink.*");
     var _ = blockLinks("processor.*", sinkId);
-    assertNoPause(run.measureInterval(FAULT_DURATION));
+    Figures figures = run.measureInterval(FAULT_DURATION);
+    assertThat(figures.maxGapMillis()).as("%s", figures).isLessThan(50);
+    assertThat(figures.finalLagMillis()).as("%s", figures).isLessThan(200);
+    // Without the other's reports, each sink may request every micro-batch.
+    assertThat(figures.dispatchesPerBatch()).as("%s", figures).isLessThan(2);
 
     reconnectSinks.run();
 
