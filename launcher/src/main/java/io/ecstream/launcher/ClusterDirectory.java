@@ -8,10 +8,11 @@ import java.nio.file.Path;
  *
  * <pre>
  * cluster.yaml   the configuration
+ * resize.json    the request of an incomplete resize
  * tls/           certificates and keys
  * data/ID/       the data directory of each node
  * logs/ID.log    standard output and error of each node
- * run/           pid files, lock files and the request of an incomplete resize
+ * run/           pid files and lock files, which a backup omits
  * </pre>
  */
 public record ClusterDirectory(Path path) {

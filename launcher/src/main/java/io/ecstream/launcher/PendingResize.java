@@ -32,6 +32,6 @@ record PendingResize(ClusterDirectory directory) {
   }
 
   private Path getFile() {
-    return directory.getRunDirectory().resolve("resize.json");
+    return directory.path().resolve("resize.json");
   }
 }

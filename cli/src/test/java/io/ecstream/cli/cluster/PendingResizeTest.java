@@ -47,6 +47,22 @@ class PendingResizeTest {
   }
 
   @Test
+  void completesARequestAfterTheRestoreOfABackup() throws Exception {
+    CommandRunner runner = startCluster("");
+    interruptResize(Map.of(NodeRole.SOURCE, 2), List.of("source-0"), "Adding source-2.");
+    openCluster().stop();
+    for (String excludedName : List.of("run", "logs")) {
+      Files.move(directory.resolve("cluster", excludedName), directory.resolve(excludedName));
+    }
+    runner.runSuccessfully("cluster start cluster");
+
+    runner.runSuccessfully("cluster resize cluster");
+
+    assertThat(openCluster().getConfig().getNodeIds(NodeRole.SOURCE))
+        .containsExactly("source-1", "source-2");
+  }
+
+  @Test
   void keepsANodeThatIsAddedToTheFileAfterAnInterruption() throws Exception {
     CommandRunner runner = startCluster("--sources 3");
     interruptResize(Map.of(NodeRole.SOURCE, 2), "Removing source-2.");
@@ -115,10 +131,15 @@ class PendingResizeTest {
     return cluster;
   }
 
-  /** Ends the resize at its first status line, which must be {@code expectedLine}. */
   private void interruptResize(Map<NodeRole, Integer> nodeCounts, String expectedLine) {
+    interruptResize(nodeCounts, List.of(), expectedLine);
+  }
+
+  /** Ends the resize at its first status line, which must be {@code expectedLine}. */
+  private void interruptResize(
+      Map<NodeRole, Integer> nodeCounts, List<String> removedIds, String expectedLine) {
     ResizeRequest request =
-        new ResizeRequest(nodeCounts, List.of(), Map.of(), HostPlacement.DEFAULT_FIRST_PORT);
+        new ResizeRequest(nodeCounts, removedIds, Map.of(), HostPlacement.DEFAULT_FIRST_PORT);
     ClusterResizer resizer = new ClusterResizer(directory.resolve("cluster"));
     assertThatThrownBy(
             () ->
