@@ -2,6 +2,7 @@ package io.ecstream.server.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,17 @@ final class CreditWindowTest {
 
     assertThat(maxWaitingCount).isZero();
     assertThat(endOffset - scoredOffset).isLessThan(20 * capacityPerMilli);
+  }
+
+  @Test
+  @ExpectedFailure("producers wait until a pause of scoring counts as an outage")
+  void theStartOfAnOutageDoesNotDelayProducers() {
+    offeredPerMilli = 800;
+    runFor(3000);
+    capacityPerMilli = 0;
+    runFor(500);
+
+    assertThat(maxWaitingCount).isZero();
   }
 
   /** Returns the number of results. */
