@@ -10,7 +10,6 @@ import io.ecstream.kafka.sharing.GroupId;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -82,90 +81,13 @@ public final class ImportCursors implements AutoCloseable {
   /** Returns the stored origin. The first call stores one, and fences an earlier release. */
   ImportOrigin prepareOrigin(KafkaClients kafka, StartPosition start, ConnectorListener listener)
       throws InterruptedException {
-    return prepareOrigin(
-        () ->
-            ImportOrigin.createAt(new SecureRandom().nextLong(), fetchStartPosition(kafka, start)),
-        () -> reportIgnoredStart(start, listener));
-  }
-
-  /**
-   * Returns the stored origin. The first call stops the import of {@code previousCluster} for good,
-   * and stores its final position. Later calls do not contact that cluster.
-   */
-  ImportOrigin prepareMovedOrigin(ClientConfig previousCluster, Admin admin)
-      throws InterruptedException {
-    String clusterId = Objects.requireNonNull(cluster.clusterId());
-    String previousId = Objects.requireNonNull(previousCluster.clusterId());
-    if (previousId.equals(clusterId)) {
-      throw new IllegalArgumentException(
-          "--move-from and --config both have cluster %s, expected two clusters"
-              .formatted(clusterId));
-    }
-    ImportOrigin origin =
-        prepareOrigin(
-            () -> {
-              try (var previous =
-                  new ImportCursors(previousCluster, admin, topic.getName(), producerId)) {
-                return ImportOrigin.createMoved(previousId, previous.moveShards(clusterId));
-              }
-            },
-            () -> {});
-    if (!origin.isMovedFrom(previousId)) {
-      throw new IllegalArgumentException(
-          "--move-from: cluster %s already has other offsets of producer id '%s'; stop that import, and remove the id with 'ecstream producer delete'"
-              .formatted(clusterId, producerId));
-    }
-    return origin;
-  }
-
-  /** Commits a {@link MovedCursor} for each shard, and returns their offsets. Idempotent. */
-  private TopicPosition moveShards(String nextClusterId) throws InterruptedException {
-    fetchNextOffsets(); // Throws before it fences a producer id of another input.
-    ImportOrigin origin =
-        prepareOrigin(
-            () -> {
-              throw createNoOffsetsException();
-            },
-            () -> {});
-    TopicPosition position = new TopicPosition(topic.getTopicId());
-    for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      MovedCursor moved = moveShard(origin, shard, nextClusterId);
-      if (!moved.clusterId().equals(nextClusterId)) {
-        throw moved.createException(producerId);
-      }
-      position.copyShard(loadPosition(moved.position()), shard);
-    }
-    return position;
-  }
-
-  private MovedCursor moveShard(ImportOrigin origin, int shard, String nextClusterId)
-      throws InterruptedException {
-    while (true) {
-      try (Producer producer =
-          Producer.open(cluster, getGroupId(origin).getShardProducerId(shard))) {
-        ByteString cursor = producer.getCursor();
-        MovedCursor moved =
-            MovedCursor.parseCursor(cursor)
-                .orElseGet(
-                    () -> MovedCursor.createAt(nextClusterId, loadShardPosition(origin, cursor)));
-        producer.commitCursor(moved.toCursor());
-        return moved;
-      } catch (ProducerFencedException _) {
-        // The running import has opened the shard again.
-      }
-    }
-  }
-
-  /** Calls {@code onUsedId} instead of {@code createOrigin} if the producer id has offsets. */
-  private ImportOrigin prepareOrigin(SharedCall.Call<ImportOrigin> createOrigin, Runnable onUsedId)
-      throws InterruptedException {
     // The lookup can read the whole topic. Processes that repeated it would fence each other for
     // ever.
-    ImportOrigin newOrigin = null;
+    TopicPosition startPosition = null;
     while (true) {
       Optional<ImportOrigin> stored = findOrigin(inspector.fetchState(producerId));
       if (stored.isPresent()) {
-        onUsedId.run();
+        reportIgnoredStart(start, listener);
         return stored.get();
       }
       try (Producer producer = Producer.open(cluster, producerId)) {
@@ -173,17 +95,16 @@ public final class ImportCursors implements AutoCloseable {
             new CommittedState(producerId, producer.getCommittedSequence(), producer.getCursor());
         if (findOrigin(state).isEmpty()) {
           TopicPosition position = new TopicPosition(topic.getTopicId());
-          ImportOrigin origin;
           if (ImportOrigin.parseCursor(state.cursor()).isEmpty()
               && position.loadCursor(state.cursor())) {
-            onUsedId.run();
-            origin = ImportOrigin.createAt(new SecureRandom().nextLong(), position);
+            reportIgnoredStart(start, listener);
           } else {
-            if (newOrigin == null) {
-              newOrigin = createOrigin.fetchValue();
+            if (startPosition == null) {
+              startPosition = fetchStartPosition(kafka, start);
             }
-            origin = newOrigin;
+            position = startPosition;
           }
+          ImportOrigin origin = ImportOrigin.createAt(new SecureRandom().nextLong(), position);
           producer.commitCursor(origin.toCursor());
           return origin;
         }
@@ -194,10 +115,7 @@ public final class ImportCursors implements AutoCloseable {
   }
 
   TopicPosition loadShardPosition(ImportOrigin origin, ByteString shardCursor) {
-    return loadPosition(
-        shardCursor.isEmpty()
-            ? origin.startCursor()
-            : MovedCursor.parseCursor(shardCursor).map(MovedCursor::position).orElse(shardCursor));
+    return loadPosition(shardCursor.isEmpty() ? origin.startCursor() : shardCursor);
   }
 
   /** Returns empty if a new origin may replace the cursor of {@code state}. */
@@ -245,14 +163,10 @@ public final class ImportCursors implements AutoCloseable {
   private TopicPosition loadPosition(ByteString cursor) {
     TopicPosition position = new TopicPosition(topic.getTopicId());
     if (!position.loadCursor(cursor)) {
-      throw createNoOffsetsException();
+      throw new IllegalArgumentException(
+          "producer id '%s' has no offsets of topic '%s'; check --config and --producer-id"
+              .formatted(producerId, topic.getName()));
     }
     return position;
-  }
-
-  private IllegalArgumentException createNoOffsetsException() {
-    return new IllegalArgumentException(
-        "producer id '%s' has no offsets of topic '%s' in cluster %s; check --config and --producer-id"
-            .formatted(producerId, topic.getName(), cluster.clusterId()));
   }
 }

@@ -1,6 +1,5 @@
 package io.ecstream.kafka;
 
-import io.ecstream.client.ClientConfig;
 import io.ecstream.kafka.format.EventFormat;
 import io.ecstream.protocol.v1.JobDescription;
 import java.util.List;
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * The choices of a {@link KafkaImporter}.
  *
  * @param start applies if the producer id has no offsets
- * @param previousCluster unless it is null, its import is stopped, and its offsets replace {@code
- *     start}
  * @param deadLetterTopic gets the skipped invalid records, unless it is null
  * @param stopsAtEnd return after the records that the topic has at the start
  * @param skipsInvalidRecords report an invalid record and continue, instead of failing
@@ -24,7 +21,6 @@ public record ImportOptions(
     String topic,
     String producerId,
     StartPosition start,
-    @Nullable ClientConfig previousCluster,
     @Nullable String deadLetterTopic,
     boolean stopsAtEnd,
     boolean skipsInvalidRecords,

@@ -12,7 +12,6 @@ import io.ecstream.kafka.sharing.ShardedTask;
 import io.ecstream.protocol.v1.JobDescription;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -60,13 +59,9 @@ public final class KafkaImporter implements AutoCloseable {
     DeadLetters deadLetters =
         DeadLetters.openTopic(
             admin, options.deadLetterTopic(), List.of(options.topic()), kafka.getMaxCopyBytes());
+    ImportOrigin origin = cursors.prepareOrigin(kafka, options.start(), listener);
     // Loads the consumer's classes before the other processes stop reading this one's shards.
     kafka.createConsumer().close();
-    ClientConfig previousCluster = options.previousCluster();
-    ImportOrigin origin =
-        previousCluster == null
-            ? cursors.prepareOrigin(kafka, options.start(), listener)
-            : cursors.prepareMovedOrigin(previousCluster, admin);
     List<Long> endOffsets = options.stopsAtEnd() ? cursors.fetchEndOffsets() : List.of();
     new ShardScheduler(new Shards(origin, deadLetters, endOffsets), listener)
         .runShards(cluster, cursors.getGroupId(origin));
@@ -175,10 +170,6 @@ public final class KafkaImporter implements AutoCloseable {
 
     private boolean sendShard(int shard, Producer producer, List<JobDescription> jobs)
         throws InterruptedException {
-      Optional<MovedCursor> moved = MovedCursor.parseCursor(producer.getCursor());
-      if (moved.isPresent()) {
-        throw moved.get().createException(options.producerId());
-      }
       TopicPosition position = cursors.loadShardPosition(origin, producer.getCursor());
       position.retainShard(shard);
       EventFormat format = options.createFormat().apply(jobs);

@@ -169,19 +169,6 @@ final class TopicPosition {
     }
   }
 
-  /** Replaces the partitions of {@code shard} with those of {@code source}. */
-  void copyShard(TopicPosition source, int shard) {
-    while (getPartitionCount() < source.getPartitionCount()) {
-      addPartition(0);
-    }
-    for (int partition = shard;
-        partition < source.getPartitionCount();
-        partition += ImportCursors.SHARD_COUNT) {
-      nextOffsets.set(partition, source.getNextOffset(partition));
-      backlogEnds.compute(partition, (index, _) -> source.getBacklogEnd(index));
-    }
-  }
-
   int getPartitionCount() {
     return nextOffsets.size();
   }

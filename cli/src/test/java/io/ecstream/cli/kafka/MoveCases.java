@@ -71,41 +71,6 @@ abstract class MoveCases extends KafkaFixture {
         .isEqualTo(cluster.countEvents() - firstOffset + newCluster.countEvents());
   }
 
-  @Test
-  void movesARunningImportWithOneResultPerEvent() throws Exception {
-    Path log = directory.resolve("move-from.log");
-    String moveOption = cluster.getConfigOption().replace("--config", "--move-from");
-    EventLoad load = new EventLoad(this);
-    try (load;
-        var oldImport = JavaProcess.startCommand(log, listImportArguments())) {
-      await().atMost(TIMEOUT).until(() -> cluster.countEvents() > firstOffset + 1000);
-      runSuccessfully(listNewArguments("import", inputTopic, moveOption, "--until-end"));
-      assertThat(oldImport.process().waitFor()).isOne();
-      long movedCount = load.getRecordCount();
-      await().atMost(TIMEOUT).until(() -> load.getRecordCount() > movedCount + 100);
-    }
-    runSuccessfully(listNewArguments("import", inputTopic, moveOption, "--until-end"));
-
-    assertThat(runForFailure(listImportArguments("--until-end"))).contains("has moved to cluster");
-    exportRemainingResults();
-    runSuccessfully(listNewArguments("export", outputTopic, "--reconcile"));
-    assertThat(listEventIds(readValues(listPartitions(outputTopic))).stream().sorted().toList())
-        .isEqualTo(LongStream.range(0, load.getRecordCount()).boxed().toList());
-  }
-
-  @Test
-  void refusesAMoveToAProducerIdWithOtherOffsets() throws Exception {
-    String moveOption = cluster.getConfigOption().replace("--config", "--move-from");
-    Object[] moveArguments = listNewArguments("import", inputTopic, moveOption, "--until-end");
-    assertThat(runForFailure(moveArguments)).contains("has no offsets");
-    assertThat(runForFailure(listImportArguments(moveOption))).contains("expected two clusters");
-    runSuccessfully(listImportArguments("--until-end"));
-    runSuccessfully(listNewArguments("import", inputTopic, "--until-end"));
-
-    assertThat(runForFailure(moveArguments)).contains("already has other offsets");
-    runSuccessfully(listImportArguments("--until-end"));
-  }
-
   /** {@code hasHeaders} is false for an old cluster whose export was of an earlier release. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -141,8 +106,7 @@ abstract class MoveCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      "--from looks like the start of a second cluster that should score the same events")
+  @ExpectedFailure("the imports of two clusters share no state")
   void scoresAnEventOnceWhileBothImportsRun() throws Exception {
     runSuccessfully(listImportArguments("--until-end"));
     String offsets = runSuccessfully(listArguments("offsets", inputTopic)).output().strip();
