@@ -57,9 +57,23 @@ public final class AdminClient implements AutoCloseable {
         AdminGrpc.getListMembersMethod(), ListMembersRequest.getDefaultInstance());
   }
 
-  /** Starts a change of the sources and sinks, which the cluster completes by itself. */
+  /**
+   * Starts a change of the sources and sinks, which the cluster completes by itself. This method
+   * sets {@code expected_epoch}.
+   */
   public MemberList changeMembers(ChangeMembersRequest request) throws InterruptedException {
-    return caller.callMethod(AdminGrpc.getChangeMembersMethod(), request);
+    while (true) {
+      long epoch = listMembers().getEpoch();
+      try {
+        return caller.callMethod(
+            AdminGrpc.getChangeMembersMethod(),
+            request.toBuilder().setExpectedEpoch(epoch).build());
+      } catch (ClientException e) {
+        if (UnaryCaller.getRejectionCode(e) != Status.Code.OUT_OF_RANGE) {
+          throw e;
+        }
+      }
+    }
   }
 
   public ListSubscriptionsResponse listSubscriptions() throws InterruptedException {

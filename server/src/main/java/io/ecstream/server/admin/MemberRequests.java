@@ -17,6 +17,7 @@ import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.Membership;
+import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,16 +44,29 @@ public final class MemberRequests {
 
   public void changeMembers(ChangeMembersRequest request, Responder<MemberList> responder) {
     if (responder.validateRequest(() -> validateRequest(request))) {
-      replica.submitCommand(
-          Command.newBuilder().setChangeMembers(request),
-          outcome -> {
-            if (outcome instanceof Outcome.Failed failed) {
-              responder.fail(failed.status());
-            } else {
-              responder.respond(describeMembers(replica.getState()));
-            }
-          });
+      CallGate.runUnlessCancelled(
+          replica, responder, state -> submitChange(request, state, responder));
     }
+  }
+
+  private void submitChange(
+      ChangeMembersRequest request, MetadataState state, Responder<MemberList> responder) {
+    ChangeMembersRequest.Builder change = request.toBuilder();
+    if (!request.hasExpectedEpoch()) {
+      change.setExpectedEpoch(state.getMembers().getMembership().getEpoch());
+    }
+    replica.submitCommand(
+        Command.newBuilder().setChangeMembers(change),
+        outcome -> {
+          if (!(outcome instanceof Outcome.Failed failed)) {
+            responder.respond(describeMembers(replica.getState()));
+          } else if (failed.status().getCode() == Status.Code.OUT_OF_RANGE
+              && !request.hasExpectedEpoch()) {
+            changeMembers(request, responder);
+          } else {
+            responder.fail(failed.status());
+          }
+        });
   }
 
   /** Checks what does not depend on the log: the syntax, and conflicts with the file's nodes. */
@@ -90,6 +104,7 @@ public final class MemberRequests {
     Membership membership = state.getMembers().getMembership();
     MemberList.Builder list =
         MemberList.newBuilder()
+            .setEpoch(membership.getEpoch())
             .addAllMembers(membership.getMembersList())
             .addAllRemovedIds(membership.getRemovedIdsList());
     for (Member member : membership.getMembersList()) {

@@ -55,6 +55,17 @@ final class MemberChanges {
     if (error.isPresent()) {
       return new Outcome.Failed(Status.INVALID_ARGUMENT.withDescription(error.get()));
     }
+    long epoch = members.getMembership().getEpoch();
+    // The repeat of an applied request succeeds, although that request has raised the epoch.
+    boolean isApplied =
+        addedMembers.isEmpty()
+            && request.getRemovedIdsList().stream().allMatch(members::isWithdrawn);
+    if (request.hasExpectedEpoch() && request.getExpectedEpoch() != epoch && !isApplied) {
+      return new Outcome.Failed(
+          Status.OUT_OF_RANGE.withDescription(
+              "nothing was changed: expected_epoch is %d, but the members have epoch %d"
+                  .formatted(request.getExpectedEpoch(), epoch)));
+    }
     addMembers(addedMembers);
     request.getRemovedIdsList().forEach(this::startLeaving);
     return Outcome.APPLIED;

@@ -89,8 +89,14 @@ public final class SinkRequests {
       DeleteProducerRequest request, Responder<DeleteProducerResponse> responder) {
     if (responder.validateRequest(
         () -> Names.validateName("producer_id", request.getProducerId()))) {
-      submitCommand(
-          Command.newBuilder().setDeleteProducer(request), DeleteProducerResponse.class, responder);
+      CallGate.runUnlessCancelled(
+          replica,
+          responder,
+          _ ->
+              submitCommand(
+                  Command.newBuilder().setDeleteProducer(request),
+                  DeleteProducerResponse.class,
+                  responder));
     }
   }
 
