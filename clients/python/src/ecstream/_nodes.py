@@ -28,7 +28,14 @@ _MAX_ATTEMPT_TIMEOUT_SECONDS = 86_400
 _CLOSE_TIMEOUT_SECONDS = 0.05
 _CLUSTER_ID_HEADER = "ecstream-cluster-id"
 _CLUSTER_MISMATCH_CODE = grpc.StatusCode.FAILED_PRECONDITION
+# A silent connection is replaced after twice this time. TCP alone would resume it up to 2 minutes
+# after a partition.
+_KEEPALIVE_MILLIS = 10_000
 _CHANNEL_OPTIONS = (
+    ("grpc.keepalive_time_ms", _KEEPALIVE_MILLIS),
+    ("grpc.keepalive_permit_without_calls", 1),
+    ("grpc.http2.ping_timeout_ms", _KEEPALIVE_MILLIS),
+    ("grpc.http2.max_pings_without_data", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 100),
     # Despite its name, this is the timeout of a connection attempt.

@@ -12,6 +12,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The channels to one node. Each is one TCP connection, and is created on its first use. All run
@@ -21,6 +22,13 @@ final class NodeConnections {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
   private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
   private static final int MAX_MESSAGE_BYTES = 256 << 20;
+
+  /**
+   * A silent connection is replaced after twice this time. TCP alone would keep one to a restarted
+   * machine for hours, and resume one up to 2 minutes after a partition. gRPC allows no shorter
+   * interval.
+   */
+  private static final int KEEPALIVE_SECONDS = 10;
 
   private final String address;
   private final ChannelCredentials credentials;
@@ -72,6 +80,9 @@ final class NodeConnections {
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+        .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+        .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+        .keepAliveWithoutCalls(true)
         .disableRetry()
         .disableServiceConfigLookUp()
         .build();
