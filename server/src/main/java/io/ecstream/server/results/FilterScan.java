@@ -12,12 +12,9 @@ import java.util.stream.IntStream;
 
 /** One pass over consecutive micro-batches for many filters. Runs on a worker thread. */
 final class FilterScan {
-  // A scan ends with the micro-batch at which one selection, or their total, reaches its limit.
+  // A scan ends with the row at which one selection, or their total, reaches its limit.
   private static final int MAX_SELECTION_BYTES = 640 << 10;
   private static final int MAX_TOTAL_BYTES = 4 << 20;
-
-  /** At this size a scan ends within the micro-batch, to stay below gRPC's limit of 4 MiB. */
-  private static final int MAX_RESPONSE_BYTES = 2 << 20;
 
   /** With {@code stopsAtMatch}, the selection has no rows and ends at the first matching offset. */
   record Query(long startOffset, boolean stopsAtMatch) {}
@@ -62,7 +59,7 @@ final class FilterScan {
     long endOffset = 0;
     for (int index = 0; index < batches.size() && !isFull; index++) {
       endOffset = ResultStore.getEndOffset(batches.get(index));
-      if (!ResultStore.isPlaceholder(batches.get(index)) && hasQueryBelow(endOffset)) {
+      if (!ResultStore.isPlaceholder(batches.get(index)) && findLowestOffset() < endOffset) {
         endOffset = scanBatch(batches.get(index));
       }
     }
@@ -78,9 +75,13 @@ final class FilterScan {
     return selections;
   }
 
-  private boolean hasQueryBelow(long endOffset) {
+  /** Returns the lowest offset that any query can still select. */
+  private long findLowestOffset() {
     return IntStream.range(0, queries.size())
-        .anyMatch(index -> !isStopped[index] && nextOffsets[index] < endOffset);
+        .filter(index -> !isStopped[index])
+        .mapToLong(index -> nextOffsets[index])
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /**
@@ -100,9 +101,8 @@ final class FilterScan {
           filterIndex.findMatches(streamBuffer, streams.copyEntry(entry, streamBuffer, 0));
     }
     FilteredResultsBuilder.SourceRows rows = null;
-    boolean hasFullResponse = false;
-    int row = 0;
-    for (; row < events.getEventCount() && !hasFullResponse; row++) {
+    int row = Math.toIntExact(Math.max(0, findLowestOffset() - batch.getFirstOffset()));
+    for (; row < events.getEventCount() && !isFull; row++) {
       long offset = batch.getFirstOffset() + row;
       for (int index : matchesByEntry[streams.getEntryIndex(row)]) {
         if (isStopped[index] || offset < nextOffsets[index]) {
@@ -123,7 +123,6 @@ final class FilterScan {
           selectionBytes[index] += rowBytes;
           totalBytes += rowBytes;
           isFull |= selectionBytes[index] >= MAX_SELECTION_BYTES || totalBytes >= MAX_TOTAL_BYTES;
-          hasFullResponse |= selectionBytes[index] >= MAX_RESPONSE_BYTES;
           nextOffsets[index] = offset + 1;
         }
       }

@@ -11,6 +11,7 @@ import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.SubscriptionFilter;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,29 @@ class ResponseSizeTest {
       assertThat(selection.results().getSerializedSize()).isLessThan(GRPC_LIMIT_BYTES);
       assertRows(selection.results().getRows(), offset, selection.endOffset());
       offset = selection.endOffset();
+    }
+  }
+
+  @Test
+  void boundsTheMatchesOfAllSubscribersTogether() {
+    int subscriberCount = 30;
+    SubscriptionFilter filter =
+        new SubscriptionFilter(StreamFilter.newBuilder().addPrefixes("s").build());
+    FilterIndex index = new FilterIndex(Collections.nCopies(subscriberCount, filter));
+    for (long offset = 0; offset < RESULT_COUNT; ) {
+      List<FilterScan.Selection> selections =
+          new FilterScan(
+                  index, Collections.nCopies(subscriberCount, new FilterScan.Query(offset, false)))
+              .scanBatches(batches);
+
+      long endOffset = selections.getFirst().endOffset();
+      long totalBytes = 0;
+      for (FilterScan.Selection selection : selections) {
+        assertRows(selection.results().getRows(), offset, endOffset);
+        totalBytes += selection.results().getSerializedSize();
+      }
+      assertThat(totalBytes).isLessThan(5 << 20);
+      offset = endOffset;
     }
   }
 
