@@ -20,7 +20,7 @@ public final class BatchOrder {
    * Every controller, source and sink keeps the retained entries on its heap and in snapshots. The
    * backlog bound alone allows a million of them if each has one event.
    */
-  static final int MAX_RETAINED_BATCHES = 100_000;
+  public static final int MAX_RETAINED_BATCHES = 100_000;
 
   private final List<OrderedBatch> batches = new ArrayList<>();
   private final Map<RecordId, RecordReference> retainedRecords = new HashMap<>();
@@ -77,7 +77,7 @@ public final class BatchOrder {
     return batches.size() >= MAX_RETAINED_BATCHES || rowRangeCount >= limits.getMaxRowRanges();
   }
 
-  int getRetainedCount() {
+  public int getRetainedCount() {
     return batches.size();
   }
 

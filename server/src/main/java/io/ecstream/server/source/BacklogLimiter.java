@@ -1,5 +1,6 @@
 package io.ecstream.server.source;
 
+import io.ecstream.server.metadata.BatchOrder;
 import java.util.Optional;
 
 /**
@@ -46,6 +47,18 @@ record BacklogLimiter(
         requestBytes,
         ownBytes,
         boundBytes);
+  }
+
+  /**
+   * Applies {@link #exceedsBacklog} to the backlog at which the order, which has {@code entryCount}
+   * entries, would be full. Below half of its limit, the entries are too few for that estimate.
+   */
+  boolean exceedsOrder(String producerId, long requestBytes, long backlogBytes, int entryCount) {
+    double usedFraction = (double) entryCount / BatchOrder.MAX_RETAINED_BATCHES;
+    long boundBytes = (long) ((double) backlogBytes / usedFraction);
+    return usedFraction >= 0.5
+        && boundBytes < maxBacklogBytes
+        && exceedsBacklog(producerId, requestBytes, backlogBytes, boundBytes);
   }
 
   private static boolean exceedsBound(

@@ -86,6 +86,15 @@ class BacklogLimiterTest {
     assertThat(findRefusalReason("quiet", 10_000)).isEmpty();
   }
 
+  @Test
+  void reservesEntriesOfTheOrderForAQuietProducer() {
+    commitEvents("flood", 100_000);
+
+    assertThat(limiter.exceedsOrder("flood", 1, endOffset, 74_000)).isFalse();
+    assertThat(limiter.exceedsOrder("flood", 1, endOffset, 76_000)).isTrue();
+    assertThat(limiter.exceedsOrder("quiet", 1, endOffset, 99_000)).isFalse();
+  }
+
   private void commitEvents(String producerId, int eventCount) {
     snapshot.addResultCharges(
         ProducerCharge.newBuilder()
