@@ -43,7 +43,7 @@ final class KafkaOptions {
             "org.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.SubscriptionState",
             "error");
     NativeCodecs.selectLibraries(System.getProperties());
-    Map<String, String> settings = new HashMap<>();
+    Map<String, Object> settings = new HashMap<>();
     if (propertiesFile != null) {
       Properties properties = new Properties();
       try (Reader reader = Files.newBufferedReader(propertiesFile)) {
@@ -51,7 +51,10 @@ final class KafkaOptions {
       }
       properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
     }
-    settings.put("bootstrap.servers", bootstrapServers);
-    return new KafkaClients(settings);
+    BootstrapServers servers = new BootstrapServers(bootstrapServers);
+    settings.put("bootstrap.servers", servers.getAddresses());
+    KafkaClients clients = new KafkaClients(settings);
+    servers.startDiscovery(clients);
+    return clients;
   }
 }

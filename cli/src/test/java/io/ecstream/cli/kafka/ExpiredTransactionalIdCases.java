@@ -3,7 +3,6 @@ package io.ecstream.cli.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +38,9 @@ abstract class ExpiredTransactionalIdCases extends KafkaFixture {
       ownProducer.send(new ProducerRecord<>(inputTopic, "kiel", "first")).get();
       ownProducer.send(createRecord(0, 0)).get();
       try (var importer =
-              startConnector(
+              MonitoredProcess.startConnector(
                   ownBroker, listImportArguments("--dead-letter-topic=" + DEAD_LETTER_TOPIC));
-          var exporter = startConnector(ownBroker, listExportArguments())) {
+          var exporter = MonitoredProcess.startConnector(ownBroker, listExportArguments())) {
         exporter.waitForMetric("position_records", Long.toString(firstOffset + 1));
         await().atMost(TIMEOUT).until(() -> ownAdmin.listTransactions().all().get().isEmpty());
 
@@ -56,14 +55,5 @@ abstract class ExpiredTransactionalIdCases extends KafkaFixture {
           .containsExactly("first", "second");
       assertThat(readRecords(ownBroker, List.of(new TopicPartition(outputTopic, 0)))).hasSize(2);
     }
-  }
-
-  /** Replaces the address of the shared broker in {@code arguments}. */
-  private static MonitoredProcess startConnector(KafkaBroker ownBroker, Object[] arguments)
-      throws IOException {
-    return MonitoredProcess.startCommand(
-        Stream.of(arguments)
-            .map(argument -> argument.toString().replace(broker.address(), ownBroker.address()))
-            .toArray());
   }
 }

@@ -61,6 +61,9 @@ class KafkaCommandTest {
   class ExpiredTransactionalId extends ExpiredTransactionalIdCases {}
 
   @Nested
+  class BootstrapFailure extends BootstrapFailureCases {}
+
+  @Nested
   class Join extends JoinCases {}
 
   @Nested

@@ -29,6 +29,17 @@ record MonitoredProcess(JavaProcess process, String address, Path logFile)
         logFile);
   }
 
+  /** Replaces the address of the shared broker in {@code arguments}. */
+  static MonitoredProcess startConnector(KafkaBroker ownBroker, Object[] arguments)
+      throws IOException {
+    return startCommand(
+        Stream.of(arguments)
+            .map(
+                argument ->
+                    argument.toString().replace(KafkaFixture.broker.address(), ownBroker.address()))
+            .toArray());
+  }
+
   HttpResponse<String> fetchPath(String path) throws IOException, InterruptedException {
     return CLIENT.send(
         HttpRequest.newBuilder(URI.create("http://" + address + path)).build(),

@@ -1,0 +1,52 @@
+package io.ecstream.cli.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Connectors whose only --bootstrap-server stops, while another broker has all partitions. */
+abstract class BootstrapFailureCases extends KafkaFixture {
+  @Test
+  void createsClientsAfterTheBootstrapServerHasStopped(@TempDir Path brokerDirectory)
+      throws Exception {
+    String deadLetterTopic = inputTopic + "-invalid";
+    createTopic(deadLetterTopic);
+    // These create the position topic and Kafka's internal topics on the first broker.
+    exportRemainingResults();
+    admin.listConsumerGroupOffsets(inputTopic).all().get();
+
+    try (KafkaBroker bootstrapBroker = broker.startSecondBroker(brokerDirectory)) {
+      await().atMost(TIMEOUT).until(() -> admin.describeCluster().nodes().get().size() == 2);
+      Object[] importArguments = listImportArguments("--dead-letter-topic=" + deadLetterTopic);
+      try (var importer = MonitoredProcess.startConnector(bootstrapBroker, importArguments);
+          var exporter = MonitoredProcess.startConnector(bootstrapBroker, listExportArguments())) {
+        sendEvent(0, 0);
+        exporter.waitForMetric("position_records", Long.toString(firstOffset + 1));
+        bootstrapBroker.shutDown();
+
+        // A fenced export and the first dead letter each create a producer.
+        String transactionalId = "ecstream-export:" + outputTopic + ":" + outputTopic;
+        admin.fenceProducers(List.of(transactionalId)).all().get();
+        producer.send(new ProducerRecord<>(inputTopic, 0, "kiel", "invalid")).get();
+        sendEvent(0, 1);
+
+        importer.waitForMetric("position_records", "3");
+        exporter.waitForMetric("position_records", Long.toString(firstOffset + 2));
+      }
+    } finally {
+      admin.unregisterBroker(2).all().get();
+      await().atMost(TIMEOUT).until(() -> admin.describeCluster().nodes().get().size() == 1);
+    }
+
+    assertThat(readRecords(listPartitions(deadLetterTopic)))
+        .extracting(ConsumerRecord::value)
+        .containsExactly("invalid");
+    assertThat(readEventIds()).containsExactly(0L, 1L);
+  }
+}
