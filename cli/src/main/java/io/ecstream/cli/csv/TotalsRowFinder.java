@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,10 @@ public final class TotalsRowFinder {
 
   private final ColumnSums sums;
   private final double[] captionedSums;
+
+  /** The sums of the uncaptioned rows before the latest captioned one. */
+  private double[] sumsAtLastCaption;
+
   private long rowCount;
   private long captionedEventCount;
   private @Nullable CaptionedRow leadingRow;
@@ -73,6 +78,7 @@ public final class TotalsRowFinder {
   public TotalsRowFinder(int columnCount) {
     sums = new ColumnSums(columnCount);
     captionedSums = new double[columnCount];
+    sumsAtLastCaption = new double[columnCount];
   }
 
   /**
@@ -87,7 +93,7 @@ public final class TotalsRowFinder {
     if (groups == null) {
       groups = new GroupSums(block.rows.getFirst().keys().length, captionedSums.length);
     }
-    List<TotalsRow> totalsRows = new ArrayList<>();
+    List<CaptionedRow> totalsRows = new ArrayList<>();
     List<CaptionedRow> subtotalRows = new ArrayList<>();
     Set<Caption> eventCaptions = new HashSet<>();
     int groupedCount = 0;
@@ -103,20 +109,26 @@ public final class TotalsRowFinder {
       double[] thresholds =
           captionedEventCount > 0 ? earlierRows.maxMagnitudes : new double[earlierSums.length];
       GroupSums.Row groupRow = block.rows.get(groupedCount);
+      double[] uncaptionedSums = subtractSums(earlierSums, captionedSums);
       if (rowIndex > 1
           && (matchesSums(row.values(), earlierSums, thresholds)
-              || matchesSums(row.values(), subtractCaptionedSums(earlierSums), thresholds))) {
-        totalsRows.add(row.position());
+              || matchesSums(row.values(), uncaptionedSums, thresholds))) {
+        totalsRows.add(row);
       } else {
         switch (matchGroups(row, groups, groupRow, earlierRows.maxMagnitudes)) {
           case CONCLUSIVE -> subtotalRows.add(row);
           case INCONCLUSIVE -> captionedEventCount++;
           case NONE -> {
             captionedEventCount++;
-            eventCaptions.add(row.caption());
+            // Subtotals of rows that share no text match no group, but are no event either.
+            double[] recentSums = subtractSums(uncaptionedSums, sumsAtLastCaption);
+            if (!matchesSums(row.values(), recentSums, new double[recentSums.length])) {
+              eventCaptions.add(row.caption());
+            }
           }
         }
       }
+      sumsAtLastCaption = uncaptionedSums;
       if (rowIndex == 0) {
         leadingRow = row;
       }
@@ -129,10 +141,14 @@ public final class TotalsRowFinder {
     sums.addSums(block.sums);
     rowCount += block.rowCount;
     // A caption that also occurs in an event is a name, such as "Colgate Total".
-    subtotalRows.stream()
-        .filter(row -> !eventCaptions.contains(row.caption()))
-        .forEach(row -> totalsRows.add(row.position()));
-    return totalsRows.stream().sorted(Comparator.comparingInt(TotalsRow::index)).toList();
+    subtotalRows.removeIf(row -> eventCaptions.contains(row.caption()));
+    totalsRows.removeIf(
+        row -> eventCaptions.contains(row.caption()) && block.isWithinRange(row.values()));
+    totalsRows.addAll(subtotalRows);
+    return totalsRows.stream()
+        .map(CaptionedRow::position)
+        .sorted(Comparator.comparingInt(TotalsRow::index))
+        .toList();
   }
 
   boolean hasLeadingCaption() {
@@ -141,7 +157,7 @@ public final class TotalsRowFinder {
 
   /** After the last block, returns the first row if it alone is captioned and totals the others. */
   public Optional<TotalsRow> findLeadingTotalsRow() {
-    double[] laterSums = subtractCaptionedSums(sums.sums);
+    double[] laterSums = subtractSums(sums.sums, captionedSums);
     return Optional.ofNullable(leadingRow)
         .filter(_ -> rowCount > 2 && captionedEventCount == 1)
         .filter(row -> matchesSums(row.values(), laterSums, new double[laterSums.length]))
@@ -173,9 +189,9 @@ public final class TotalsRowFinder {
     return match;
   }
 
-  private double[] subtractCaptionedSums(double[] allSums) {
+  private static double[] subtractSums(double[] allSums, double[] partialSums) {
     double[] differences = new double[allSums.length];
-    Arrays.setAll(differences, column -> allSums[column] - captionedSums[column]);
+    Arrays.setAll(differences, column -> allSums[column] - partialSums[column]);
     return differences;
   }
 
@@ -200,11 +216,13 @@ public final class TotalsRowFinder {
     private final List<CaptionedRow> captionedRows = new ArrayList<>();
     private final Matcher captionMatcher = ROW_CAPTION.matcher("");
     private final List<GroupSums.Row> rows = new ArrayList<>();
+    private final ColumnSums uncaptionedRows;
     private GroupSums.Sums uncaptionedSums;
     private int rowCount;
 
     public BlockSums(int columnCount) {
       sums = new ColumnSums(columnCount);
+      uncaptionedRows = new ColumnSums(columnCount);
       uncaptionedSums = new GroupSums.Sums(0, new double[columnCount]);
     }
 
@@ -215,6 +233,7 @@ public final class TotalsRowFinder {
       rows.add(new GroupSums.Row(keys, uncaptionedSums));
       Caption caption = findCaption(row);
       if (caption == null) {
+        uncaptionedRows.addValues(values);
         uncaptionedSums = uncaptionedSums.addSums(new GroupSums.Sums(1, values));
       } else {
         ColumnSums earlierSums = new ColumnSums(values.length);
@@ -225,6 +244,12 @@ public final class TotalsRowFinder {
       }
       sums.addValues(values);
       rowCount++;
+    }
+
+    /** Returns whether no magnitude in {@code values} exceeds those of the uncaptioned rows. */
+    private boolean isWithinRange(double[] values) {
+      return IntStream.range(0, values.length)
+          .noneMatch(column -> Math.abs(values[column]) > uncaptionedRows.maxMagnitudes[column]);
     }
 
     private @Nullable Caption findCaption(CsvRow row) {

@@ -2,6 +2,7 @@ package io.ecstream.cli.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.protocol.Columns;
@@ -189,6 +190,26 @@ class SavedFormsTest extends CsvReaderFixture {
   void readsARowLikeASubtotalIfALaterEventHasItsCaption() throws Exception {
     String rows = "Crest,9,9\nColgate,1,1\nColgate Total,1,1\nCrest,2,2\nColgate Total,5,5\n";
     assertThat(readEvents("brand,x,y\n" + rows)).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BP,1,2\nShell,2,2\nTotal,3,4\n", "BP,17,1\nShell,25,0\nTotal,0,1\n"})
+  void readsARowWithTheSumsOfTheFirstRowsIfALaterEventHasItsCaption(String rows) throws Exception {
+    assertThat(readEvents("brand,x,y\n" + rows + "BP,5,5\nTotal,2,1\n")).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c,2,2\nTotal,1,1\n", "c,10,20\nd,30,40\nTotal,40,60\n"})
+  void refusesSubtotalsBeyondTheRangeOfTheEventsOrBeforeFurtherSubtotals(String laterRows) {
+    assertThatThrownBy(() -> readEvents("depot,x,y\na,1,2\nb,2,2\nTotal,3,4\n" + laterRows))
+        .hasMessageContainingAll("line 4", "row of totals");
+  }
+
+  @Test
+  @ExpectedFailure("the subtotals of the first rows can have the same bytes")
+  void readsTheOnlyEventOfTheBrandTotalIfItHasTheSumsOfTheFirstRows() throws Exception {
+    assertThatCode(() -> readEvents("brand,x,y\nBP,1,2\nShell,2,2\nTotal,3,4\nBP,5,5\n"))
+        .doesNotThrowAnyException();
   }
 
   @Test
