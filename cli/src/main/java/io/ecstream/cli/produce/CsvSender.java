@@ -89,7 +89,12 @@ public final class CsvSender {
       throws IOException, InterruptedException {
     List<JobDescription> jobs = inspector.fetchJobs();
     InputIndex index = new InputIndex(clientConfig, inspector);
-    try (EventCsvReader reader = InputLayout.openReader(file, csvOptions, jobs)) {
+    try (EventCsvReader reader = InputLayout.openReader(file, csvOptions, jobs);
+        // Opened now, because a rotation can rename the file while its committed rows are skipped.
+        EventCsvReader scanReader =
+            producerId == null && reader.isRegularFile() && reader.getLayout().eventId() >= 0
+                ? InputLayout.openReader(file, csvOptions, jobs)
+                : null) {
       Path realPath = findRealPath(file);
       InputMatcher matcher =
           new InputMatcher(file, csvOptions, reader, sendOptions.skipsChangedEvents);
@@ -176,7 +181,8 @@ public final class CsvSender {
       }
       // Without an id column, equal rows in different inputs are ordinary.
       OverlapCheck overlapCheck =
-          new OverlapCheck(index, state, errors, producerId == null && currentLayout.hasIdColumn());
+          new OverlapCheck(
+              index, state, errors, producerId == null && currentLayout.hasIdColumn(), scanReader);
       if (layout.hasSameFieldColumns(currentLayout) || !position.hasLaterRows()) {
         return sendRemainingEvents(
             matcher, position, position, state, secondEventCheck, overlapCheck);
@@ -245,7 +251,7 @@ public final class CsvSender {
       throws IOException, InterruptedException {
     try {
       if (loadSendableEvents(position) > 0) {
-        overlapCheck.checkFile(matcher, position.layout);
+        overlapCheck.checkFile(position.layout);
         ProducerOptions options =
             ProducerOptions.DEFAULTS.withJobEpoch(position.layout.sentJob.getJobEpoch());
         try (Producer producer = Producer.open(clientConfig, state.producerId(), options)) {

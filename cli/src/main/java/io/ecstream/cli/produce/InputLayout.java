@@ -93,7 +93,7 @@ final class InputLayout {
     return EventCsvReader.open(file, options, _ -> getJobSelection());
   }
 
-  private JobSelection getJobSelection() {
+  JobSelection getJobSelection() {
     return new JobSelection(parsedJob, sentJob);
   }
 

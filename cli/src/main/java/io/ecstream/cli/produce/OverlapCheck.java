@@ -8,7 +8,6 @@ import io.ecstream.client.ClientException;
 import io.ecstream.client.ProducerInspector.CommittedState;
 import io.ecstream.protocol.v1.EventColumns;
 import io.grpc.Status;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,29 +21,39 @@ final class OverlapCheck {
   private final CommittedState state;
   private final PrintWriter errors;
   private final boolean isEnabled;
+  private final @Nullable EventCsvReader scanReader;
   private @Nullable RangeIndex cachedRanges;
 
-  /** Does nothing unless {@code isEnabled}. {@code state} is that of the input's producer id. */
-  OverlapCheck(InputIndex index, CommittedState state, PrintWriter errors, boolean isEnabled) {
+  /**
+   * Does nothing unless {@code isEnabled}. {@code state} is that of the input's producer id. {@code
+   * scanReader} is an unused second reader of the input, or null for a pipe.
+   */
+  OverlapCheck(
+      InputIndex index,
+      CommittedState state,
+      PrintWriter errors,
+      boolean isEnabled,
+      @Nullable EventCsvReader scanReader) {
     this.index = index;
     this.state = state;
     this.errors = errors;
     this.isEnabled = isEnabled;
+    this.scanReader = scanReader;
   }
 
   /** Call this before any event is sent. Reads a regular file to its end, and ignores a pipe. */
-  void checkFile(InputMatcher matcher, InputLayout layout)
-      throws IOException, InterruptedException {
-    if (!isEnabled || !matcher.reader().isRegularFile()) {
+  void checkFile(InputLayout layout) throws InterruptedException {
+    if (!isEnabled || scanReader == null) {
       return;
     }
     RangeIndex ranges = loadRanges();
     OverlapFinder finder = new OverlapFinder(ranges.getRangesByProducer().values());
-    try (EventCsvReader reader = layout.reopenReader(matcher.file(), matcher.options())) {
-      reader.setCommittedPrefix(new Candidate(layout, state).getPrefix());
-      for (EventColumns events = reader.readEvents();
+    try {
+      scanReader.replaceJob(layout.getJobSelection());
+      scanReader.setCommittedPrefix(new Candidate(layout, state).getPrefix());
+      for (EventColumns events = scanReader.readEvents();
           events != null;
-          events = reader.readEvents()) {
+          events = scanReader.readEvents()) {
         finder.addEvents(EventChecksums.hashEvents(layout.selectHashedColumns(events)));
       }
     } catch (CsvException _) {
@@ -52,7 +61,7 @@ final class OverlapCheck {
     }
     for (Map.Entry<String, InputRange> other : ranges.getRangesByProducer().entrySet()) {
       if (!other.getKey().equals(state.producerId())) {
-        requireNoOverlap(matcher.reader().getInputName(), finder, other.getKey(), other.getValue());
+        requireNoOverlap(scanReader.getInputName(), finder, other.getKey(), other.getValue());
       }
     }
     commitRange(finder.getFileRange());

@@ -58,10 +58,21 @@ final class OverlapFinder {
   List<Overlap> findOverlaps(InputRange other) {
     long lastStartIndex = other.eventCount() - other.lastHashes().size();
     return Stream.of(
-            findOverlap(other, lastStartIndex, other.lastHashes()),
+            // Files whose ids restart can end in equal rows, which then have equal indexes.
+            findOverlap(other, lastStartIndex, other.lastHashes())
+                .filter(last -> last.fileIndex() != last.otherIndex() || hasSimilarStart(other)),
             findOverlap(other, 0, other.firstHashes()))
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  /** Returns whether the file has at least half of the first events of {@code other}. */
+  private boolean hasSimilarStart(InputRange other) {
+    long presentCount =
+        other.firstHashes().stream()
+            .filter(hash -> fileIndexesByHash.getOrDefault(hash, ABSENT) != ABSENT)
+            .count();
+    return 2 * presentCount >= other.firstHashes().size();
   }
 
   /** All {@code hashes} must match in sequence, unless the inputs overlap by fewer events. */

@@ -3,6 +3,7 @@ package io.ecstream.cli.produce;
 import static io.ecstream.cli.CommandResult.runCommand;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static io.ecstream.cli.CommandResult.startCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,6 +17,8 @@ import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
 import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -424,6 +427,60 @@ class InputIdentityTest {
       expectedCount += rows.length;
     }
     assertEventCount(expectedCount);
+  }
+
+  @Test
+  void sendsAFileWhoseIdsRestartAlthoughItsLastRowsAreEqual() throws Exception {
+    for (int day = 1; day <= 2; day++) {
+      String[] rows = "1,%1$d 2,%1$d 3,0 4,%1$d 5,0 6,0 7,0 8,0".formatted(day).split(" ", -1);
+      runSuccessfully("produce", config, writeInput(day + ".csv", "idle", rows));
+    }
+    String[] correctedRows = "1,9 2,9 3,0 4,1 5,0 6,0 7,0 8,0".split(" ", -1);
+    runForFailure("produce", config, writeInput("corrected.csv", "idle", correctedRows));
+    assertEventCount(16);
+  }
+
+  @Test
+  @ExpectedFailure("a sliding window over the first file can have the same rows")
+  void sendsAShorterFileWhoseIdsRestartAlthoughItsLastRowsAreEqual() throws Exception {
+    String[] firstRows = "1,1 2,1 3,1 4,1 5,1 6,1 7,0 8,0 9,0 10,0".split(" ", -1);
+    String[] secondRows = "5,2 6,2 7,0 8,0 9,0 10,0".split(" ", -1);
+    runSuccessfully("produce", config, writeInput("1.csv", "shorter", firstRows));
+    runCommand("produce", config, writeInput("2.csv", "shorter", secondRows));
+    assertEventCount(16);
+  }
+
+  @Test
+  void searchesTheOpenFileForOverlapsAfterItWasRenamed() throws Exception {
+    runSuccessfully("produce", config, writeRange("rotated", 0, 10));
+    assertThat(produceWithRotation(writeRange("rotated", 0, 20), false)).isZero();
+
+    runSuccessfully("produce", config, writeRange("rotated", 20, 30));
+    assertThat(produceWithRotation(writeRange("rotated", 0, 40), true)).isOne();
+    assertEventCount(30);
+  }
+
+  /** Returns the exit code of a produce whose input is renamed before it skips committed events. */
+  private int produceWithRotation(Path input, boolean createsEmptyFile) throws Exception {
+    StringWriter errors =
+        new StringWriter() {
+          @Override
+          public void write(String text, int offset, int length) {
+            try {
+              if (text.substring(offset, offset + length).contains("skipping")) {
+                Files.move(input, Path.of(input + ".1"));
+                if (createsEmptyFile) {
+                  Files.createFile(input);
+                }
+              }
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        };
+    int exitCode = startCommand(errors, "produce", config, input.toString()).get();
+    assertThat(Path.of(input + ".1")).exists();
+    return exitCode;
   }
 
   @Test
