@@ -3,6 +3,8 @@ package io.ecstream.cli.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.ecstream.testing.ExpectedFailure;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Connectors that write nothing for longer than the brokers' transactional.id.expiration.ms. */
-abstract class ExpiredTransactionalIdCases extends KafkaFixture {
+abstract class ExpiredTransactionalIdCases extends JoinFixture {
   private static final String DEAD_LETTER_TOPIC = "invalid";
 
   @Test
@@ -54,6 +56,48 @@ abstract class ExpiredTransactionalIdCases extends KafkaFixture {
           .extracting(ConsumerRecord::value)
           .containsExactly("first", "second");
       assertThat(readRecords(ownBroker, List.of(new TopicPartition(outputTopic, 0)))).hasSize(2);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "Kafka Streams does not recognize the expiry in a commit of offsets",
+      isDeterministic = false)
+  void continuesAJoinAfterItsTransactionalIdHasExpired(@TempDir Path brokerDirectory)
+      throws Exception {
+    try (var ownBroker =
+            KafkaBroker.start(
+                brokerDirectory,
+                "transactional.id.expiration.ms=10000",
+                "transaction.remove.expired.transaction.cleanup.interval.ms=200");
+        Admin ownAdmin = Admin.create(Map.of("bootstrap.servers", ownBroker.address()));
+        var ownProducer = createProducer(Map.of("bootstrap.servers", ownBroker.address()))) {
+      ownAdmin
+          .createTopics(
+              Stream.of(inputTopic, outputTopic, labelsTopic, labelledTopic)
+                  .map(topic -> new NewTopic(topic, 1, (short) 1))
+                  .toList())
+          .all()
+          .get();
+      // The transaction of a tombstone has only an offset.
+      var tombstone = new ProducerRecord<String, String>(inputTopic, "kiel", null);
+      ownProducer.send(tombstone).get();
+      try (var join =
+          MonitoredProcess.startConnector(ownBroker, listStateArguments("state", "1h"))) {
+        join.waitForMetric("position_records", "1");
+        // The barriers keep the id of the other thread in use.
+        await().atMost(TIMEOUT).until(() -> ownAdmin.listTransactions().all().get().size() <= 1);
+
+        ownProducer.send(tombstone).get();
+
+        Process process = join.process().process();
+        await()
+            .atMost(TIMEOUT)
+            .ignoreExceptionsInstanceOf(IOException.class)
+            .until(() -> !process.isAlive() || join.fetchMetric("position_records") == 2);
+        assertThat(join.logFile()).content().doesNotContain("ecstream: Unexpected error");
+        assertThat(process.isAlive()).isTrue();
+      }
     }
   }
 }
