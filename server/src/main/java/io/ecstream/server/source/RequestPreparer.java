@@ -76,6 +76,7 @@ public final class RequestPreparer {
     RequestValidators validators = validatorCache.getIfPresent(key);
     if (validators == null) {
       validators = RequestValidators.create(jobs, key.featuresEpoch(), key.latestEpoch());
+      validatorCache.asMap().keySet().removeIf(other -> other.latestEpoch() < key.latestEpoch());
       validatorCache.put(key, validators);
     }
     EventValidator boundedValidator = validators.bounded();

@@ -2,6 +2,7 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.cache.Cache;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.JobFile;
 import io.ecstream.config.NodeRole;
@@ -11,8 +12,10 @@ import io.ecstream.core.model.Job;
 import io.ecstream.protocol.v1.ChangeResponse;
 import io.ecstream.protocol.v1.GetJobRequest;
 import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.protocol.v1.ProduceRequest;
 import io.ecstream.protocol.v1.UpdateJobRequest;
 import io.ecstream.server.sink.SinkRole;
+import io.ecstream.server.source.RequestPreparer;
 import io.ecstream.server.source.SourceRole;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +70,22 @@ final class WideJobUpdateTest {
 
     assertThat(responses.getFirst().getFeaturesCount()).isEqualTo(2);
     assertThat(responses.getFirst().getMaxRequestEvents()).isEqualTo(476);
+  }
+
+  @Test
+  void aSourceKeepsNoValidatorOfAReplacedJob() {
+    SimulatedNode source = cluster.pickNode(NodeRole.SOURCE);
+    RequestPreparer preparer =
+        ((SourceRole) source.findInstance().orElseThrow().role()).getPreparer();
+    ProduceRequest request = ProduceRequest.newBuilder().setProducerId("p").setEpoch(1).build();
+    for (long epoch = 1; epoch <= 3; epoch++) {
+      assertThat(updateJob(epoch, createJob(2 + (int) epoch))).isInstanceOf(ChangeResponse.class);
+      var _ = preparer.prepareRequest(request);
+    }
+
+    assertThat(preparer)
+        .extracting("validatorCache")
+        .returns(1L, cache -> ((Cache<?, ?>) cache).size());
   }
 
   /** Returns the response or the error. */
