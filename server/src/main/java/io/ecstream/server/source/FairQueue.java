@@ -1,5 +1,6 @@
 package io.ecstream.server.source;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,16 +17,23 @@ final class FairQueue {
   /** An unused share expires exponentially with this time constant. */
   private static final double SHARE_TIME_CONSTANT_NANOS = 500e6;
 
-  /** {@code startTag} is the virtual time, in bytes per call, at which the request is due. */
-  private record Entry(long startTag, long index, PendingRequest request) {}
+  private record Entry(long index, PendingRequest request) {}
 
-  private final Queue<Entry> entries =
+  private static final class Flow {
+    final Queue<Entry> entries = new ArrayDeque<>();
+
+    /** The virtual time, in bytes per call, at which the call's next request is due. */
+    double startTag;
+  }
+
+  private final Queue<Flow> waitingFlows =
       new PriorityQueue<>(
-          Comparator.comparingLong(Entry::startTag).thenComparingLong(Entry::index));
-  private final Map<ProduceCall, Long> finishTags = new HashMap<>();
-  private long virtualTime;
+          Comparator.<Flow>comparingDouble(flow -> flow.startTag)
+              .thenComparingLong(flow -> flow.entries.element().index()));
+  private final Map<ProduceCall, Flow> flowsByCall = new HashMap<>();
+  private double virtualTime;
 
-  /** Follows {@link #virtualTime} with a lag. Shares before it have expired. */
+  /** Follows {@link #virtualTime} with a lag. No waiting flow has a lower start tag. */
   private double minStartTag;
 
   private long expiryNanos;
@@ -36,33 +44,47 @@ final class FairQueue {
   }
 
   void addRequest(PendingRequest request) {
-    long startTag = Math.max((long) minStartTag, finishTags.getOrDefault(request.call(), 0L));
-    finishTags.put(request.call(), startTag + request.prepared().getPayloadBytes());
-    entries.add(new Entry(startTag, nextIndex++, request));
+    Flow flow = flowsByCall.computeIfAbsent(request.call(), _ -> new Flow());
+    flow.entries.add(new Entry(nextIndex++, request));
+    if (flow.entries.size() == 1) {
+      flow.startTag = Math.max(minStartTag, flow.startTag);
+      waitingFlows.add(flow);
+    }
   }
 
   @Nullable PendingRequest findFirst() {
-    return entries.isEmpty() ? null : entries.element().request();
+    return waitingFlows.isEmpty() ? null : waitingFlows.element().entries.element().request();
   }
 
   /** Returns whether the call of the first request, which must exist, has an unused share. */
   boolean isFirstBelowShare() {
-    return entries.element().startTag() < virtualTime;
+    return waitingFlows.element().startTag < virtualTime;
   }
 
   void removeFirst() {
-    virtualTime = Math.max(virtualTime, entries.remove().startTag());
-    if (entries.isEmpty()) {
-      minStartTag = (double) virtualTime;
-      finishTags.clear();
+    Flow flow = waitingFlows.remove();
+    virtualTime = Math.max(virtualTime, flow.startTag);
+    flow.startTag += flow.entries.remove().request().prepared().getPayloadBytes();
+    if (!flow.entries.isEmpty()) {
+      waitingFlows.add(flow);
+    } else if (waitingFlows.isEmpty()) {
+      virtualTime = 0;
+      minStartTag = 0;
+      flowsByCall.clear();
     }
   }
 
-  /** Expires unused shares, and forgets the calls that have used no later one. */
+  /** Expires unused shares, and forgets the idle calls that have used no later one. */
   void removeIdleCalls(long nowNanos) {
     double decay = StrictMath.exp((double) (expiryNanos - nowNanos) / SHARE_TIME_CONSTANT_NANOS);
     expiryNanos = nowNanos;
-    minStartTag += (1 - decay) * ((double) virtualTime - minStartTag);
-    finishTags.values().removeIf(finishTag -> finishTag <= (long) minStartTag);
+    minStartTag = applyDecay(minStartTag, decay);
+    // applyDecay is monotonic, so the heap stays ordered by startTag.
+    waitingFlows.forEach(flow -> flow.startTag = applyDecay(flow.startTag, decay));
+    flowsByCall.values().removeIf(flow -> flow.entries.isEmpty() && flow.startTag <= minStartTag);
+  }
+
+  private double applyDecay(double startTag, double decay) {
+    return startTag < virtualTime ? virtualTime - decay * (virtualTime - startTag) : startTag;
   }
 }

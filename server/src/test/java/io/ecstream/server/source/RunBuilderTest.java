@@ -77,8 +77,10 @@ final class RunBuilderTest {
     assertThat(takeRunWithCredit(60)).hasSize(6);
 
     addRequests("quiet", 20, 100, 0);
+    nowNanos += RUN_INTERVAL_NANOS;
+    credit.recordCredit(0, nowNanos);
 
-    assertThat(takeRunWithCredit(0)).hasSize(5).containsOnly("quiet");
+    assertThat(takeRun()).hasSize(5).containsOnly("quiet");
     assertThat(takeRunWithCredit(100)).filteredOn("flood"::equals).hasSize(5);
   }
 
@@ -92,6 +94,21 @@ final class RunBuilderTest {
     addRequests("new", 100, 100, 0);
 
     assertThat(takeRunWithCredit(200)).filteredOn("flood"::equals).hasSizeBetween(9, 10);
+  }
+
+  @Test
+  void joiningFloodsDelayNeitherAQuietProducerNorTheFirstFloodBeyondTheExpiry() {
+    addRequests("flood", 200, 100, 0);
+    assertThat(takeRunWithCredit(1000)).hasSize(100);
+    for (int index = 0; index < 8; index++) {
+      addRequests("joining-" + index, 100, 100, 0);
+    }
+    assertThat(takeRunWithCredit(100)).isNotEmpty();
+
+    addRequests("quiet", 1, 100, 0);
+
+    assertThat(takeRunWithCredit(100)).startsWith("quiet");
+    assertThat(takeRunWithCredit(900)).filteredOn("flood"::equals).hasSizeBetween(9, 11);
   }
 
   @Test
