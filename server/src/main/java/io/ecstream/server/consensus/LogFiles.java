@@ -59,6 +59,12 @@ final class LogFiles {
   private long token;
   private long endPosition;
 
+  /** The bytes of this generation's records, which estimate the next generation's first record. */
+  private long contentBytes;
+
+  /** The size that this generation has requested for the other file. */
+  private long reservedBytes;
+
   LogFiles(Disk disk, String clusterId) {
     this.disk = disk;
     this.clusterId = clusterId;
@@ -73,10 +79,15 @@ final class LogFiles {
       if (!disk.listFiles().contains(fileName)) {
         disk.createFile(fileName);
       }
-      int fileBytes = Disk.roundUpToBlock(Math.toIntExact(disk.getFileBytes(fileName)));
-      if (fileBytes < MIN_FILE_BYTES) {
-        disk.write(fileName, fileBytes, List.of(PADDING.substring(fileBytes)));
-      }
+      extendFile(disk, fileName, MIN_FILE_BYTES);
+    }
+  }
+
+  private static void extendFile(Disk disk, String fileName, long minBytes) throws IOException {
+    long position = Disk.roundUpToBlock(Math.toIntExact(disk.getFileBytes(fileName)));
+    for (; position < minBytes; position += PADDING.size()) {
+      int byteCount = (int) Math.min(PADDING.size(), minBytes - position);
+      disk.write(fileName, position, List.of(PADDING.substring(0, byteCount)));
     }
   }
 
@@ -124,6 +135,8 @@ final class LogFiles {
       record.setClusterId(clusterId);
       token = randomToken;
       endPosition = 0;
+      contentBytes = 0;
+      reservedBytes = MIN_FILE_BYTES;
       closeDeletedFiles();
       if (!disk.listFiles().contains(fileName)) {
         disk.createFile(fileName);
@@ -148,6 +161,27 @@ final class LogFiles {
     disk.syncFile(fileName);
     generation = nextGeneration;
     endPosition = nextPosition;
+    contentBytes += bytes.size() - HEADER_BYTES;
+    reserveNextGeneration();
+  }
+
+  /** Keeps the other file at least half of {@link #MIN_FILE_BYTES} larger than the content. */
+  private void reserveNextGeneration() throws FileLostException {
+    String fileName = FILE_NAMES.get((int) ((generation + 1) % 2));
+    long minBytes =
+        Math.ceilDiv(contentBytes + MIN_FILE_BYTES / 2, MIN_FILE_BYTES) * MIN_FILE_BYTES;
+    if (minBytes <= reservedBytes || !openFileNames.contains(fileName)) {
+      return;
+    }
+    reservedBytes = minBytes;
+    try {
+      extendFile(disk, fileName, minBytes);
+    } catch (FileLostException e) {
+      throw e;
+    } catch (IOException e) {
+      // The record is synced, and a failure would end this generation although its file has space.
+      LOGGER.warn("Cannot extend {} in {} to {} bytes: {}", fileName, disk, minBytes, e.toString());
+    }
   }
 
   private List<String> listDeletedFiles() throws IOException {

@@ -75,6 +75,27 @@ final class LogFilesTest {
     }
   }
 
+  @Test
+  void startsAGenerationOfSeveralMebibytesOnAFullDisk() throws IOException {
+    LogFiles.reserveSpace(disk);
+    LogFiles files = new LogFiles(disk, "cluster");
+    files.recoverLog();
+    files.writeRecord(createRecord(3, 1).setSnapshot(RaftSnapshot.getDefaultInstance()), 3);
+    for (int index = 2; index <= 4; index++) {
+      RaftLogRecord.Builder record = createRecord(3, index);
+      record.getEntriesBuilder(0).setContent(ByteString.copyFrom(new byte[1 << 20]));
+      files.writeRecord(record, 3);
+    }
+    disk.setForeignBytes(disk.getTotalBytes());
+
+    for (long token : List.of(4L, 5L)) {
+      LogFiles restartedFiles = new LogFiles(disk, "cluster");
+      restartedFiles.writeRecord(restartedFiles.recoverLog().startWrite().orElseThrow(), token);
+    }
+
+    assertThat(recoverEntryTerms()).containsExactly(3L, 3L, 3L, 3L);
+  }
+
   private ByteString readBlock(int index) throws IOException {
     return disk.read(FILE_NAME, (long) index * Disk.BLOCK_BYTES, Disk.BLOCK_BYTES);
   }
