@@ -52,7 +52,7 @@ public final class MemberRequests {
   private void submitChange(
       ChangeMembersRequest request, MetadataState state, Responder<MemberList> responder) {
     ChangeMembersRequest.Builder change = request.toBuilder();
-    if (!request.hasExpectedEpoch()) {
+    if (request.getExpectedEpoch() == 0) {
       change.setExpectedEpoch(state.getMembers().getMembership().getEpoch());
     }
     replica.submitCommand(
@@ -61,7 +61,7 @@ public final class MemberRequests {
           if (!(outcome instanceof Outcome.Failed failed)) {
             responder.respond(describeMembers(replica.getState()));
           } else if (failed.status().getCode() == Status.Code.OUT_OF_RANGE
-              && !request.hasExpectedEpoch()) {
+              && request.getExpectedEpoch() == 0) {
             changeMembers(request, responder);
           } else {
             responder.fail(failed.status());

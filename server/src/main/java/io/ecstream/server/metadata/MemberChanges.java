@@ -60,7 +60,7 @@ final class MemberChanges {
     boolean isApplied =
         addedMembers.isEmpty()
             && request.getRemovedIdsList().stream().allMatch(members::isWithdrawn);
-    if (request.hasExpectedEpoch() && request.getExpectedEpoch() != epoch && !isApplied) {
+    if (request.getExpectedEpoch() != 0 && request.getExpectedEpoch() != epoch && !isApplied) {
       return new Outcome.Failed(
           Status.OUT_OF_RANGE.withDescription(
               "nothing was changed: expected_epoch is %d, but the members have epoch %d"

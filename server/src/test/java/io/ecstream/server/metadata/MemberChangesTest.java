@@ -21,6 +21,7 @@ import io.ecstream.server.wire.ReportSinkProgress;
 import io.ecstream.server.wire.SessionState;
 import io.ecstream.server.wire.WitnessList;
 import io.grpc.Status;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,18 @@ class MemberChangesTest {
         createRequest(List.of(MEMBERS.getFirst().toBuilder().setId("other").build())),
         "address of node source-a");
     assertThat(getMembership()).isEqualTo(before);
+  }
+
+  /** A sink of an earlier release lists no epoch, and stores the request's unknown fields. */
+  @Test
+  void appliesAStoredChangeWhoseExpectedEpochIsZero() throws IOException {
+    openSessions();
+    Command.Builder command = createRequest(List.of(), "source-c");
+    byte[] encodedField = {ChangeMembersRequest.EXPECTED_EPOCH_FIELD_NUMBER << 3, 0};
+    command.getChangeMembersBuilder().mergeFrom(encodedField);
+
+    assertThat(applyCommand("sink-a", command)).isEqualTo(Outcome.APPLIED);
+    assertThat(driver.state.getMembers().isActive("source-c")).isFalse();
   }
 
   @Test
