@@ -3,12 +3,14 @@
 import socket
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import grpc
 import pytest
 
 from ecstream import ClientConfig
 from ecstream._nodes import Nodes
+from ecstream.v1.ecstream_pb2 import ListSinksRequest
 
 TIMEOUT_SECONDS = 20
 # HTTP/2 frames that grant 1 GiB to each stream and to the connection, so that only TCP blocks.
@@ -40,12 +42,21 @@ def test_closing_does_not_wait_for_a_blocked_write(
 
 
 def test_a_silent_connection_is_closed() -> None:
+    """A stream's connection stays open, since its messages can delay a ping on a slow link."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(TIMEOUT_SECONDS)
         addresses = [f"127.0.0.1:{listener.getsockname()[1]}"]
-        nodes = Nodes("sink", addresses, ClientConfig([], addresses))
-        call = nodes.get_channel(0).unary_unary("/Test/Send").future(b"", timeout=60)
-        with listener.accept()[0] as connection:
-            connection.sendall(SETTINGS_FRAME + SETTINGS_ACK_FRAME)
-            code = call.code()
-        nodes.close()
-    assert code == grpc.StatusCode.UNAVAILABLE
+        with closing(Nodes("sink", addresses, ClientConfig([], addresses))) as nodes:
+            stream = nodes.get_channel(0).unary_stream("/Test/Read")(b"")
+            with accept_connection(listener):
+                call = nodes.start_attempt(0, "Results/ListSinks", ListSinksRequest(), 60)
+                with accept_connection(listener):
+                    assert call.code() == grpc.StatusCode.UNAVAILABLE
+                with pytest.raises(grpc.FutureTimeoutError):
+                    stream.result(timeout=2)
+
+
+def accept_connection(listener: socket.socket) -> socket.socket:
+    connection = listener.accept()[0]
+    connection.sendall(SETTINGS_FRAME + SETTINGS_ACK_FRAME)
+    return connection

@@ -31,11 +31,16 @@ _CLUSTER_MISMATCH_CODE = grpc.StatusCode.FAILED_PRECONDITION
 # A silent connection is replaced after twice this time. TCP alone would resume it up to 2 minutes
 # after a partition.
 _KEEPALIVE_MILLIS = 10_000
-_CHANNEL_OPTIONS = (
+# Only the connection of unary calls has these. gRPC's ping times out even while data arrives, which
+# would close a stream on a slow link. The owner of a stream calls `replace_connection` instead.
+_KEEPALIVE_OPTIONS = (
     ("grpc.keepalive_time_ms", _KEEPALIVE_MILLIS),
     ("grpc.keepalive_permit_without_calls", 1),
     ("grpc.http2.ping_timeout_ms", _KEEPALIVE_MILLIS),
     ("grpc.http2.max_pings_without_data", 0),
+)
+_UNARY_CONNECTION_INDEX = -1
+_CHANNEL_OPTIONS = (
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 100),
     # Despite its name, this is the timeout of a connection attempt.
@@ -133,11 +138,15 @@ class Nodes:
         """Each `connection_index` is a separate TCP connection."""
         key = (self.addresses[index], connection_index)
         if key not in self._channels:
-            self._channels[key] = self._create_channel(self.addresses[index])
+            self._channels[key] = self._create_channel(*key)
         return self._channels[key]
 
     def replace_connection(self, index: int, connection_index: int = 0) -> None:
-        _close_channel(self._channels.pop((self.addresses[index], connection_index)))
+        """Also closes the connection of unary calls, which has the same route."""
+        address = self.addresses[index]
+        _close_channel(self._channels.pop((address, connection_index)))
+        if unary_channel := self._channels.pop((address, _UNARY_CONNECTION_INDEX), None):
+            _close_channel(unary_channel)
         self.get_channel(index, connection_index)
 
     def record_failure(self, index: int, call: grpc.Call) -> bool:
@@ -224,7 +233,7 @@ class Nodes:
         self, index: int, method: str, request: Message, timeout_seconds: float
     ) -> grpc.Future:
         return (
-            self.get_channel(index)
+            self.get_channel(index, _UNARY_CONNECTION_INDEX)
             .unary_unary(f"/ecstream.v1.{method}")
             .future(
                 request.SerializeToString(),
@@ -233,7 +242,9 @@ class Nodes:
             )
         )
 
-    def _create_channel(self, address: str) -> grpc.Channel:
+    def _create_channel(self, address: str, connection_index: int) -> grpc.Channel:
+        is_unary = connection_index == _UNARY_CONNECTION_INDEX
+        options = _CHANNEL_OPTIONS + (_KEEPALIVE_OPTIONS if is_unary else ())
         if self._credentials is None:
-            return grpc.insecure_channel(f"dns:///{address}", _CHANNEL_OPTIONS)
-        return grpc.secure_channel(f"dns:///{address}", self._credentials, _CHANNEL_OPTIONS)
+            return grpc.insecure_channel(f"dns:///{address}", options)
+        return grpc.secure_channel(f"dns:///{address}", self._credentials, options)
