@@ -4,7 +4,7 @@ The fixes after `b1ccc64b` changed the event path, most of all [the sources' par
 That change had lowered the output of 4 sources on 4 saturated cores by a third to a half, so these runs decided whether it stays.
 
 **It stays.** On 32 cores the output under an overload did not fall: the median was 6.45 million events/s, against 6.26 before.
-The main job was slower in two of three runs, which these runs cannot separate from noise. The loss on 4 cores is [still open](bug-overload-without-spare-cpu.md).
+The main job was slower in two of three runs, but not in a later comparison that includes the same fixes. The loss on 4 cores is [still open](bug-overload-without-spare-cpu.md).
 
 ## Method
 
@@ -55,7 +55,17 @@ An earlier comparison, with the same load for 30 s:
 | CPU of the nodes | 4.28, 3.99, 4.26 | 4.22, 4.09, 4.07 |
 | Hedged micro-batches | 0, 0, 0 | 76, 0, 82 |
 
-Those hedges are unexplained. In the later comparison only `b1ccc64b` had any.
+Those hedges are unexplained, and occur under both commits.
+
+The latest comparison, for 20 s, shows no cost beyond the spread of the runs:
+
+| Figure | `b1ccc64b` | `0dacc791` |
+| --- | --- | --- |
+| p50, ms | 18, 17, 17 | 18, 18, 17 |
+| p99.9, ms | 33, 33, 68 | 32, 30, 31 |
+| Longest gap, ms | 19, 23, 47 | 19, 17, 18 |
+| CPU of the nodes | 4.60, 4.37, 4.35 | 4.75, 4.41, 4.20 |
+| Hedged micro-batches | 0, 275, 0 | 0, 110, 121 |
 
 ## 4 sources and 40 processors, 4 million events/s
 
