@@ -37,7 +37,7 @@ final class BatchFetcher implements AutoCloseable {
   private final NetworkClient client;
 
   BatchFetcher(KafkaClients kafka) {
-    AdminClientConfig config = new AdminClientConfig(kafka.copyProperties());
+    AdminClientConfig config = new AdminClientConfig(kafka.createSettings());
     this.client =
         ClientUtils.createNetworkClient(
             config,
@@ -61,6 +61,25 @@ final class BatchFetcher implements AutoCloseable {
    * Returns batches from the first that ends at or after {@code offset}. Throws the broker's error.
    */
   Iterable<? extends RecordBatch> fetchBatches(Node leader, TopicIdPartition partition, long offset)
+      throws InterruptedException {
+    FetchResponse response;
+    // A quota empties the response, and the client then delays its next request.
+    do {
+      response = sendFetch(leader, partition, offset);
+    } while (response.data().responses().isEmpty());
+    var data = response.data().responses().getFirst().partitions().getFirst();
+    Errors.forCode(data.errorCode()).maybeThrow();
+    return FetchResponse.recordsOrFail(data).batches();
+  }
+
+  @Override
+  public void close() {
+    try (metrics) {
+      client.close();
+    }
+  }
+
+  private FetchResponse sendFetch(Node leader, TopicIdPartition partition, long offset)
       throws InterruptedException {
     pollResponses(0); // Detects an idle connection that the broker has closed.
     while (!client.ready(leader, Time.SYSTEM.milliseconds())) {
@@ -90,19 +109,7 @@ final class BatchFetcher implements AutoCloseable {
       throw new DisconnectException("broker %s did not answer a fetch".formatted(leader));
     }
     response.error().maybeThrow();
-    if (response.data().responses().isEmpty()) {
-      return List.of(); // A quota has throttled the request.
-    }
-    var data = response.data().responses().getFirst().partitions().getFirst();
-    Errors.forCode(data.errorCode()).maybeThrow();
-    return FetchResponse.recordsOrFail(data).batches();
-  }
-
-  @Override
-  public void close() {
-    try (metrics) {
-      client.close();
-    }
+    return response;
   }
 
   private List<ClientResponse> pollResponses(long timeoutMillis) throws InterruptedException {

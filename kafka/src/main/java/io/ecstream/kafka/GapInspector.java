@@ -12,6 +12,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -71,11 +72,15 @@ final class GapInspector implements AutoCloseable {
               addPresentOffsets(
                   partition, Math.max(fetchedEndOffset, gap.lowerEndpoint()), presentOffsets);
         }
-      } catch (OffsetOutOfRangeException _) {
-        // Kafka has deleted the gap since the poll, so it cannot be verified.
+      } catch (OffsetOutOfRangeException e) {
+        // A gap that Kafka has deleted since the poll cannot be verified.
+        if (topic.fetchFirstOffset(partition) <= gap.lowerEndpoint()) {
+          // A former leader still serves fetches, and its log can end before the gap.
+          prepareRetry();
+          throw new NotLeaderOrFollowerException(e);
+        }
       } catch (RetriableException e) {
-        leaders.clear();
-        Thread.sleep(RETRY_DELAY);
+        prepareRetry();
         throw e;
       }
     }
@@ -87,6 +92,11 @@ final class GapInspector implements AutoCloseable {
     if (fetcher != null) {
       fetcher.close();
     }
+  }
+
+  private void prepareRetry() throws InterruptedException {
+    leaders.clear();
+    Thread.sleep(RETRY_DELAY);
   }
 
   /** Adds the complete batches of one fetch, and returns the offset after its last batch. */

@@ -84,7 +84,7 @@ public final class KafkaClients {
     return new HashMap<>(properties);
   }
 
-  private Map<String, Object> createSettings() {
+  Map<String, Object> createSettings() {
     Map<String, Object> settings = copyProperties();
     settings.putIfAbsent(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, REQUEST_TIMEOUT_MILLIS);
     return settings;
@@ -103,13 +103,13 @@ public final class KafkaClients {
 
   /** Returns a consumer of committed records, which belongs to no group and never resets. */
   Consumer<byte[], byte[]> createConsumer() {
-    return createConsumer(copyProperties(), new ByteArrayDeserializer());
+    return createConsumer(createSettings(), new ByteArrayDeserializer());
   }
 
   /** Like {@link #createConsumer()}, but it also reads open and aborted transactions. */
   Consumer<byte[], byte[]> createUncommittedConsumer() {
     return createConsumer(
-        copyProperties(), new ByteArrayDeserializer(), IsolationLevel.READ_UNCOMMITTED);
+        createSettings(), new ByteArrayDeserializer(), IsolationLevel.READ_UNCOMMITTED);
   }
 
   /** Like {@link #createConsumer()}, but a value is a view of the fetched bytes, not a copy. */

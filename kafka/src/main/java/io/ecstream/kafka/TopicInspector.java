@@ -86,6 +86,13 @@ final class TopicInspector {
         admin, topic, partitionCount, specification, IsolationLevel.READ_UNCOMMITTED);
   }
 
+  long fetchFirstOffset(int partitionIndex) throws InterruptedException {
+    TopicPartition partition = new TopicPartition(topic, partitionIndex);
+    return KafkaClients.awaitResult(
+            admin.listOffsets(Map.of(partition, OffsetSpec.earliest())).partitionResult(partition))
+        .offset();
+  }
+
   /** Requests the high watermark of each partition, with its current leader epoch. */
   Future<Map<Integer, OffsetAndMetadata>> requestEndOffsets(IntStream partitions) {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();

@@ -8,7 +8,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import io.ecstream.cli.JavaProcess;
+import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.ImportCursors;
+import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.LossReporter;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.testing.ExpectedFailure;
 import java.nio.file.Files;
@@ -21,6 +24,9 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.Test;
 
 /** Imports and joins of a topic from which Kafka has removed records. */
@@ -69,6 +75,43 @@ abstract class ImportLossCases extends KafkaFixture {
     assertThat(runForFailure(listImportArguments("--until-end"))).contains("offsets 1 to 1");
     createJoinTopics();
     assertThat(runJoinForFailure()).contains("offsets 0 to 1");
+  }
+
+  /** The broker's log ends before the polled offsets, as that of a former leader can. */
+  @Test
+  void retriesAGapAboveTheBrokersLogAndReportsOneBelowIt() throws Exception {
+    sendEvent(0, 0);
+    deleteRecords(inputTopic, 0, 1);
+    var kafka = new KafkaClients(Map.of("bootstrap.servers", broker.address()));
+    var losses = new LossReporter(inputTopic, false, _ -> {});
+    try (var detector = new GroupLossDetector(kafka, admin, inputTopic, inputTopic, losses)) {
+      assertThatThrownBy(() -> detector.checkGaps(0, 3, () -> 3, List.of(), 4))
+          .isInstanceOf(RetriableException.class);
+      assertThatThrownBy(() -> detector.checkGaps(0, 0, () -> 0, List.of(), 1))
+          .hasMessageContaining("offsets 0 to 0");
+    }
+  }
+
+  /** The quota's window of 10 s admits the topic's 8 kB once, but not their check for gaps too. */
+  @Test
+  void importsTransactionsUnderAFetchQuota() throws Exception {
+    try (var transactional = createTransactionalProducer()) {
+      for (int eventId = 0; eventId < 40; eventId++) {
+        transactional.beginTransaction();
+        transactional.send(createRecord(0, eventId)).get();
+        transactional.commitTransaction();
+      }
+    }
+    var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, inputTopic));
+    var quota = new ClientQuotaAlteration.Op("consumer_byte_rate", 1000.0);
+    admin.alterClientQuotas(List.of(new ClientQuotaAlteration(client, List.of(quota)))).all().get();
+    var properties =
+        Files.writeString(directory.resolve("quota.properties"), "client.id=" + inputTopic);
+
+    try (var importer =
+        MonitoredProcess.startCommand(listImportArguments("--kafka-config=" + properties))) {
+      importer.waitForMetric("records_total", "40");
+    }
   }
 
   /** The batch keeps its last offset, so the gap is as long as a transaction marker. */
