@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
 
 /** A connector with {@code --http-address}. */
 record MonitoredProcess(JavaProcess process, String address, Path logFile)
@@ -59,16 +60,19 @@ record MonitoredProcess(JavaProcess process, String address, Path logFile)
   }
 
   /** {@code name} has no prefix, and {@code valuePattern} is a regular expression. */
-  void waitForMetric(String name, String valuePattern) {
-    await()
-        .atMost(KafkaFixture.TIMEOUT)
-        .ignoreExceptionsInstanceOf(IOException.class)
-        .untilAsserted(
-            () ->
-                assertThat(fetchPath("/metrics").body())
-                    .as(Files.readString(logFile))
-                    .containsPattern(
-                        "(?m)^ecstream_kafka_%s\\{.*} (%s)\\.0$".formatted(name, valuePattern)));
+  void waitForMetric(String name, String valuePattern) throws IOException {
+    String pattern = "(?m)^ecstream_kafka_%s\\{.*} (%s)\\.0$".formatted(name, valuePattern);
+    try {
+      await()
+          .atMost(KafkaFixture.TIMEOUT)
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .untilAsserted(() -> assertThat(fetchPath("/metrics").body()).containsPattern(pattern));
+    } catch (ConditionTimeoutException e) {
+      throw new AssertionError(
+          "metric '%s' of %s does not match '%s'; the log is:%n%s"
+              .formatted(name, process.process(), valuePattern, Files.readString(logFile)),
+          e);
+    }
   }
 
   @Override
