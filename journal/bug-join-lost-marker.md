@@ -7,5 +7,5 @@
   The owner of the first partition does so for the ids of dead processes.
 - **Still open:** A topic without Read is not checked, nor Kafka's topic of group offsets. A kill during the repair of a commit aborts it: the repair must initialize the id, which erases the outcome, and Kafka has no request that only writes a commit marker.
   A commit that is still in flight when its id is initialized, and whose marker is lost, counts as aborted.
-- **Test:** `LostMarkerCases.joinsAnEventOnceAlthoughAnAbortMarkerIsLost`, `keepsALabelledEventWhoseCommitMarkerIsLost` and `keepsACommitOfTheJoinsProducerIfItsNextTransactionIsAborted`. Expected failure: `keepsALabelledEventAfterAnInterruptedRepair`.
+- **Test:** `LostMarkerCases.joinsAnEventOnceAlthoughAnAbortMarkerIsLost`, `keepsALabelledEventWhoseCommitMarkerIsLost` and `keepsACommitOfTheJoinsProducerIfItsNextTransactionIsAborted`. Expected failures: `keepsALabelledEventAfterAnInterruptedRepair`, `keepsACommitOfTheJoinsProducerWithoutReadPermission`, `keepsTheJoinsGroupOffsetWhoseCommitMarkerIsLost` and `keepsACommitThatIsInFlightWhileTheJoinsProducerStarts`.
 - **Cost:** Each commit waits for its markers and for at least two more requests. The effect on the rate was not measured. A repaired commit leaves a tombstone.

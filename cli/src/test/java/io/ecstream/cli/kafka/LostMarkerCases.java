@@ -25,24 +25,37 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
+import org.apache.kafka.clients.admin.DescribeProducersResult;
+import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
+import org.apache.kafka.clients.admin.DescribeTransactionsResult;
+import org.apache.kafka.clients.admin.ForwardingAdmin;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -267,36 +280,120 @@ abstract class LostMarkerCases extends JoinFixture {
 
   @Test
   void keepsACommitOfTheJoinsProducerIfItsNextTransactionIsAborted() throws Exception {
-    moveTopic(labelledTopic, 2);
+    assertCommitSurvivesNextAbort(admin);
+  }
+
+  @Test
+  @ExpectedFailure("only DescribeProducers shows a hanging transaction's id, and it needs Read")
+  void keepsACommitOfTheJoinsProducerWithoutReadPermission() throws Exception {
+    try (Admin unauthorized =
+        new ForwardingAdmin(Map.of("bootstrap.servers", broker.address())) {
+          @Override
+          public DescribeProducersResult describeProducers(
+              Collection<TopicPartition> partitions, DescribeProducersOptions options) {
+            if (!partitions.isEmpty()) {
+              throw new TopicAuthorizationException(Set.of(labelledTopic));
+            }
+            return super.describeProducers(partitions, options);
+          }
+        }) {
+      assertCommitSurvivesNextAbort(unauthorized);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the join does not check the markers of Kafka's offsets topic")
+  void keepsTheJoinsGroupOffsetWhoseCommitMarkerIsLost() throws Exception {
+    TopicPartition partition = new TopicPartition(inputTopic, 0);
     Map<String, Object> settings =
-        Map.of("bootstrap.servers", broker.address(), "transactional.id", applicationId);
-    WrittenTopics topics = new WrittenTopics(admin, List.of(labelledTopic), _ -> {});
-    try (var writer = new MarkerCheckingProducer(settings, admin, topics)) {
-      writer.initTransactions();
+        Map.of("bootstrap.servers", broker.address(), "group.id", applicationId);
+    moveTopic("__consumer_offsets", 2);
+    try (var member =
+        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      commitDuringOutageThenAbort(
+          admin,
+          (writer, offset) ->
+              writer.sendOffsetsToTransaction(
+                  Map.of(partition, new OffsetAndMetadata(offset)), member.groupMetadata()));
+
+      assertThat(member.committed(Set.of(partition)))
+          .containsEntry(partition, new OffsetAndMetadata(1));
+    } finally {
+      moveTopic("__consumer_offsets", 1);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a transaction that is ongoing before the initialization counts as aborted")
+  void keepsACommitThatIsInFlightWhileTheJoinsProducerStarts() throws Exception {
+    moveTopic(labelledTopic, 2);
+    DescribeTransactionsResult ongoing;
+    try (var writer = createInitializedProducer(applicationId)) {
       writer.beginTransaction();
       writer.send(createLabelledRecord(1)).get();
-      FutureTask<Boolean> commit = new FutureTask<>(writer::commitTransaction, true);
-      Callable<TransactionState> fetchState =
-          () ->
-              admin
-                  .describeTransactions(List.of(applicationId))
-                  .description(applicationId)
-                  .get()
-                  .state();
-      runWithoutSecondBroker(
-          List.of(
-              () -> Thread.startVirtualThread(commit),
-              () ->
-                  await()
-                      .atMost(TIMEOUT)
-                      .until(fetchState, TransactionState.COMPLETE_COMMIT::equals)));
-      commit.get();
-      writer.beginTransaction();
-      writer.send(createLabelledRecord(2)).get();
-      writer.abortTransaction();
+      ongoing = admin.describeTransactions(List.of(applicationId));
+      ongoing.all().get();
+      runWithoutSecondBroker(List.of(writer::commitTransaction));
+    }
+
+    // Until the initialization, the producer gets the response that preceded the commit.
+    try (Admin delayed =
+            new ForwardingAdmin(Map.of("bootstrap.servers", broker.address())) {
+              @Override
+              public DescribeTransactionsResult describeTransactions(
+                  Collection<String> ids, DescribeTransactionsOptions options) {
+                return isJoinTransactionCommitted()
+                    ? ongoing
+                    : super.describeTransactions(ids, options);
+              }
+            };
+        var writer = createJoinProducer(delayed)) {
+      writer.initTransactions();
     }
 
     assertThat(readIds(labelledTopic)).containsExactly(1L);
+  }
+
+  private void assertCommitSurvivesNextAbort(Admin joinAdmin) throws Exception {
+    moveTopic(labelledTopic, 2);
+
+    commitDuringOutageThenAbort(
+        joinAdmin,
+        (writer, eventId) -> Futures.getUnchecked(writer.send(createLabelledRecord(eventId))));
+
+    assertThat(readIds(labelledTopic)).containsExactly(1L);
+  }
+
+  /** {@code writeTransaction} gets 1 for the committed transaction, and 2 for the aborted one. */
+  private void commitDuringOutageThenAbort(
+      Admin joinAdmin, ObjIntConsumer<MarkerCheckingProducer> writeTransaction) throws Exception {
+    try (var writer = createJoinProducer(joinAdmin)) {
+      writer.initTransactions();
+      writer.beginTransaction();
+      writeTransaction.accept(writer, 1);
+      FutureTask<Boolean> commit = new FutureTask<>(writer::commitTransaction, true);
+      runWithoutSecondBroker(
+          List.of(
+              () -> Thread.startVirtualThread(commit),
+              () -> await().atMost(TIMEOUT).until(this::isJoinTransactionCommitted)));
+      commit.get();
+      writer.beginTransaction();
+      writeTransaction.accept(writer, 2);
+      writer.abortTransaction();
+    }
+  }
+
+  private MarkerCheckingProducer createJoinProducer(Admin joinAdmin) {
+    return new MarkerCheckingProducer(
+        Map.of("bootstrap.servers", broker.address(), "transactional.id", applicationId),
+        joinAdmin,
+        new WrittenTopics(joinAdmin, List.of(labelledTopic), _ -> {}));
+  }
+
+  private boolean isJoinTransactionCommitted() {
+    var description = admin.describeTransactions(List.of(applicationId)).description(applicationId);
+    return Objects.requireNonNull(Futures.getUnchecked(description)).state()
+        == TransactionState.COMPLETE_COMMIT;
   }
 
   @Test
