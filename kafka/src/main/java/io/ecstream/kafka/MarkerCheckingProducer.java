@@ -11,16 +11,21 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +102,26 @@ public final class MarkerCheckingProducer extends KafkaProducer<byte[], byte[]> 
             callback.onCompletion(metadata, failure);
           }
         });
+  }
+
+  /**
+   * Kafka's producer reports an expired transactional id here only as text. Given the error's type,
+   * Kafka Streams discards the transaction and continues at the committed offsets.
+   */
+  @Override
+  public void sendOffsetsToTransaction(
+      Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
+    try {
+      super.sendOffsetsToTransaction(offsets, group);
+    } catch (KafkaException e) {
+      String message = String.valueOf(e.getMessage());
+      if (message.endsWith(Errors.INVALID_PRODUCER_ID_MAPPING.message())) {
+        var expiry = new InvalidPidMappingException(message);
+        expiry.initCause(e);
+        throw expiry;
+      }
+      throw e;
+    }
   }
 
   @Override

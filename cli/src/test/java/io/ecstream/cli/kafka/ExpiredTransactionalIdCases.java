@@ -3,7 +3,6 @@ package io.ecstream.cli.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,9 +59,6 @@ abstract class ExpiredTransactionalIdCases extends JoinFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "Kafka Streams does not recognize the expiry in a commit of offsets",
-      isDeterministic = false)
   void continuesAJoinAfterItsTransactionalIdHasExpired(@TempDir Path brokerDirectory)
       throws Exception {
     try (var ownBroker =
