@@ -73,7 +73,8 @@ final class ExportCommand implements Callable<Integer> {
     PrintWriter errors = spec.commandLine().getErr();
     PrometheusMeterRegistry registry =
         MonitoringOption.createRegistry("export", kafkaOptions.topic);
-    try (ProgressReporter progress = new ProgressReporter(errors, "results exported");
+    try (var _ = kafkaOptions;
+        ProgressReporter progress = new ProgressReporter(errors, "results exported");
         KafkaExporter exporter =
             new KafkaExporter(
                 kafkaOptions.createClients(),

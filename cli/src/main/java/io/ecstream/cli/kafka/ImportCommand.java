@@ -61,7 +61,8 @@ final class ImportCommand implements Callable<Integer> {
             threadOption.getImportThreadCount());
     PrintWriter errors = spec.commandLine().getErr();
     PrometheusMeterRegistry registry = MonitoringOption.createRegistry("import", options.topic());
-    try (ProgressReporter progress = new ProgressReporter(errors, "events acknowledged");
+    try (var _ = kafkaOptions;
+        ProgressReporter progress = new ProgressReporter(errors, "events acknowledged");
         KafkaImporter importer =
             new KafkaImporter(
                 kafkaOptions.createClients(),

@@ -148,7 +148,8 @@ final class JoinCommand implements Callable<Integer> {
           inspector.fetchLatestJob(); // The join reads no input without this answer.
           return join.fetchProgress();
         };
-    try (var _ = monitoringOption.startMonitor(registry, probe)) {
+    try (var _ = kafkaOptions;
+        var _ = monitoringOption.startMonitor(registry, probe)) {
       join.joinLabels(jobs, options, recordOptions.deadLetterTopic, listener);
     }
   }

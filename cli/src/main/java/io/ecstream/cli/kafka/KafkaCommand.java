@@ -28,7 +28,8 @@ public final class KafkaCommand {
       @Mixin KafkaOptions kafkaOptions,
       @Mixin ProducerIdOption producerIdOption)
       throws IOException, InterruptedException {
-    try (Admin admin = kafkaOptions.createClients().createAdmin();
+    try (kafkaOptions;
+        Admin admin = kafkaOptions.createClients().createAdmin();
         ImportCursors cursors =
             new ImportCursors(
                 ClientConfigs.create(configOption.readConfig()),

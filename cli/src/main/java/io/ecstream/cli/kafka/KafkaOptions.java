@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin that selects a Kafka cluster and a topic. */
-final class KafkaOptions {
+final class KafkaOptions implements AutoCloseable {
   @Option(
       names = "--bootstrap-server",
       required = true,
@@ -33,6 +33,9 @@ final class KafkaOptions {
       description = "Properties for Kafka's clients, such as those of TLS and SASL.")
   private @Nullable Path propertiesFile;
 
+  private @Nullable Thread discoveryThread;
+
+  /** The clients get the addresses of the live brokers until {@link #close}. */
   KafkaClients createClients() throws IOException {
     // At the default level, each client logs its whole configuration.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
@@ -54,7 +57,14 @@ final class KafkaOptions {
     BootstrapServers servers = new BootstrapServers(bootstrapServers);
     settings.put("bootstrap.servers", servers.getAddresses());
     KafkaClients clients = new KafkaClients(settings);
-    servers.startDiscovery(clients);
+    discoveryThread = servers.startDiscovery(clients);
     return clients;
+  }
+
+  @Override
+  public void close() {
+    if (discoveryThread != null) {
+      discoveryThread.interrupt();
+    }
   }
 }

@@ -3,14 +3,16 @@ package io.ecstream.cli.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.ecstream.kafka.KafkaClients;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Connectors whose only --bootstrap-server stops, while another broker has all partitions. */
+/** A broker in a connector's bootstrap.servers stops, while another one has all partitions. */
 abstract class BootstrapFailureCases extends KafkaFixture {
   @Test
   void createsClientsAfterTheBootstrapServerHasStopped(@TempDir Path brokerDirectory)
@@ -40,13 +42,38 @@ abstract class BootstrapFailureCases extends KafkaFixture {
         exporter.waitForMetric("position_records", Long.toString(firstOffset + 2));
       }
     } finally {
-      admin.unregisterBroker(2).all().get();
-      await().atMost(TIMEOUT).until(() -> admin.describeCluster().nodes().get().size() == 1);
+      unregisterSecondBroker();
     }
 
     assertThat(readRecords(listPartitions(deadLetterTopic)))
         .extracting(ConsumerRecord::value)
         .containsExactly("invalid");
     assertThat(readEventIds()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void addsAStartedBrokerAndRemovesAStoppedOne(@TempDir Path brokerDirectory) throws Exception {
+    BootstrapServers servers = new BootstrapServers(broker.address());
+    Thread discoveryThread =
+        servers.startDiscovery(
+            new KafkaClients(Map.of("bootstrap.servers", servers.getAddresses())));
+    try (KafkaBroker secondBroker = broker.startSecondBroker(brokerDirectory)) {
+      await().atMost(TIMEOUT).untilAsserted(() -> assertThat(servers.getAddresses()).hasSize(2));
+
+      secondBroker.shutDown();
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> assertThat(servers.getAddresses()).containsExactly(broker.address()));
+    } finally {
+      discoveryThread.interrupt();
+      unregisterSecondBroker();
+    }
+  }
+
+  private static void unregisterSecondBroker() throws Exception {
+    admin.unregisterBroker(2).all().get();
+    await().atMost(TIMEOUT).until(() -> admin.describeCluster().nodes().get().size() == 1);
   }
 }
