@@ -49,7 +49,7 @@ reached the end of a retired pair.
 
 | Planted bug | Found by | Runs |
 | --- | --- | --- |
-| `release-on-latest-witness-list` | Seeds with resizing | 3 of 60 |
+| `release-on-latest-witness-list` | Seeds with resizing | 1 of 60 |
 | `end-witness-list-early` | `MemberChangesTest` | 1 of 1 |
 | `admit-on-first-witness-list` | `AdmissionRuleTest` | 1 of 1 |
 | `remove-payload-holder-early` | `ResizeScenarioTest`; seeds with resizing | 1 of 1; 1 of 40 |

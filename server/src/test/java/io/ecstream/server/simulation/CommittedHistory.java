@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -34,6 +35,7 @@ final class CommittedHistory {
   private final Map<String, Long> nextSequences = new HashMap<>();
   private final Map<RecordId, OrderedBatch> batchesByRecord = new HashMap<>();
   private final Map<Long, Integer> sinkPairsByOffset = new HashMap<>();
+  private final TreeMap<Long, Long> confirmedEpochsByEntryCount = new TreeMap<>(Map.of(0L, 0L));
   private final List<Consumer<OrderedBatch>> listeners = new ArrayList<>();
   private final List<Runnable> membershipListeners = new ArrayList<>();
   private long lastAcknowledgedBatch = SubmittedRequest.NOT_ORDERED;
@@ -63,6 +65,11 @@ final class CommittedHistory {
   /** {@code listener} learns of each micro-batch at the moment of its commit. */
   void addBatchListener(Consumer<OrderedBatch> listener) {
     listeners.add(listener);
+  }
+
+  /** Returns the epoch of the latest witness list that {@code entryCount} entries confirm. */
+  long getConfirmedEpoch(long entryCount) {
+    return confirmedEpochsByEntryCount.floorEntry(entryCount).getValue();
   }
 
   /** {@code listener} runs at the commit of each change of the members. */
@@ -106,6 +113,10 @@ final class CommittedHistory {
                 .orElseThrow();
         appendMicroBatch(batch, commit);
       }
+    }
+    long confirmedEpoch = state.getMembers().getMembership().getConfirmedList().getEpoch();
+    if (confirmedEpoch != getConfirmedEpoch(state.getAppliedCount())) {
+      confirmedEpochsByEntryCount.put(state.getAppliedCount(), confirmedEpoch);
     }
     if (state.getMembers().getMembership().getEpoch() != membershipEpoch) {
       membershipListeners.forEach(Runnable::run);

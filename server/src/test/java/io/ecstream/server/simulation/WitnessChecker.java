@@ -72,8 +72,7 @@ final class WitnessChecker {
     if (lists.size() < 2) {
       return;
     }
-    long releasedEpoch =
-        history.getState().getMembers().getMembership().getConfirmedList().getEpoch();
+    long releasedEpoch = history.getConfirmedEpoch(releasedCount);
     for (Command command :
         Protobufs.parseMessage(Proposal.parser(), proposal).getCommandList().getCommandsList()) {
       long proposedEpoch = command.getMemberReport().getConfirmedEpoch();
