@@ -1,6 +1,7 @@
 package io.ecstream.server.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +11,7 @@ import io.ecstream.server.storage.Disk;
 import io.ecstream.server.wire.RaftEntry;
 import io.ecstream.server.wire.RaftLogRecord;
 import io.ecstream.server.wire.RaftSnapshot;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -73,6 +75,20 @@ final class LogFilesTest {
           .hasMessageContaining("No space left");
       assertThat(recoverEntryTerms()).hasSize(blockCount).containsOnly(term);
     }
+  }
+
+  @Test
+  @ExpectedFailure("a snapshot that exceeds its log file needs as much free space")
+  void storesALargeSnapshotOnce8MebibytesAreFree() throws IOException {
+    LogFiles.reserveSpace(disk);
+    disk.setForeignBytes(disk.getUsableBytes() - (8 << 20));
+    LogFiles files = new LogFiles(disk, "cluster");
+    files.recoverLog();
+    RaftSnapshot.Builder snapshot =
+        RaftSnapshot.newBuilder().setState(ByteString.copyFrom(new byte[12 << 20]));
+
+    assertThatCode(() -> files.writeRecord(createRecord(3, 1).setSnapshot(snapshot), 3))
+        .doesNotThrowAnyException();
   }
 
   @Test
