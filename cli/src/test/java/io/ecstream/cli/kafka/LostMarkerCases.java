@@ -424,6 +424,16 @@ abstract class LostMarkerCases extends JoinFixture {
 
   @Test
   void continuesAnExportWhoseLeaderStopsAnswering() throws Exception {
+    assertExportWithPausedLeader(TIMEOUT);
+  }
+
+  @Test
+  @ExpectedFailure(value = "several requests can time out in series", isDeterministic = false)
+  void continuesAnExportWithin29SecondsAfterItsLeaderStopsAnswering() throws Exception {
+    assertExportWithPausedLeader(Duration.ofSeconds(29));
+  }
+
+  private void assertExportWithPausedLeader(Duration timeout) throws Exception {
     String topic = outputTopic + "0";
     createExportTopics(topic, 1);
     waitForTransactionMarkers(List.of(new TopicPartition(topic, 0)));
@@ -435,7 +445,7 @@ abstract class LostMarkerCases extends JoinFixture {
       sendSignal(secondBroker.process(), "STOP");
       try {
         produceEvents(1, ByteString.EMPTY);
-        await().atMost(TIMEOUT).until(() -> cluster.getPosition(topic) == firstOffset + 5);
+        await().atMost(timeout).until(() -> cluster.getPosition(topic) == firstOffset + 5);
       } finally {
         sendSignal(secondBroker.process(), "CONT");
       }
