@@ -1,29 +1,9 @@
 package io.ecstream.cli.kafka;
 
-import io.ecstream.cli.SmallCluster;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the connector between a real broker and a real cluster, which all cases share. */
-@Timeout(600)
-class KafkaCommandTest {
-  @RegisterExtension static final SmallCluster cluster = KafkaFixture.cluster;
-
-  @BeforeAll
-  static void startServers(@TempDir Path directory) throws Exception {
-    KafkaFixture.startServers(directory);
-  }
-
-  @AfterAll
-  static void stopServers() {
-    KafkaFixture.stopServers();
-  }
-
+/** Runs the connector between a real broker and a real cluster. */
+class KafkaCommandTest extends KafkaTestBase {
   @Nested
   class Import extends ImportCases {}
 
@@ -53,15 +33,6 @@ class KafkaCommandTest {
 
   @Nested
   class ExportOwner extends ExportOwnerCases {}
-
-  @Nested
-  class LostMarker extends LostMarkerCases {}
-
-  @Nested
-  class ExpiredTransactionalId extends ExpiredTransactionalIdCases {}
-
-  @Nested
-  class BootstrapFailure extends BootstrapFailureCases {}
 
   @Nested
   class Join extends JoinCases {}

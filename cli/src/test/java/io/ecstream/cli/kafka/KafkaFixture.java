@@ -46,7 +46,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInfo;
 
-/** The servers that {@link KafkaCommandTest} starts, and the topics of one test. */
+/** The servers that {@link KafkaTestBase} starts, and the topics of one test. */
 @SuppressWarnings("NullAway.Init") // startServers sets the static fields.
 abstract class KafkaFixture {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
