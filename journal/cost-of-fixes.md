@@ -57,7 +57,7 @@ An earlier comparison, with the same load for 30 s:
 
 Those hedges are unexplained, and occur under both commits.
 
-The latest comparison, for 20 s, shows no cost beyond the spread of the runs:
+A later comparison, for 20 s, shows no cost beyond the spread of the runs:
 
 | Figure | `b1ccc64b` | `0dacc791` |
 | --- | --- | --- |
@@ -66,6 +66,14 @@ The latest comparison, for 20 s, shows no cost beyond the spread of the runs:
 | Longest gap, ms | 19, 23, 47 | 19, 17, 18 |
 | CPU of the nodes | 4.60, 4.37, 4.35 | 4.75, 4.41, 4.20 |
 | Hedged micro-batches | 0, 275, 0 | 0, 110, 121 |
+
+In the next one, each run took slightly more CPU time than any run of the earlier commit:
+
+| Figure | `b1ccc64b` | `18480483` |
+| --- | --- | --- |
+| p50, ms | 18, 18, 17 | 18, 18, 18 |
+| p99.9, ms | 31, 31, 53 | 33, 30, 32 |
+| CPU of the nodes | 4.46, 4.44, 4.11 | 4.60, 4.50, 4.50 |
 
 ## 4 sources and 40 processors, 4 million events/s
 
