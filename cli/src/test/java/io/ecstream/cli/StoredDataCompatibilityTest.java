@@ -120,9 +120,11 @@ class StoredDataCompatibilityTest {
     }
     String keptModel = Files.readString(directory.resolve("kept-model.json"));
     long keptVersion = new ObjectMapper().readTree(keptModel).get("version").asLong();
-    assertThat(
-            runSuccessfully("model", "export", config, "--with-state", "--version=" + keptVersion)
-                .output())
+    String exportedModel =
+        runSuccessfully("model", "export", config, "--with-state", "--version=" + keptVersion)
+            .output();
+    // The stored releases did not write earlier_jobs, whose lines are indented by six spaces.
+    assertThat(exportedModel.replaceFirst(",\n {4}\"earlier_jobs\" : \\{(\n {6}.*)+\n {4}}", ""))
         .isEqualTo(keptModel);
   }
 

@@ -25,11 +25,15 @@ public final class InputFeatures {
     List<JobDescription> matches = new ArrayList<>();
     for (int index = 0; index < jobs.size(); index++) {
       JobDescription job = jobs.get(index);
-      if (listColumnNames(job).stream().allMatch(name -> header.findColumn(name) >= 0)) {
+      if (hasFeatureColumns(header, job)) {
         matches.add(JobDescriptions.replaceColumns(job, selectColumns(header, jobs, index)));
       }
     }
     return matches.isEmpty() ? List.of(jobs.getLast()) : matches;
+  }
+
+  public static boolean hasFeatureColumns(CsvHeader header, JobDescription job) {
+    return listColumnNames(job).stream().allMatch(name -> header.findColumn(name) >= 0);
   }
 
   /** Returns the newest names that {@code header} has, for the features of job {@code index}. */

@@ -83,7 +83,8 @@ public final class ModelCommand {
       Job job = JobFile.parseText(model.getJobFile());
       StandardOutput.writeText(
           includesState
-              ? ModelFile.formatModelWithState(job, model)
+              ? ModelFile.formatModelWithState(
+                  job, model, EarlierJobs.fetchJobs(admin, model.getJobEpoch(), job))
               : ModelFile.formatModel(job, model));
     }
   }

@@ -48,14 +48,16 @@ public final class ModelFile {
     return createDocument(job, model).toPrettyString() + "\n";
   }
 
-  static String formatModelWithState(Job job, ExportModelResponse model) {
+  static String formatModelWithState(
+      Job job, ExportModelResponse model, Map<Long, Job> earlierJobsByEpoch) {
     ObjectNode document = createDocument(job, model);
     new TrainingState(
             model.getNextOffset(),
             model.getJobEpoch(),
             model.getIsFrozen(),
             job.optimizer(),
-            model.getOptimizerStateList())
+            model.getOptimizerStateList(),
+            earlierJobsByEpoch)
         .writeState(document.putObject("state"));
     return document.toPrettyString() + "\n";
   }

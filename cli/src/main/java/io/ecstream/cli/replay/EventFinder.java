@@ -3,7 +3,9 @@ package io.ecstream.cli.replay;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.FormulaEscaping;
 import io.ecstream.cli.csv.IdParser;
-import io.ecstream.cli.csv.InputFeatures;
+import io.ecstream.core.model.Job;
+import io.ecstream.core.model.Learner;
+import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
@@ -40,23 +42,31 @@ final class EventFinder {
   /**
    * An event at {@code index} of its input.
    *
-   * @param sentNames the name of each raw value in {@code features}
+   * @param features the raw values, as the input is parsed
    */
   record Event(
       long index,
-      List<String> sentNames,
+      ProducerJobs producerJobs,
       ByteBuffer features,
       double sampleWeight,
-      double servedPrediction) {}
+      double servedPrediction) {
+    ByteBuffer mapFeatures(int jobIndex, Job scoringJob) {
+      return producerJobs.mapFeatures(features, jobIndex, scoringJob);
+    }
 
-  /**
-   * The events of an input from {@code startIndex} to before {@code endIndex}, sent under one job.
-   */
-  record Segment(EventCsvReader reader, long startIndex, long endIndex, List<String> featureNames) {
-    Segment(EventCsvReader reader, long startIndex, long endIndex) {
-      this(reader, startIndex, endIndex, InputFeatures.listNames(reader.getJob()));
+    ByteBuffer standardizeFeatures(int jobIndex, Learner learner) {
+      ByteBuffer row = LittleEndian.allocateBytes(learner.getFeatureCount() * Double.BYTES);
+      learner.standardizeRows(row.put(mapFeatures(jobIndex, learner.getJob())).flip());
+      return row;
     }
   }
+
+  /**
+   * The events of an input from {@code startIndex} to before {@code endIndex}, read with one set of
+   * stream, id and label columns.
+   */
+  record Segment(
+      EventCsvReader reader, long startIndex, long endIndex, ProducerJobs producerJobs) {}
 
   /** One input file, with the events that have been read and not taken. */
   static final class Input {
@@ -206,7 +216,7 @@ final class EventFinder {
           .add(
               new Event(
                   index,
-                  input.segments.element().featureNames(),
+                  input.segments.element().producerJobs(),
                   features.slice(row * rowBytes, rowBytes),
                   sampleWeights.hasRemaining() ? sampleWeights.getDouble() : 1,
                   view.getServedPrediction(row)));

@@ -1,30 +1,20 @@
 package io.ecstream.cli.replay;
 
 import io.ecstream.client.Result;
-import io.ecstream.core.model.FeatureMapping;
-import io.ecstream.core.model.Learner;
-import io.ecstream.core.model.ReferenceRun;
-import io.ecstream.core.numeric.LittleEndian;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Compares results, in offset order, with the uncoded run of their events. Every method throws
  * {@link IllegalArgumentException} at the first disagreement.
  */
 final class ReplayChecker {
-  private static final String CHANGE_OPTIONS =
-      "each change of the run needs its --import, --job-update, --rollback, --freeze or --unfreeze";
-
   private final ReplayedRun run;
   private final EventFinder finder;
   private final boolean hasServedPredictions;
   private final int maxBatchEvents;
-  private final IdentityHashMap<List<String>, FeatureMapping> mappings = new IdentityHashMap<>();
-  private @Nullable Learner mappedLearner;
+  private final RestartSearch search;
 
   // The current micro-batch.
   private final List<Result> results = new ArrayList<>();
@@ -37,6 +27,7 @@ final class ReplayChecker {
     this.hasServedPredictions = hasServedPredictions;
     this.run = run;
     this.finder = finder;
+    search = new RestartSearch(run);
     nextOffset = run.getFirstOffset();
     maxBatchEvents = run.getJobsByEpoch().lastEntry().getValue().getBatchEventLimit();
   }
@@ -64,7 +55,7 @@ final class ReplayChecker {
     if (event == null) {
       throw createMismatch(
           result,
-          "the result is a duplicate or has no input event (" + key + ")" + getEpochAdvice());
+          "the result is a duplicate or has no input event (" + key + ")" + run.getEpochAdvice());
     }
     if (hasServedPredictions
         && Double.compare(result.servedPrediction(), event.servedPrediction()) != 0) {
@@ -83,24 +74,7 @@ final class ReplayChecker {
     if (results.isEmpty()) {
       return;
     }
-    ReferenceRun reference = run.advanceToBatch(results.getFirst().batch());
-    Learner learner = reference.getLearner();
-    int columnBytes = results.size() * Double.BYTES;
-    ByteBuffer features = LittleEndian.allocateBytes(columnBytes * learner.getFeatureCount());
-    ByteBuffer labels = LittleEndian.allocateBytes(columnBytes);
-    ByteBuffer sampleWeights = LittleEndian.allocateBytes(columnBytes);
-    for (int row = 0; row < results.size(); row++) {
-      EventFinder.Event event = events.get(row);
-      features.put(getMapping(event, learner).mapRows(event.features()));
-      labels.putDouble(results.get(row).label());
-      sampleWeights.putDouble(event.sampleWeight());
-    }
-    long version = reference.getModel().getVersion();
-    learner.standardizeRows(features.flip());
-    double[] predictions = reference.processBatch(features, labels.flip(), sampleWeights.flip());
-    for (int row = 0; row < predictions.length; row++) {
-      checkResult(results.get(row), version, predictions[row]);
-    }
+    search.checkBatch(new ResultBatch(List.copyOf(results), List.copyOf(events)));
     results.clear();
     events.clear();
     batchCount++;
@@ -112,48 +86,11 @@ final class ReplayChecker {
 
   /** The earlier micro-batches must have been checked. */
   private boolean givesPrediction(EventFinder.Event event, Result result) {
-    ReferenceRun reference = run.advanceToBatch(result.batch());
-    Learner learner = reference.getLearner();
-    ByteBuffer row = LittleEndian.allocateBytes(learner.getFeatureCount() * Double.BYTES);
-    learner.standardizeRows(row.put(getMapping(event, learner).mapRows(event.features())).flip());
-    double[] margins = learner.computeMargins(reference.getModel().getCoefficients(), row);
-    double prediction = LittleEndian.decodeDoubles(learner.computePredictions(margins))[0];
-    return Double.compare(prediction, result.prediction()) == 0;
-  }
-
-  private FeatureMapping getMapping(EventFinder.Event event, Learner learner) {
-    if (learner != mappedLearner) {
-      mappedLearner = learner;
-      mappings.clear();
-    }
-    return mappings.computeIfAbsent(
-        event.sentNames(), names -> new FeatureMapping(names, learner.getJob().getFeatureNames()));
-  }
-
-  private void checkResult(Result result, long version, double prediction) {
-    if (result.modelVersion() != version) {
-      throw createMismatch(
-          result,
-          "model_version is %d, expected %d; %s"
-              .formatted(result.modelVersion(), version, CHANGE_OPTIONS));
-    }
-    if (Double.compare(result.prediction(), prediction) != 0) {
-      throw createMismatch(
-          result,
-          "probability is %s, expected %s".formatted(result.prediction(), prediction)
-              + getEpochAdvice());
-    }
-  }
-
-  /** Results do not record the job epoch of their producer. */
-  private String getEpochAdvice() {
-    return run.getJobsByEpoch().lastKey() == 0
-        ? ""
-        : "; if a producer started or restarted under an earlier job, pass --input-epoch FILE=EPOCH[,EPOCH@COUNT]";
+    return IntStream.range(0, event.producerJobs().countJobs(run.getEpochAtBatch(result.batch())))
+        .anyMatch(jobIndex -> ResultBatch.givesPrediction(run, event, jobIndex, result));
   }
 
   private static IllegalArgumentException createMismatch(Result result, String reason) {
-    return new IllegalArgumentException(
-        "mismatch at offset %d: %s".formatted(result.offset(), reason));
+    return new ResultBatch.Mismatch(result.offset(), reason).createException();
   }
 }

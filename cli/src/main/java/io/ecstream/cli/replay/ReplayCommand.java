@@ -4,6 +4,7 @@ import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
+import io.ecstream.cli.csv.CsvHeader;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.InputFeatures;
@@ -24,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -61,7 +63,7 @@ public final class ReplayCommand implements Callable<Integer> {
       names = "--input-epoch",
       paramLabel = "FILE=EPOCH[,EPOCH@COUNT]...",
       description =
-          "The producer of this input started under job EPOCH, so it sent no column that a later job appended. Add EPOCH@COUNT for each restart under another job, after COUNT committed events. Repeatable.")
+          "The producer of this input started under job EPOCH, so it sent no column that a later job appended. Restarts with later features are found from the results. EPOCH@COUNT states a restart after COUNT committed events, and disables that search. Repeatable.")
   private Map<Path, String> inputEpochs = new HashMap<>();
 
   @Option(
@@ -97,21 +99,36 @@ public final class ReplayCommand implements Callable<Integer> {
     // The results show which rows were sent, so the rules for sending do not apply.
     csvOptions.allowLabelsWithoutFeatures();
     ReplayedRun run = new ReplayedRun(history);
+    NavigableMap<Long, JobDescription> jobsByEpoch = describeJobs(run);
     List<EventCsvReader> readers = new ArrayList<>();
     try {
       List<EventFinder.Input> inputs = new ArrayList<>();
       for (Path file : inputFiles) {
-        NavigableMap<Long, List<Job>> jobsByStartIndex = listSegmentJobs(file, run);
+        NavigableMap<Long, List<JobDescription>> jobsByStartIndex =
+            listSegmentJobs(file, run, jobsByEpoch);
         CommittedPrefix prefix =
             CommittedPrefix.coverAllEvents(earlierReleaseEventCounts.getOrDefault(file, 0L));
         List<EventFinder.Segment> segments = new ArrayList<>();
-        for (Map.Entry<Long, List<Job>> entry : jobsByStartIndex.entrySet()) {
-          readers.add(openInput(file, entry.getValue()));
-          readers.getLast().setCommittedPrefix(prefix);
+        for (Map.Entry<Long, List<JobDescription>> entry : jobsByStartIndex.entrySet()) {
+          List<JobDescription> startJobs = entry.getValue();
+          List<JobDescription> laterJobs =
+              inputEpochs.containsKey(file) && jobsByStartIndex.size() == 1
+                  ? List.copyOf(
+                      jobsByEpoch.tailMap(startJobs.getLast().getJobEpoch(), false).values())
+                  : List.of();
+          EventCsvReader reader = openInput(file, startJobs, laterJobs);
+          readers.add(reader);
+          reader.setCommittedPrefix(prefix);
           long endIndex =
               Objects.requireNonNullElse(
                   jobsByStartIndex.higherKey(entry.getKey()), Long.MAX_VALUE);
-          segments.add(new EventFinder.Segment(readers.getLast(), entry.getKey(), endIndex));
+          List<JobDescription> sentJobs =
+              inputEpochs.containsKey(file)
+                  ? listSentJobs(reader.getHeader(), startJobs, laterJobs)
+                  : List.of(reader.getJob());
+          segments.add(
+              new EventFinder.Segment(
+                  reader, entry.getKey(), endIndex, new ProducerJobs(reader.getJob(), sentJobs)));
         }
         inputs.add(new EventFinder.Input(segments));
       }
@@ -133,18 +150,28 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   /** Returns the jobs that each run of the producer knew, by the index of its first event. */
-  private NavigableMap<Long, List<Job>> listSegmentJobs(Path file, ReplayedRun run) {
+  private NavigableMap<Long, List<JobDescription>> listSegmentJobs(
+      Path file, ReplayedRun run, NavigableMap<Long, JobDescription> jobsByEpoch) {
     String epochs = inputEpochs.get(file);
     if (epochs == null) {
-      return new TreeMap<>(Map.of(0L, List.copyOf(run.getJobsByEpoch().values())));
+      long firstEpoch = run.getJobsByEpoch().firstKey();
+      return new TreeMap<>(Map.of(0L, List.copyOf(jobsByEpoch.tailMap(firstEpoch).values())));
     }
-    NavigableMap<Long, List<Job>> jobsByStartIndex = new TreeMap<>();
+    NavigableMap<Long, List<JobDescription>> jobsByStartIndex = new TreeMap<>();
     InputEpochs.parseEpochs(epochs)
         .forEach(
             (startIndex, epoch) -> {
-              List<Job> jobs = new ArrayList<>(run.getJobsByEpoch().headMap(epoch).values());
-              jobs.add(findJob(epoch, run));
-              jobsByStartIndex.put(startIndex, jobs);
+              // A model file omits each job that has the columns of the one before it.
+              boolean isInModelFile =
+                  epoch < run.getJobsByEpoch().firstKey()
+                      && run.getEarlierJobsByEpoch().floorKey(epoch) != null;
+              if (!isInModelFile && !jobsByEpoch.containsKey(epoch)) {
+                throw new IllegalArgumentException(
+                    "--input-epoch %1$d is not the epoch of --job or a --job-update; correct it, or pass --earlier-job %1$d=FILE with the output of 'ecstream job show --epoch %1$d'"
+                        .formatted(epoch));
+              }
+              jobsByStartIndex.put(
+                  startIndex, List.copyOf(jobsByEpoch.headMap(epoch, true).values()));
             });
     if (jobsByStartIndex.size() > 1 && !Files.isRegularFile(file)) {
       throw new IllegalArgumentException(
@@ -154,38 +181,63 @@ public final class ReplayCommand implements Callable<Integer> {
     return jobsByStartIndex;
   }
 
-  private Job findJob(long epoch, ReplayedRun run) {
-    Job job = run.getJobsByEpoch().get(epoch);
-    if (job != null) {
-      return job;
-    }
-    Path jobFile = earlierJobFiles.get(epoch);
-    if (jobFile == null) {
-      throw new IllegalArgumentException(
-          "--input-epoch %1$d is not the epoch of --job or a --job-update; correct it, or pass --earlier-job %1$d=FILE with the output of 'ecstream job show --epoch %1$d'"
-              .formatted(epoch));
-    }
-    return JobFile.read(jobFile);
+  private NavigableMap<Long, JobDescription> describeJobs(ReplayedRun run) {
+    Map<Long, Job> jobs = new HashMap<>(run.getEarlierJobsByEpoch());
+    earlierJobFiles.forEach((epoch, file) -> jobs.put(epoch, JobFile.read(file)));
+    jobs.putAll(run.getJobsByEpoch());
+    NavigableMap<Long, JobDescription> descriptions = new TreeMap<>();
+    jobs.forEach(
+        (epoch, job) ->
+            descriptions.put(
+                epoch, JobDescriptions.describeJob(job).toBuilder().setJobEpoch(epoch).build()));
+    return descriptions;
   }
 
-  private EventCsvReader openInput(Path file, List<Job> knownJobs) throws IOException {
-    List<JobDescription> jobs = knownJobs.stream().map(JobDescriptions::describeJob).toList();
+  /** Returns the job that a producer sent first, and each later one that changes its features. */
+  private static List<JobDescription> listSentJobs(
+      CsvHeader header, List<JobDescription> startJobs, List<JobDescription> laterJobs) {
+    List<JobDescription> sentJobs = new ArrayList<>();
+    sentJobs.add(InputFeatures.findMatchingJobs(header, startJobs).getLast());
+    for (JobDescription job : laterJobs) {
+      if (InputFeatures.hasFeatureColumns(header, job)
+          && !InputFeatures.listNames(job).equals(InputFeatures.listNames(sentJobs.getLast()))) {
+        // The producer may never have used this job, so its scaling must not invalidate a row.
+        JobDescription.Builder unscaledJob = job.toBuilder();
+        unscaledJob.getFeaturesBuilderList().forEach(feature -> feature.setOffset(0).setScale(1));
+        sentJobs.add(unscaledJob.build());
+      }
+    }
+    return sentJobs;
+  }
+
+  /** Returns the first of {@code jobs}, without the features that any other lacks. */
+  private static JobDescription intersectFeatures(List<JobDescription> jobs) {
+    List<JobDescription.Feature> features = new ArrayList<>(jobs.getFirst().getFeaturesList());
+    for (JobDescription job : jobs) {
+      Set<String> names = Set.copyOf(InputFeatures.listNames(job));
+      features.removeIf(feature -> !names.contains(feature.getName()));
+    }
+    return jobs.getFirst().toBuilder().clearFeatures().addAllFeatures(features).build();
+  }
+
+  private EventCsvReader openInput(
+      Path file, List<JobDescription> jobs, List<JobDescription> laterJobs) throws IOException {
     return EventCsvReader.open(
         file,
         csvOptions,
         header -> {
           List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
-          JobDescription sentJob = matches.getLast();
+          List<JobDescription> sentJobs = listSentJobs(header, jobs, laterJobs);
           JobDescription parsedJob =
               inputEpochs.containsKey(file)
-                  ? sentJob
+                  ? InputFeatures.mergeFeatures(sentJobs.reversed())
                   : InputFeatures.mergeFeatures(history.modelFile == null ? matches : jobs);
           // With --model, the input may belong to an earlier job than any that is given.
           return new JobSelection(
               history.modelFile == null
                   ? parsedJob
                   : InputFeatures.retainColumns(header, parsedJob),
-              sentJob);
+              intersectFeatures(sentJobs));
         });
   }
 

@@ -16,13 +16,30 @@ import java.util.TreeMap;
 
 /** A reference run that applies the changes of a {@link RunHistory} at their batch numbers. */
 final class ReplayedRun {
-  private record RollbackTarget(Model model, Job job) {}
+  record RollbackTarget(Model model, Job job) {}
 
-  private final ReferenceRun reference;
+  /** The state of the run between two micro-batches. */
+  record Snapshot(
+      Model model,
+      Job job,
+      boolean isFrozen,
+      long nextChangeBatch,
+      Map<Long, RollbackTarget> targetsByVersion) {
+    /** A coefficient has up to two values of optimizer state. */
+    long estimateBytes() {
+      return 3L * Double.BYTES * (job.getFeatureCount() + 1);
+    }
+  }
+
   private final NavigableMap<Long, Runnable> changesByBatch = new TreeMap<>();
   private final NavigableMap<Long, Job> jobsByEpoch = new TreeMap<>();
   private final Set<Long> rollbackVersions;
-  private final Map<Long, RollbackTarget> targetsByVersion = new HashMap<>();
+  private final NavigableMap<Long, Long> epochsByBatch = new TreeMap<>();
+  private final NavigableMap<Long, Job> earlierJobsByEpoch = new TreeMap<>();
+  private Map<Long, RollbackTarget> targetsByVersion = Map.of();
+  private ReferenceRun reference;
+  private boolean isFrozen;
+  private long nextChangeBatch;
   private long firstBatch;
   private long firstOffset;
 
@@ -34,12 +51,14 @@ final class ReplayedRun {
     } else {
       reference = startAtModel(history.modelFile, firstJob);
     }
+    epochsByBatch.put(Long.MIN_VALUE, jobsByEpoch.firstKey());
     NavigableMap<Long, Job> jobsByBatch = new TreeMap<>(Map.of(firstBatch - 1, firstJob));
     for (Map.Entry<Long, Path> update :
         new TreeMap<>(history.jobUpdateFiles).tailMap(firstBatch).entrySet()) {
       Job job = JobFile.read(update.getValue());
       jobsByBatch.put(update.getKey(), job);
       jobsByEpoch.put(jobsByEpoch.lastKey() + 1, job);
+      epochsByBatch.put(update.getKey() + 1, jobsByEpoch.lastKey());
       addChange(update.getKey(), () -> reference.updateJob(job));
     }
     for (Map.Entry<Long, Path> entry :
@@ -51,8 +70,8 @@ final class ReplayedRun {
     rollbackVersions = Set.copyOf(history.rollbackVersions.values());
     history.rollbackVersions.forEach(
         (batch, version) -> addChange(batch, () -> rollBackModel(batch, version)));
-    history.freezeBatches.forEach(batch -> addChange(batch, () -> reference.setFrozen(true)));
-    history.unfreezeBatches.forEach(batch -> addChange(batch, () -> reference.setFrozen(false)));
+    history.freezeBatches.forEach(batch -> addChange(batch, () -> setFrozen(true)));
+    history.unfreezeBatches.forEach(batch -> addChange(batch, () -> setFrozen(false)));
   }
 
   long getFirstOffset() {
@@ -63,14 +82,54 @@ final class ReplayedRun {
     return jobsByEpoch;
   }
 
+  /** Returns the jobs from before the start that the model file has. */
+  NavigableMap<Long, Job> getEarlierJobsByEpoch() {
+    return earlierJobsByEpoch;
+  }
+
+  long getEpochAtBatch(long batch) {
+    return epochsByBatch.floorEntry(batch).getValue();
+  }
+
+  /** Results do not record the job epoch of their producer. */
+  String getEpochAdvice() {
+    return jobsByEpoch.lastKey() == 0
+        ? ""
+        : "; if a producer started or restarted under an earlier job, pass --input-epoch FILE=EPOCH[,EPOCH@COUNT]";
+  }
+
   /** Applies the changes before {@code batch}, and returns the run that is to process it. */
   ReferenceRun advanceToBatch(long batch) {
     saveRollbackTarget();
-    while (!changesByBatch.isEmpty() && changesByBatch.firstKey() < batch) {
-      changesByBatch.pollFirstEntry().getValue().run();
+    for (Map.Entry<Long, Runnable> change = changesByBatch.ceilingEntry(nextChangeBatch);
+        change != null && change.getKey() < batch;
+        change = changesByBatch.ceilingEntry(nextChangeBatch)) {
+      change.getValue().run();
+      nextChangeBatch = change.getKey() + 1;
       saveRollbackTarget();
     }
     return reference;
+  }
+
+  Snapshot takeSnapshot() {
+    return new Snapshot(
+        reference.getModel(),
+        reference.getLearner().getJob(),
+        isFrozen,
+        nextChangeBatch,
+        targetsByVersion);
+  }
+
+  void restoreSnapshot(Snapshot snapshot) {
+    reference = new ReferenceRun(snapshot.job(), snapshot.model());
+    setFrozen(snapshot.isFrozen());
+    nextChangeBatch = snapshot.nextChangeBatch();
+    targetsByVersion = snapshot.targetsByVersion();
+  }
+
+  private void setFrozen(boolean isFrozen) {
+    this.isFrozen = isFrozen;
+    reference.setFrozen(isFrozen);
   }
 
   private ReferenceRun startAtModel(Path file, Job job) throws IOException {
@@ -88,8 +147,10 @@ final class ReplayedRun {
     firstBatch = content.nextBatch();
     firstOffset = state.nextOffset();
     jobsByEpoch.put(state.jobEpoch(), job);
+    earlierJobsByEpoch.putAll(state.earlierJobsByEpoch());
     ReferenceRun run = new ReferenceRun(job, content.model());
-    run.setFrozen(state.isFrozen());
+    isFrozen = state.isFrozen();
+    run.setFrozen(isFrozen);
     return run;
   }
 
@@ -103,6 +164,7 @@ final class ReplayedRun {
   private void saveRollbackTarget() {
     Model model = reference.getModel();
     if (rollbackVersions.contains(model.getVersion())) {
+      targetsByVersion = new HashMap<>(targetsByVersion); // Snapshots share the previous map.
       targetsByVersion.put(
           model.getVersion(), new RollbackTarget(model, reference.getLearner().getJob()));
     }

@@ -56,8 +56,10 @@ class JobUpdateTest {
     Path oldColumns = produceEvents("old-columns", "x,y");
     Path running = writeEvents("running", "x,y,z", 600);
     ClusterConfig clusterConfig = cluster.getCluster().getConfig();
+    Path laterModel;
     try (Producer producer = Producer.open(ClientConfigs.create(clusterConfig), "running")) {
       assertThat(updateJob(SECOND_JOB).get("first_offset").asLong()).isEqualTo(1200);
+      laterModel = writeFile(exportModel("--with-state"));
       sendFile(producer, running);
     }
     assertThat(
@@ -100,6 +102,10 @@ class JobUpdateTest {
                 .output())
         .contains("3,200 results");
     assertThat(runForFailure(createReplay("--job", firstJob))).contains("mismatch");
+    Object[] audit =
+        createReplay(
+            "--job", writeFile(SECOND_JOB), "--model", laterModel, "--input-epoch", running + "=0");
+    assertThat(runSuccessfully(audit).output()).contains("2,000 results");
 
     Path configFile = cluster.getCluster().getConfigFile();
     Files.writeString(configFile, Files.readString(configFile).replace("type: sgd", "type: ftrl"));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.CommandResult;
 import io.ecstream.cli.csv.ResultFormat;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,6 +194,41 @@ class ReplayCommandTest {
     Files.writeString(input, Files.readString(input).replace(",,", ",10,"));
     assertThat(runJob(job, results, "--input=" + input, update).errors())
         .contains("mismatch at offset 0", "--input-epoch");
+  }
+
+  @Test
+  @ExpectedFailure("the search for restarts reads an input with one id column")
+  void findsARestartWithAnotherIdColumn() throws IOException {
+    Path input = writeFile("a.csv", "order,parcel,x\n1,11,1\n2,12,1\n");
+    String job = JOB + "columns: {event_id: order}";
+    String update = "--job-update=1=" + writeFile("second.yaml", job.replace("order", "parcel"));
+    String results = RESULT_HEADER + "0,0,0,default,1,,0.0\n1,2,1,default,12,,0.0\n";
+
+    assertThat(
+            runJob(job, results, "--input=" + input, update, "--input-epoch=" + input + "=0")
+                .exitCode())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A, a, 1", "1, '\"1.0\"', 1", "A, B, offline", "A, B, 1e308"})
+  void laterJobsDoNotChangeWhatAnOlderProducerSent(
+      String category, String laterCategory, String unsentValue) throws IOException {
+    Path input = writeFile("a.csv", "event_id,c,z\n1,%s,%s\n".formatted(category, unsentValue));
+    String job = CATEGORY_JOB.formatted(category) + "\ninitial_model: {weights: [3]}";
+    String laterJob =
+        CATEGORY_JOB.formatted(laterCategory).replace("]}]", "]}, {name: z, scale: 0.1}]");
+    String update = "--job-update=1=" + writeFile("second.yaml", laterJob);
+
+    CommandResult result =
+        runJob(
+            job,
+            RESULT_HEADER + "0,0,0,default,1,,3.0\n",
+            "--input=" + input,
+            update,
+            "--input-epoch=" + input + "=0");
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
   }
 
   @Test
