@@ -21,8 +21,9 @@ In the *stationary* file it stays in that range and predicts the label, so the 1
 
 The column grows with the time t, while AdaGrad's steps shrink with its square root, so their effect on a margin grows under every fixed rate and scale.
 The clip scales all gradients alike, which AdaGrad cancels. Each change that helps the counter loses the stationary feature, and a sorted sample and a counter
-can have the same values. So no job is right for both. An optimizer that rescales each weight by the largest value so far could be; it would be a new
-optimizer with a new model format, and was not tried.
+can have the same values. So no job is right for both. An optimizer that rescales each weight and its step by the largest value so far is:
+in a Python prototype, the counter went from 12.3 to 0.960, and the stationary file stayed at 0.836. It did not help the late labels below (1.025 to 1.024).
+It is not implemented. `adagrad` must keep its bits, so it needs a new `optimizer.type` with one more state value per coefficient.
 
 ## Late labels and a base rate that oscillates
 

@@ -9,5 +9,5 @@
 - **Rejected.** Aliases for the running minima of the event hashes need about 17 producer ids for a million events, which divides the capacity for files by five.
 - **Tests.** `InputIdentityTest`, from `repeatsNoRowOfASlidingWindowUnderAnotherPath` on. With real processes, 16 parallel runs each recorded their range, and a window over a killed run was refused.
 - **Cost.** Without `--producer-id`, a file with ids and events to send is parsed twice. A million rows of 40 features took 13.9 and 13.0 s of CPU, against 9.4 and 10.0 s with b1ccc64b, on four cores of a loaded machine.
-  An input takes 118 more bytes of metadata, which stay when its id is deleted. A run makes one more call per 37 recorded inputs, and parallel runs contend for the last page. At the metadata limit, it warns and records nothing.
+  An input takes 118 more bytes of metadata, which stay when its id is deleted. A run makes one more call per 37 recorded inputs, and parallel runs contend for the last page. A two-row file still took 1.8 s with 1,200 recorded inputs, against 2.1 to 3.3 s on the new cluster. At the metadata limit, it warns and records nothing.
 - **Open.** [These overlaps](bug-indistinguishable-inputs.md) are still missed.
