@@ -1,5 +1,6 @@
 package io.ecstream.server.sink;
 
+import static io.ecstream.server.runtime.Timeouts.IDLE_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.SCORING_OUTAGE_TIMEOUT_NANOS;
 
 import java.util.ArrayDeque;
@@ -16,6 +17,8 @@ import java.util.Queue;
  *       that base latency. To measure it, a window that is full and slow is drained to a quarter.
  *   <li>The window also covers three times a recent stall of scoring. A flood causes no stall, and
  *       a window that filled at each one would keep the cluster from catching up.
+ *   <li>The time in which this sink cannot poll does not count. Without spare CPU, the credit and
+ *       the commits wait for a core at each hop too, and the window must cover those waits.
  *   <li>While scoring has stopped or the order is stale, there is no limit, because the backlog
  *       must absorb an outage.
  *   <li>The limit falls gradually, so that producers continue meanwhile.
@@ -146,7 +149,10 @@ final class CreditWindow {
     scoredOffset += scoredCount;
     long unscoredCount = Math.max(0, newEndOffset - scoredOffset);
     if (newEndOffset > endOffset) {
-      boolean isProbe = Double.isFinite(probeLimitCount) && limitCount <= probeLimitCount;
+      // The order can stay above limitCount, because sources also follow the other sink's credit.
+      boolean isProbe =
+          Double.isFinite(probeLimitCount)
+              && Math.max(limitCount, (double) (endOffset - scoredOffset)) <= probeLimitCount;
       commits.add(new Commit(newEndOffset, nowNanos, isProbe));
       endOffset = newEndOffset;
       probeLimitCount = isProbe ? Double.POSITIVE_INFINITY : probeLimitCount;
@@ -171,7 +177,7 @@ final class CreditWindow {
   }
 
   private void updateRates(long scoredCount, long nowNanos) {
-    double elapsedNanos = (double) (nowNanos - pollNanos);
+    double elapsedNanos = (double) Math.min(nowNanos - pollNanos, IDLE_POLL_INTERVAL_NANOS);
     pollNanos = nowNanos;
     long latencyNanos = commits.isEmpty() ? 0 : nowNanos - commits.element().timeNanos();
     rateTimeConstantNanos =

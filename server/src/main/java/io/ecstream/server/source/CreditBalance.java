@@ -51,6 +51,13 @@ final class CreditBalance {
     refillPeriodNanos = REFILL_NANOS_PER_SOURCE * Math.max(2, pacedSourceCount);
   }
 
+  /**
+   * Returns the time in which the balance reaches its maximum. A later run leaves credit unused.
+   */
+  long getRefillPeriodNanos() {
+    return (long) refillPeriodNanos;
+  }
+
   void recordCredit(long endOffset, long nowNanos) {
     creditEndOffset = endOffset;
     creditNanos = nowNanos;

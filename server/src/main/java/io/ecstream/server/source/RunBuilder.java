@@ -1,5 +1,6 @@
 package io.ecstream.server.source;
 
+import static io.ecstream.server.runtime.Timeouts.BUSY_POLL_INTERVAL_NANOS;
 import static io.ecstream.server.runtime.Timeouts.RUN_INTERVAL_NANOS;
 
 import io.ecstream.core.plan.PlanSelector;
@@ -28,6 +29,11 @@ final class RunBuilder {
   /** The runs of more sources than this are as frequent, per source, as with this many. */
   private static final int MAX_PACED_SOURCE_COUNT = 6;
 
+  /**
+   * A flood's run interval thus reaches the refill period if polls are late a third of the time.
+   */
+  private static final int DEFERRAL_PER_POLL_DELAY = 2;
+
   private final FairQueue queue;
   private final CreditBalance credit;
   private final Predicate<PendingRequest> tryDiscard;
@@ -36,6 +42,11 @@ final class RunBuilder {
   private long arrivedBytes;
   private long uncommittedBytes;
   private boolean wasThrottled;
+  private boolean isAwaitingCredit;
+  private long pollNanos;
+
+  /** The total delay of the polls since the last run, while {@link #isAwaitingCredit}. */
+  private long pollDelayNanos;
 
   /** {@code tryDiscard} disposes of a request that needs no commit any more. */
   RunBuilder(
@@ -64,11 +75,20 @@ final class RunBuilder {
    */
   List<List<PendingRequest>> takeRuns(long endOffset, boolean isUpdateChainBehind, long nowNanos) {
     credit.updateMeans(nowNanos);
+    if (isAwaitingCredit) {
+      pollDelayNanos += Math.max(0, nowNanos - pollNanos - BUSY_POLL_INTERVAL_NANOS);
+    }
+    pollNanos = nowNanos;
     boolean hasIntervalElapsed = nowNanos - closeNanos >= getIntervalNanos(isUpdateChainBehind);
     if (queue.findFirst() == null || (!hasIntervalElapsed && arrivedBytes < FULL_RUN_BYTES)) {
       return List.of();
     }
     queue.removeIdleCalls(nowNanos);
+    if (isRunDeferred(nowNanos)) {
+      wasThrottled = true;
+      return List.of();
+    }
+    isAwaitingCredit = false;
     credit.refillBalance(endOffset, nowNanos);
     List<List<PendingRequest>> runs = new ArrayList<>();
     while (hasIntervalElapsed || arrivedBytes >= FULL_RUN_BYTES) {
@@ -78,9 +98,28 @@ final class RunBuilder {
       }
       runs.add(run);
       closeNanos = nowNanos;
+      pollDelayNanos = 0;
       arrivedBytes = queue.findFirst() == null ? 0 : Math.max(0, arrivedBytes - FULL_RUN_BYTES);
     }
     return runs;
+  }
+
+  /**
+   * Each run costs every node CPU time, whatever its size. So a source whose polls are late, for
+   * lack of CPU, sends a flood in fewer and larger runs. Any other source does not, because such
+   * bursts lower the output of a saturated link (journal/bug-overload-without-spare-cpu.md).
+   */
+  private boolean isRunDeferred(long nowNanos) {
+    long intervalNanos = getIntervalNanos(false) + DEFERRAL_PER_POLL_DELAY * pollDelayNanos;
+    return isAwaitingCredit
+        && !isFirstRequestSparse()
+        && arrivedBytes < FULL_RUN_BYTES
+        && nowNanos - closeNanos < Math.min(intervalNanos, credit.getRefillPeriodNanos());
+  }
+
+  private boolean isFirstRequestSparse() {
+    PendingRequest request = queue.findFirst();
+    return request != null && (request.isSparse() || queue.isFirstBelowShare());
   }
 
   private List<PendingRequest> takeRun() {
@@ -95,9 +134,9 @@ final class RunBuilder {
         request = queue.findFirst()) {
       int payloadBytes = request.prepared().getPayloadBytes();
       if (!tryDiscard.test(request)) {
-        boolean isSparse = request.isSparse() || queue.isFirstBelowShare();
-        if (!credit.tryTakeEvents(request.getRange().getEventCount(), isSparse)) {
-          wasThrottled |= !credit.isLimitedBySyncs();
+        if (!credit.tryTakeEvents(request.getRange().getEventCount(), isFirstRequestSparse())) {
+          isAwaitingCredit = !credit.isLimitedBySyncs();
+          wasThrottled |= isAwaitingCredit;
           break;
         }
         run.add(request);

@@ -39,7 +39,6 @@ final class ScaledOverloadTest {
 
   /** The pauses model the wait for a core. With more credit, about 15,000 events/s are scored. */
   @Test
-  @ExpectedFailure("without spare CPU, the credit keeps the output below the capacity")
   void anOverloadUsesTheCapacityWithoutSpareCpu() {
     ScaledCluster run = new ScaledCluster(1, 4, 0, Link.PROCESSOR_OUTPUT, 400_000);
     for (SimulatedNode node : run.cluster.getAllNodes()) {

@@ -19,6 +19,7 @@ final class CreditWindowTest {
   private long capacityPerMilli = 1000;
   private int delayMillis = 10;
   private int refillMillis = 1;
+  private long peerLimitCount;
   private long nowMillis;
   private long offeredCount;
   private long endOffset;
@@ -50,6 +51,19 @@ final class CreditWindowTest {
     capacityPerMilli = 200;
     runFor(3000);
 
+    assertThat(runFor(10_000)).isEqualTo(10_000 * capacityPerMilli);
+    assertThat(maxUnscoredCount).isLessThan(110 * capacityPerMilli);
+  }
+
+  @Test
+  void aQueueFromTheOtherSinksCreditDoesNotCountAsBaseLatency() {
+    peerLimitCount = 1000 * capacityPerMilli;
+    runFor(10_000);
+
+    assertThat(window.getCreditEndOffset() - scoredOffset).isLessThan(110 * capacityPerMilli);
+
+    peerLimitCount = 0;
+    runFor(2000);
     assertThat(runFor(10_000)).isEqualTo(10_000 * capacityPerMilli);
     assertThat(maxUnscoredCount).isLessThan(110 * capacityPerMilli);
   }
@@ -128,7 +142,8 @@ final class CreditWindowTest {
     maxWaitingCount = 0;
     for (int step = 0; step < durationMillis; step++) {
       offeredCount += offeredPerMilli;
-      long unusedCount = Math.max(0, window.getCreditEndOffset() - endOffset);
+      long creditEndOffset = Math.max(window.getCreditEndOffset(), scoredOffset + peerLimitCount);
+      long unusedCount = Math.max(0, creditEndOffset - endOffset);
       endOffset += Math.min(offeredCount - endOffset, Math.ceilDiv(unusedCount, refillMillis));
       servedOffset = Math.min(endOffset, servedOffset + capacityPerMilli);
       delayedOffsets.add(servedOffset);

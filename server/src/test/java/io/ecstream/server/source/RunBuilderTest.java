@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One source, whose requests have 10 events. */
 final class RunBuilderTest {
@@ -82,6 +84,34 @@ final class RunBuilderTest {
 
     assertThat(takeRun()).hasSize(5).containsOnly("quiet");
     assertThat(takeRunWithCredit(100)).filteredOn("flood"::equals).hasSize(5);
+  }
+
+  /** The run interval is 20 ms, and the refill period 60 ms. */
+  @ParameterizedTest
+  @CsvSource({"1, 30", "2, 10", "20, 10"})
+  void latePollsSendAFloodInFewerRunsAtTheSameRate(int pollMillis, int expectedRunCount) {
+    builder.setSourceCount(4);
+    addRequests("flood", 2000, 100, 0);
+    assertThat(takeRunWithCredit(600)).hasSize(60);
+    credit.recordSync(600);
+
+    int runCount = 0;
+    int requestCount = 0;
+    for (int elapsedMillis = pollMillis; elapsedMillis <= 600; elapsedMillis += pollMillis) {
+      nowNanos += pollMillis * 1_000_000L;
+      credit.recordCredit(600, nowNanos);
+      for (List<PendingRequest> run : takeAllRuns()) {
+        runCount++;
+        requestCount += run.size();
+        credit.recordSync(10 * run.size());
+      }
+      if (elapsedMillis % 20 == 0) {
+        assertThat(builder.takeThrottledFlag()).isTrue();
+      }
+    }
+
+    assertThat(runCount).isEqualTo(expectedRunCount);
+    assertThat(requestCount).isBetween(730, 800);
   }
 
   @Test
