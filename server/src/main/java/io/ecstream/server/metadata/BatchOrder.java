@@ -77,6 +77,13 @@ public final class BatchOrder {
     return batches.size() >= MAX_RETAINED_BATCHES || rowRangeCount >= limits.getMaxRowRanges();
   }
 
+  /** Returns the used fraction of the limit on entries or on row ranges, whichever is higher. */
+  public double getUsedFraction() {
+    return Math.max(
+        (double) batches.size() / MAX_RETAINED_BATCHES,
+        (double) rowRangeCount / LimitSets.MAX_ROW_RANGES);
+  }
+
   public int getRetainedCount() {
     return batches.size();
   }

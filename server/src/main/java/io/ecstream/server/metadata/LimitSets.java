@@ -25,7 +25,7 @@ final class LimitSets {
   private static final int MAX_RECENT_TOKENS = 4096;
   private static final long MAX_JOB_BYTES = 8 << 20;
   private static final long MAX_HISTORY_BYTES = 2 << 20;
-  private static final int MAX_ROW_RANGES = 250_000;
+  static final int MAX_ROW_RANGES = 250_000;
   private static final int MAX_RESULT_SPANS = 1 << 17;
   private static final long MIN_RESULT_SPAN_BYTES = 64 << 10;
 

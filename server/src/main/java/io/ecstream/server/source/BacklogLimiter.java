@@ -50,11 +50,11 @@ record BacklogLimiter(
   }
 
   /**
-   * Applies {@link #exceedsBacklog} to the backlog at which the order, which has {@code entryCount}
-   * entries, would be full. Below half of its limit, the entries are too few for that estimate.
+   * Applies {@link #exceedsBacklog} to the backlog at which {@code order} would be full. Below half
+   * of its limit, the entries are too few for that estimate.
    */
-  boolean exceedsOrder(String producerId, long requestBytes, long backlogBytes, int entryCount) {
-    double usedFraction = (double) entryCount / BatchOrder.MAX_RETAINED_BATCHES;
+  boolean exceedsOrder(String producerId, long requestBytes, long backlogBytes, BatchOrder order) {
+    double usedFraction = order.getUsedFraction();
     long boundBytes = (long) ((double) backlogBytes / usedFraction);
     return usedFraction >= 0.5
         && boundBytes < maxBacklogBytes

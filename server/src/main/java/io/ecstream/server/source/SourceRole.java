@@ -229,11 +229,11 @@ public final class SourceRole implements Role {
           "the backlog is near the %d micro-batches that the smallest heap of a source or sink can index; subscribers must consume results first"
               .formatted(indexLimit.getMaxBatchCount()));
     }
-    int entryCount = replica.getState().getOrder().getRetainedCount();
-    if (limiter.exceedsOrder(producerId, chargedBytes, backlogBytes, entryCount)) {
+    BatchOrder order = replica.getState().getOrder();
+    if (limiter.exceedsOrder(producerId, chargedBytes, backlogBytes, order)) {
       return Optional.of(
           "the backlog is near the limit of %d unscored micro-batches; check that the processors and both sinks are running"
-              .formatted(BatchOrder.MAX_RETAINED_BATCHES));
+              .formatted(Math.round(order.getRetainedCount() / order.getUsedFraction())));
     }
     return limiter.findRefusalReason(producerId, chargedBytes, backlogBytes);
   }

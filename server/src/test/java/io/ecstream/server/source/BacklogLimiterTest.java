@@ -3,9 +3,13 @@ package io.ecstream.server.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.wire.MetadataSnapshot;
+import io.ecstream.server.wire.OrderedBatch;
 import io.ecstream.server.wire.ProducerCharge;
+import io.ecstream.server.wire.RowRange;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -90,9 +94,32 @@ class BacklogLimiterTest {
   void reservesEntriesOfTheOrderForAQuietProducer() {
     commitEvents("flood", 100_000);
 
-    assertThat(limiter.exceedsOrder("flood", 1, endOffset, 74_000)).isFalse();
-    assertThat(limiter.exceedsOrder("flood", 1, endOffset, 76_000)).isTrue();
-    assertThat(limiter.exceedsOrder("quiet", 1, endOffset, 99_000)).isFalse();
+    assertThat(limiter.exceedsOrder("flood", 1, endOffset, createOrder(74_000, 0))).isFalse();
+    assertThat(limiter.exceedsOrder("flood", 1, endOffset, createOrder(76_000, 0))).isTrue();
+    assertThat(limiter.exceedsOrder("quiet", 1, endOffset, createOrder(99_000, 0))).isFalse();
+  }
+
+  /** The order is full at 250,000 row ranges. */
+  @Test
+  void reservesRowRangesOfTheOrderForAQuietProducer() {
+    commitEvents("flood", 100_000);
+
+    assertThat(limiter.exceedsOrder("flood", 1, endOffset, createOrder(740, 250))).isFalse();
+    assertThat(limiter.exceedsOrder("flood", 1, endOffset, createOrder(760, 250))).isTrue();
+    assertThat(limiter.exceedsOrder("quiet", 1, endOffset, createOrder(990, 250))).isFalse();
+  }
+
+  private static BatchOrder createOrder(int entryCount, int rowRangesPerEntry) {
+    OrderedBatch entry =
+        OrderedBatch.newBuilder()
+            .addAllAcceptedRows(
+                Collections.nCopies(rowRangesPerEntry, RowRange.getDefaultInstance()))
+            .build();
+    return MetadataState.fromSnapshot(
+            MetadataSnapshot.newBuilder()
+                .addAllBatches(Collections.nCopies(entryCount, entry))
+                .build())
+        .getOrder();
   }
 
   private void commitEvents(String producerId, int eventCount) {
