@@ -17,7 +17,15 @@ final class FilterScan {
   private static final int MAX_TOTAL_BYTES = 4 << 20;
 
   /** With {@code stopsAtMatch}, the selection has no rows and ends at the first matching offset. */
-  record Query(long startOffset, boolean stopsAtMatch) {}
+  record Query(long startOffset, boolean stopsAtMatch, int maxSelectionBytes) {
+    Query {
+      maxSelectionBytes = Math.min(maxSelectionBytes, MAX_SELECTION_BYTES);
+    }
+
+    Query(long startOffset, boolean stopsAtMatch) {
+      this(startOffset, stopsAtMatch, MAX_SELECTION_BYTES);
+    }
+  }
 
   /** {@code results} has every match from the query's start offset up to {@code endOffset}. */
   record Selection(FilteredResults results, long endOffset, boolean isStoppedAtMatch) {}
@@ -122,7 +130,9 @@ final class FilterScan {
           int rowBytes = builders[index].addRow(rows, row);
           selectionBytes[index] += rowBytes;
           totalBytes += rowBytes;
-          isFull |= selectionBytes[index] >= MAX_SELECTION_BYTES || totalBytes >= MAX_TOTAL_BYTES;
+          isFull |=
+              selectionBytes[index] >= queries.get(index).maxSelectionBytes()
+                  || totalBytes >= MAX_TOTAL_BYTES;
           nextOffsets[index] = offset + 1;
         }
       }

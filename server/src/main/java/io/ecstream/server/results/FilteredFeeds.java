@@ -22,6 +22,7 @@ final class FilteredFeeds {
     final PairAnnouncer.Call pairs;
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval = Interval.ofNanos(FILTERED_HEARTBEAT_INTERVAL_NANOS);
+    final ResponseSizeLimit sizeLimit = new ResponseSizeLimit();
 
     /** The next_offset of the last response. No result from here up to nextOffset matches. */
     long sentOffset;
@@ -50,12 +51,15 @@ final class FilteredFeeds {
 
     @Override
     FilterScan.Query createQuery() {
-      return new FilterScan.Query(nextOffset, false);
+      return new FilterScan.Query(nextOffset, false, sizeLimit.getMaxBytes());
     }
 
     @Override
     void handleSelection(FilterScan.Selection selection, long nowNanos) {
       heartbeatInterval.restart(nowNanos);
+      if (selection.results().hasRows()) {
+        sizeLimit.recordResponse();
+      }
       sendResponse(
           selection.results().toBuilder(),
           SubscribeResponse.newBuilder().setIsHealthy(true).setEndOffset(endOffset));

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultStore {
 
-  private static final int MAX_READ_BYTES = 1 << 20;
+  static final int MAX_READ_BYTES = 1 << 20;
 
   /** The heap of a tree node, its key, a ResultEntry and a StoredRecord, also during recovery. */
   public static final int INDEX_BYTES_PER_BATCH = 256;
@@ -185,10 +185,16 @@ public final class ResultStore {
    * {@code endOffset} or a gap. {@code completion} may run at once.
    */
   public void readResults(long offset, long endOffset, Consumer<List<ResultBatch>> completion) {
+    readResults(offset, endOffset, MAX_READ_BYTES, completion);
+  }
+
+  /** The read ends with the micro-batch at which it reaches {@code maxBytes}. */
+  void readResults(
+      long offset, long endOffset, int maxBytes, Consumer<List<ResultBatch>> completion) {
     List<ResultEntry> selected = new ArrayList<>();
     long selectedBytes = 0;
     for (ResultEntry entry = findEntry(offset);
-        entry != null && entry.firstOffset < endOffset && selectedBytes < MAX_READ_BYTES;
+        entry != null && entry.firstOffset < endOffset && selectedBytes < maxBytes;
         entry = entries.get(entry.endOffset)) {
       selected.add(entry);
       selectedBytes += entry.chargedBytes;

@@ -32,6 +32,7 @@ final class SubscriberFeeds {
     final ResponseStream<SubscribeResponse> stream;
     final Interval heartbeatInterval = Interval.ofNanos(CLIENT_HEARTBEAT_INTERVAL_NANOS);
     final Interval noticeInterval = Interval.ofMillis(NOTICE_INTERVAL_MILLIS);
+    final ResponseSizeLimit sizeLimit = new ResponseSizeLimit();
     long nextOffset;
     long sentOffset;
     long endOffset;
@@ -159,6 +160,7 @@ final class SubscriberFeeds {
       store.readResults(
           feed.nextOffset,
           Math.min(orderedOffset, feed.stripe.findBlockEnd(feed.nextOffset)),
+          feed.sizeLimit.getMaxBytes(),
           batches -> encodeBatches(feed, batches));
     }
   }
@@ -190,6 +192,7 @@ final class SubscriberFeeds {
     if (response.getBatchesCount() > 0) {
       long nowNanos = environment.getNanoTime();
       feed.heartbeatInterval.restart(nowNanos);
+      feed.sizeLimit.recordResponse();
       response.setSendTimeMillis(TimeUnit.NANOSECONDS.toMillis(nowNanos));
       feed.sendResponse(response.setIsHealthy(true).setEndOffset(feed.endOffset));
     }
