@@ -60,7 +60,9 @@ public final class ClusterResizer {
               .findSteps()
               .orElse(new Steps(ResizeRequest.createRemainder(List.of()), List.of()));
       applyRequest(
-          request.hasOptions() || !earlier.request().hasOptions() ? request : earlier.request(),
+          request.hasOptions() || !earlier.request().hasOptions()
+              ? request.mergeEarlierRequest(earlier.request(), openCluster().getConfig())
+              : earlier.request(),
           earlier,
           !isOnlyForProcessors(request),
           progress);
@@ -85,8 +87,10 @@ public final class ClusterResizer {
       requireSameMembers(config, request, earlier.addedIds());
     }
     ResizeRequest remainder =
-        ResizeRequest.createRemainder(
-            memberResizer == null ? List.of() : memberResizer.getRemovedIds());
+        includesMembers
+            ? ResizeRequest.createRemainder(
+                memberResizer == null ? List.of() : memberResizer.getRemovedIds())
+            : request.omitProcessorCount();
     Integer processorCount = request.nodeCounts().get(NodeRole.PROCESSOR);
     if (processorCount != null) {
       // An added processor can have the id of one that an interrupted run has not stopped.
@@ -111,9 +115,8 @@ public final class ClusterResizer {
       }
     }
     pending.saveSteps(new Steps(remainder, addedIds));
-    if (earlier.request().hasOptions()
-        && !earlier.request().equals(request)
-        && !earlier.request().equals(remainder)) {
+    if (!request.nodeCounts().entrySet().containsAll(earlier.request().nodeCounts().entrySet())
+        || !remainder.removedIds().containsAll(earlier.request().removedIds())) {
       progress.accept("note: this request replaces the remaining steps of an interrupted one");
     }
 
@@ -129,8 +132,18 @@ public final class ClusterResizer {
     if (memberResizer != null) {
       memberResizer.resizeMembers(resizedConfig, statuses);
     }
-    stopRemovedNodes(openCluster().getConfig(), List.of());
-    pending.deleteSteps();
+    stopRemovedNodes(
+        openCluster().getConfig(), includesMembers ? List.of() : remainder.removedIds());
+    List<String> addedMemberIds = new ArrayList<>(addedIds);
+    addedMemberIds.removeAll(resizedConfig.getNodeIds(NodeRole.PROCESSOR));
+    if (includesMembers || (!remainder.hasOptions() && addedMemberIds.isEmpty())) {
+      pending.deleteSteps();
+    } else {
+      pending.saveSteps(new Steps(remainder, addedMemberIds));
+      progress.accept(
+          "note: a change of the sources or sinks was interrupted; complete it with 'ecstream cluster resize %s'"
+              .formatted(directory.path()));
+    }
   }
 
   private LocalCluster openCluster() {

@@ -1,8 +1,14 @@
 package io.ecstream.launcher;
 
+import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The nodes that a cluster is to have.
@@ -27,6 +33,41 @@ public record ResizeRequest(
    */
   static ResizeRequest createRemainder(List<String> removedIds) {
     return new ResizeRequest(Map.of(), removedIds, Map.of(), HostPlacement.DEFAULT_FIRST_PORT);
+  }
+
+  /** Returns this request with the steps of {@code earlier} for the roles that it does not name. */
+  ResizeRequest mergeEarlierRequest(ResizeRequest earlier, ClusterConfig config) {
+    Set<NodeRole> namedRoles = new HashSet<>(nodeCounts.keySet());
+    removedIds.forEach(id -> namedRoles.addAll(listPossibleRoles(id, config)));
+    Map<NodeRole, Integer> counts = new HashMap<>(nodeCounts);
+    Map<NodeRole, List<String>> hosts = new HashMap<>(roleHosts);
+    earlier.nodeCounts.forEach(
+        (role, count) -> {
+          if (!namedRoles.contains(role)) {
+            counts.put(role, count);
+            hosts.put(role, earlier.getHosts(role));
+          }
+        });
+    Stream<String> keptIds =
+        earlier.removedIds.stream()
+            .filter(id -> Collections.disjoint(namedRoles, listPossibleRoles(id, config)));
+    return new ResizeRequest(
+        counts, Stream.concat(removedIds.stream(), keptIds).toList(), hosts, firstPort);
+  }
+
+  ResizeRequest omitProcessorCount() {
+    Map<NodeRole, Integer> counts = new HashMap<>(nodeCounts);
+    counts.remove(NodeRole.PROCESSOR);
+    return new ResizeRequest(counts, removedIds, roleHosts, firstPort);
+  }
+
+  /** Only the log has the role of a member that {@code config} lacks. */
+  private static List<NodeRole> listPossibleRoles(String nodeId, ClusterConfig config) {
+    return config.nodes().stream()
+        .filter(node -> node.id().equals(nodeId))
+        .map(node -> List.of(node.role()))
+        .findFirst()
+        .orElse(List.of(NodeRole.SOURCE, NodeRole.SINK));
   }
 
   boolean hasOptions() {

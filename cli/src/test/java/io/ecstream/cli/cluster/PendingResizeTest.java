@@ -63,6 +63,30 @@ class PendingResizeTest {
   }
 
   @Test
+  void keepsAPendingRemovalThroughRequestsForOtherRoles() throws Exception {
+    CommandRunner runner = startCluster("");
+    interruptResize(Map.of(NodeRole.SOURCE, 2), List.of("source-0"), "Adding source-2.");
+
+    runner.runSuccessfully("cluster resize cluster --processors 2");
+    runner.runSuccessfully("cluster resize cluster --sinks 2");
+
+    assertThat(openCluster().getConfig().getNodeIds(NodeRole.SOURCE))
+        .containsExactly("source-1", "source-2");
+    assertThat(openCluster().getConfig().getNodeIds(NodeRole.PROCESSOR)).hasSize(2);
+  }
+
+  @Test
+  void cancelsAPendingRemovalAtARequestForTheSameRole() throws Exception {
+    CommandRunner runner = startCluster("");
+    interruptResize(Map.of(NodeRole.SOURCE, 2), List.of("source-0"), "Adding source-2.");
+
+    runner.runSuccessfully("cluster resize cluster --remove source-2");
+
+    assertThat(openCluster().getConfig().getNodeIds(NodeRole.SOURCE))
+        .containsExactly("source-0", "source-1");
+  }
+
+  @Test
   void keepsANodeThatIsAddedToTheFileAfterAnInterruption() throws Exception {
     CommandRunner runner = startCluster("--sources 3");
     interruptResize(Map.of(NodeRole.SOURCE, 2), "Removing source-2.");
