@@ -38,7 +38,7 @@ public final class MemberDependencies {
               .map(Subscription::getName)
               .toList();
       return Optional.of(
-          "the subscriptions %s have not consumed its results below offset %d; consume them, which needs one of its sinks, or delete those subscriptions"
+          "the subscriptions %s have not consumed its results below offset %d; consume them, which needs one of its sinks, with an empty data_directory if its own is lost, or delete those subscriptions, which discards their results"
               .formatted(names, pair.getEndOffset()));
     }
     return state.getOrder().getCheckpoint().getNextOffset() < pair.getEndOffset()

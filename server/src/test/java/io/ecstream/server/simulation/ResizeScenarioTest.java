@@ -105,6 +105,22 @@ final class ResizeScenarioTest {
   }
 
   @Test
+  void scoresTheRunsOfADestroyedLeavingPairOnOneEmptySink() {
+    administrator.addNodes(NodeRole.SINK, 2, 1);
+    run.waitUntil("the end of the addition", administrator::isFinished);
+    List<String> sinkIds = List.of("sink-0", "sink-1");
+    List<SimulatedNode> processors = run.cluster.getNodes(NodeRole.PROCESSOR);
+    processors.forEach(SimulatedNode::crash);
+    run.runForMillis(500);
+    sinkIds.forEach(id -> run.destroyNode(run.cluster.getNode(id)));
+    processors.forEach(SimulatedNode::start);
+
+    assertRemovalWaits(sinkIds, "one of its sinks, with an empty data_directory");
+    run.cluster.getNode("sink-0").start();
+    verifyResults();
+  }
+
+  @Test
   void removesADestroyedSourceAndStopsItWhenItReturns() {
     SimulatedNode source = run.cluster.getNode("source-1");
     source.crash();
