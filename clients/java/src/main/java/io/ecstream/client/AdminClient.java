@@ -48,7 +48,7 @@ public final class AdminClient implements AutoCloseable {
   public AdminClient(ClientConfig config) {
     this.channels = new NodeChannels("sink", config.sinkAddresses(), config);
     this.caller = new UnaryCaller(channels, config.timeout(), 0);
-    SinkWatcher.startWatching(channels);
+    SinkWatcher.startWatching(channels, channels::setNodes);
   }
 
   /** Returns the sources and sinks, and what the joining and leaving ones wait for. */

@@ -132,6 +132,16 @@ final class NodeChannels implements AutoCloseable {
     return clusterIdCheck.wrapCall(nodeIndex, call);
   }
 
+  /**
+   * Cancels {@code call} and releases the buffers of its unread responses. gRPC drops a
+   * cancellation if the connection has closed, and then retains them until they are requested.
+   */
+  void cancelCall(ClientCall<?, ?> call, String reason) {
+    call.cancel(reason, null);
+    // This task follows the cancellation, so an open connection delivers no further response.
+    execute(() -> call.request(Integer.MAX_VALUE));
+  }
+
   boolean isConnected(int nodeIndex) {
     return nodes.get(nodeIndex).isConnected(0);
   }

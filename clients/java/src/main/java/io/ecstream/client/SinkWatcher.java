@@ -6,24 +6,29 @@ import io.ecstream.protocol.v1.ResultsGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
-/** Keeps the channels of a client without a stream at the active sinks, also while it is idle. */
+/** Reports the addresses of the active sinks to a client that is not reading a stream. */
 final class SinkWatcher {
   /** Half of the least time for which a leaving sink names its successors. */
   private static final long POLL_INTERVAL_MILLIS = 500;
 
   private final NodeChannels channels;
   private final NodeDirectory directory;
+  private final Consumer<List<String>> listener;
 
-  private SinkWatcher(NodeChannels channels) {
+  private SinkWatcher(NodeChannels channels, Consumer<List<String>> listener) {
+    this.listener = listener;
     this.channels = channels;
     directory = new NodeDirectory(channels.listAddresses());
   }
 
-  /** The watcher ends when {@code channels} are closed. */
-  static void startWatching(NodeChannels channels) {
-    channels.schedulePeriodically(new SinkWatcher(channels)::pollSinks, POLL_INTERVAL_MILLIS);
+  /** {@code listener} must add the addresses to {@code channels}, whose close ends the watcher. */
+  static void startWatching(NodeChannels channels, Consumer<List<String>> listener) {
+    channels.schedulePeriodically(
+        new SinkWatcher(channels, listener)::pollSinks, POLL_INTERVAL_MILLIS);
   }
 
   private void pollSinks() {
@@ -40,7 +45,7 @@ final class SinkWatcher {
         new ClientCall.Listener<>() {
           @Override
           public void onMessage(ActiveNodes list) {
-            channels.setNodes(directory.recordList(channels.getAddress(nodeIndex), list));
+            listener.accept(directory.recordList(channels.getAddress(nodeIndex), list));
           }
         },
         new Metadata());

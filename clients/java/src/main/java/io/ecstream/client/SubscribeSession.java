@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,8 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   private final Map<Endpoint, ClientCall<SubscribeRequest, SubscribeResponse>> calls =
       new HashMap<>();
   private boolean isStopped;
+  private boolean isWatchingSinks;
+  private List<String> activeSinks = List.of();
   private volatile boolean isFiltered;
   private volatile long failoverCount;
   private volatile List<String> unreachableSinks = List.of();
@@ -76,6 +79,14 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
   }
 
   void handleTick() {
+    // A call that is not read delivers no list of the pairs, and its sink may be removed meanwhile.
+    if (!isWatchingSinks && queue.isFull()) {
+      isWatchingSinks = true;
+      SinkWatcher.startWatching(channels, this::recordActiveSinks);
+    }
+    if (!isStopped) {
+      receiver.addSinks(activeSinks);
+    }
     pollReceiver();
     unreachableSinks = receiver.listUnreachableSinks();
   }
@@ -95,7 +106,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
 
   @Override
   public void setSinks(List<String> addresses) {
-    channels.setNodes(addresses);
+    channels.setNodes(Stream.concat(addresses.stream(), activeSinks.stream()).distinct().toList());
   }
 
   @Override
@@ -114,8 +125,8 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
 
   @Override
   public void cancelCall(Endpoint endpoint) {
-    Objects.requireNonNull(calls.remove(endpoint))
-        .cancel("the subscriber abandoned the call", null);
+    channels.cancelCall(
+        Objects.requireNonNull(calls.remove(endpoint)), "the subscriber abandoned the call");
   }
 
   @Override
@@ -171,6 +182,11 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
           case OUT_OF_RANGE -> new OffsetReleasedException(message);
           default -> new ClientException(message);
         });
+  }
+
+  private void recordActiveSinks(List<String> addresses) {
+    activeSinks = addresses;
+    setSinks(receiver.listSinks());
   }
 
   private long getNowMillis() {

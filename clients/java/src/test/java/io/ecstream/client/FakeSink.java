@@ -1,6 +1,7 @@
 package io.ecstream.client;
 
 import io.ecstream.protocol.Columns;
+import io.ecstream.protocol.v1.ActiveNodes;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
@@ -10,6 +11,7 @@ import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ImportModelRequest;
 import io.ecstream.protocol.v1.ImportModelResponse;
+import io.ecstream.protocol.v1.ListSinksRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsRequest;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.ResultBatch;
@@ -48,6 +50,8 @@ final class FakeSink extends FakeNode {
   /** Without these, the sink is one of release 0.3.0, and is asked for no stripes. */
   volatile List<String> pairAddresses = List.of();
 
+  volatile List<String> activeAddresses = List.of();
+  final AtomicLong listCallCount = new AtomicLong();
   volatile long position;
   volatile long retainedOffset;
   volatile long skippedOffset = -1;
@@ -142,6 +146,16 @@ final class FakeSink extends FakeNode {
       }
       committedOffsets.add(request.getNextOffset());
       sendResponse(response, Subscription.getDefaultInstance());
+    }
+
+    @Override
+    public void listSinks(ListSinksRequest request, StreamObserver<ActiveNodes> response) {
+      ActiveNodes.Builder list = ActiveNodes.newBuilder().setSenderId(getAddress());
+      for (String address : activeAddresses) {
+        list.setEpoch(1).addNodesBuilder().setId(address).setApiAddress(address);
+      }
+      sendResponse(response, list.build());
+      listCallCount.incrementAndGet();
     }
 
     @Override

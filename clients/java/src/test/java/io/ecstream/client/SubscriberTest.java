@@ -102,6 +102,23 @@ class SubscriberTest {
   }
 
   @Test
+  void reportsAnExpiryIfItsSinkWasReplacedWhileTheQueueWasFull() throws Exception {
+    first.stream = "s".repeat(1_000);
+    first.endOffset = 60_000;
+    second.retainedOffset = 60_000;
+    sinks.forEach(sink -> sink.activeAddresses = List.of(second.getAddress()));
+    ClientConfig oneSink = new ClientConfig(List.of(), List.of(first.getAddress()));
+    try (Subscriber subscriber = Subscriber.open(oneSink, "default")) {
+      await().atMost(Duration.ofSeconds(40)).until(() -> second.listCallCount.get() > 0);
+      first.kill();
+
+      assertThatThrownBy(() -> subscriber.commit(0)).isInstanceOf(OffsetReleasedException.class);
+      assertThatThrownBy(() -> readUntil(subscriber, 60_000))
+          .isInstanceOf(OffsetReleasedException.class);
+    }
+  }
+
+  @Test
   void learnsTheOtherSinkAndChangesToStripesAtAHighRate() throws Exception {
     for (FakeSink sink : sinks) {
       sink.stream = "s".repeat(1_000);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Reads every stripe of every sink pair with a {@link PairReader}, and delivers the results in
@@ -75,7 +76,7 @@ public final class ResultReceiver {
   private final SubscribeRequest.Builder request;
   private final Transport transport;
   private final Listener listener;
-  private final SinkDirectory directory;
+  private SinkDirectory directory;
   private final List<PairReader> readers = new ArrayList<>();
   private final Map<Endpoint, Route> routes = new HashMap<>();
   private final ResultMerger merger = new ResultMerger();
@@ -203,6 +204,21 @@ public final class ResultReceiver {
    */
   public HistoryToken getHistoryToken() {
     return request.getHistoryToken();
+  }
+
+  public List<String> listSinks() {
+    return directory.listAddresses();
+  }
+
+  /** Asks {@code addresses} for the pairs if one of them is new, and no known sink is reachable. */
+  public void addSinks(List<String> addresses) {
+    if (readers.stream().allMatch(reader -> reader.isFinished() || reader.isUnreachable())
+        && !listSinks().containsAll(addresses)) {
+      directory =
+          new SinkDirectory(Stream.concat(listSinks().stream(), addresses.stream()).toList());
+      restartReaders();
+      transport.setSinks(listSinks());
+    }
   }
 
   /** Returns the sinks of the pairs with which every call has failed. */
