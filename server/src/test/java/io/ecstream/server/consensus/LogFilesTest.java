@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.simulation.SimulatedDisk;
@@ -14,6 +15,7 @@ import io.ecstream.server.wire.RaftSnapshot;
 import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -75,6 +77,34 @@ final class LogFilesTest {
           .hasMessageContaining("No space left");
       assertThat(recoverEntryTerms()).hasSize(blockCount).containsOnly(term);
     }
+  }
+
+  @Test
+  void writesExactlyTheBlocksThatASparseCopyOmits() throws IOException {
+    LogFiles.reserveSpace(disk);
+    disk.write(FILE_NAME, 100L * Disk.BLOCK_BYTES, List.of(ByteString.copyFromUtf8("stale")));
+    List<String> writes = new ArrayList<>();
+
+    LogFiles.reserveSpace(
+        Reflection.newProxy(
+            Disk.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("write")) {
+                int byteCount =
+                    ((List<?>) arguments[2])
+                        .stream().mapToInt(part -> ((ByteString) part).size()).sum();
+                writes.add(
+                    "%s %d+%d"
+                        .formatted(
+                            arguments[0],
+                            (long) arguments[1] / Disk.BLOCK_BYTES,
+                            byteCount / Disk.BLOCK_BYTES));
+              }
+              return method.invoke(disk, arguments);
+            }));
+
+    assertThat(writes).containsExactly("log-0 0+256", "log-1 3+97", "log-1 101+155");
+    assertThat(recoverEntryTerms()).containsExactly(2L, 2L);
   }
 
   @Test
