@@ -57,6 +57,27 @@ class CertificateValidityTest {
   }
 
   @Test
+  void anExpiredAuthoritySignsNoCertificate() throws Exception {
+    createCluster();
+    Files.write(directory.resolve("tls/ca.pem"), createOneDayCertificate("-2d"));
+    char[] password = KEY_STORE_PASSWORD.toCharArray();
+    byte[] key =
+        KeyStore.getInstance(directory.resolve("authority.p12").toFile(), password)
+            .getKey("ca", password)
+            .getEncoded();
+    Files.writeString(
+        directory.resolve("tls/ca.key"),
+        "-----BEGIN PRIVATE KEY-----\n"
+            + Base64.getMimeEncoder().encodeToString(key)
+            + "\n-----END PRIVATE KEY-----\n");
+    Files.delete(directory.resolve("tls/sink-0.pem"));
+
+    assertThat(runForFailure("cluster", "certificates", "--config", directory))
+        .contains("ca.pem is outside its validity period", "create a new authority");
+    assertThat(directory.resolve("tls/sink-0.pem")).doesNotExist();
+  }
+
+  @Test
   void aNodeRefusesTheKeyOfAnotherCertificate() throws Exception {
     LocalCluster cluster = createCluster();
     Files.write(

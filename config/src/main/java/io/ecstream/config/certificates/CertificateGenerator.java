@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +87,16 @@ public final class CertificateGenerator {
               + files.keyFile()
               + ": restore it, or run this command on the machine that has it");
     }
-    return new CertificateAuthority(Credential.readVerifiedPair(files));
+    Credential root = Credential.readVerifiedPair(files);
+    try {
+      root.chain().getFirst().checkValidity();
+    } catch (CertificateException e) {
+      throw new ConfigException(
+          "cannot sign new certificates: %s is outside its validity period (%s); correct the clock, or stop the cluster and empty %s to create a new authority and replace all certificates"
+              .formatted(files.certificateFile(), e.getMessage(), directory),
+          e);
+    }
+    return new CertificateAuthority(root);
   }
 
   /** A new authority would replace the old one's key, and no node would accept what it signs. */
