@@ -27,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the nodes of a {@link ClusterDirectory} as processes of this machine. The processes outlive
@@ -151,7 +152,7 @@ public final class LocalCluster {
 
   /**
    * Starts those of {@code nodeIds} that have no process, and returns when each answers on its
-   * health endpoint, healthy or not. Processors start a few at a time.
+   * health endpoint, healthy or not, or waits for disk space. Processors start a few at a time.
    *
    * @throws IOException with the node's error output if a node exits meanwhile
    */
@@ -166,6 +167,17 @@ public final class LocalCluster {
    * @throws IOException with the node's error output if one has no process or {@code timeout} ends
    */
   public void waitUntilServing(Duration timeout, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    waitForNodes(timeout, progress, null);
+  }
+
+  /** Like {@link #waitUntilServing}, but does not wait for the disks of the sources. */
+  public void waitUntilStarted(Consumer<String> progress) throws IOException, InterruptedException {
+    waitForNodes(SERVING_TIMEOUT, progress, new SourceDiskCheck(config));
+  }
+
+  private void waitForNodes(
+      Duration timeout, Consumer<String> progress, @Nullable SourceDiskCheck diskCheck)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     StartProgress startProgress = new StartProgress(progress);
@@ -196,9 +208,23 @@ public final class LocalCluster {
         continue;
       }
       requireMembership(statuses, pendingNodes);
+      if (diskCheck != null) {
+        diskCheck.checkNodes(pendingNodes.stream().map(LocalNode::getId).toList());
+      }
       startProgress.reportPendingNodes(
           statuses.stream().filter(status -> status.state() != NodeState.RUNNING).toList());
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Throws if a controller waits for disk space before it opens its ports. */
+  public void requireSpaceToStart() throws IOException {
+    for (LocalNode node : nodes) {
+      if (node.isWaitingForSpace()) {
+        throw new IOException(
+            "node %s cannot start, because the disk of %s is full; free space, and repeat the command"
+                .formatted(node.getId(), node.config().dataDirectory()));
+      }
     }
   }
 

@@ -81,6 +81,11 @@ record LocalNode(ClusterDirectory directory, NodeConfig config, MonitoringClient
     return new NodeStatus(config, process.get().pid(), state);
   }
 
+  boolean isWaitingForSpace() throws IOException {
+    return NodeMain.lacksSpaceToStart(config)
+        && monitoring.queryHealth(config) == NodeState.UNREACHABLE;
+  }
+
   /**
    * Returns a line about this node, unless its address refuses connections. That needs no
    * certificate, and also finds a paused process.

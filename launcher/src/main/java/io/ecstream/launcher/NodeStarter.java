@@ -47,7 +47,7 @@ final class NodeStarter {
 
   /**
    * Starts the nodes that have no process or whose earlier process exits, and returns when each
-   * answers on its health endpoint.
+   * answers on its health endpoint, or waits for disk space.
    *
    * @throws IOException if a node exits or does not answer in time
    */
@@ -103,6 +103,8 @@ final class NodeStarter {
         } else if (starting.hasAnswered(status)) {
           iterator.remove();
           pinIdleThreads(starting.node());
+        } else if (starting.node().isWaitingForSpace()) {
+          iterator.remove();
         } else {
           pendingStatuses.add(status);
         }

@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -80,11 +81,45 @@ class ExternalNodesTest {
     for (NodeConfig node : cluster.getConfig().nodes()) {
       startHealthServer(node, () -> unhealthyIds.contains(node.id()) ? 503 : 200);
     }
-    byte[] status =
+    serveSinkStatus(
         """
         {"nodes": [{"id": "sink-0"}, {"id": "source-0"}], "removed_ids": ["sink-1"]}
+        """);
+
+    assertThatThrownBy(() -> cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, _ -> {}))
+        .hasMessageStartingWith("[source-1] are in cluster.yaml, but are no members");
+  }
+
+  @Test
+  void theStartFailsIfOnlyTheDiskOfASourceIsPending() throws IOException {
+    for (NodeConfig node : cluster.getConfig().nodes()) {
+      startHealthServer(node, () -> node.id().equals("source-1") ? 503 : 200);
+    }
+    serveSinkStatus(
         """
-            .getBytes(StandardCharsets.UTF_8);
+        {"sources": [{"id": "source-1", "failure": "its disk is full or failing"}]}
+        """);
+
+    assertThatThrownBy(() -> cluster.waitUntilStarted(_ -> {}))
+        .hasMessageStartingWith("the disks of the sources [source-1] are full");
+  }
+
+  /** procfs reports no usable space. */
+  @Test
+  void theStartFailsIfAControllerLacksSpaceForItsLog() throws IOException {
+    cluster.requireSpaceToStart();
+    Path dataDirectory = cluster.getConfig().getNode("controller-1").dataDirectory();
+    Path link =
+        Files.createSymbolicLink(
+            Files.createDirectories(dataDirectory).resolve("raft"), Path.of("/proc/self"));
+
+    assertThatThrownBy(cluster::requireSpaceToStart)
+        .hasMessageContainingAll("controller-1 cannot start", dataDirectory + " is full");
+    Files.delete(link);
+  }
+
+  private void serveSinkStatus(String json) {
+    byte[] status = json.getBytes(StandardCharsets.UTF_8);
     Objects.requireNonNull(healthServers.get("sink-0"))
         .createContext(
             "/status",
@@ -93,9 +128,6 @@ class ExternalNodesTest {
               exchange.getResponseBody().write(status);
               exchange.close();
             });
-
-    assertThatThrownBy(() -> cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, _ -> {}))
-        .hasMessageStartingWith("[source-1] are in cluster.yaml, but are no members");
   }
 
   private void startHealthServer(NodeConfig node, IntSupplier statusCode) throws IOException {

@@ -44,11 +44,12 @@ final class StartCommand implements Callable<Integer> {
     try {
       cluster.startStoppedNodes(errors::println);
       cluster.requireNoPausedNode();
+      cluster.requireSpaceToStart();
       if (selection.host != null) {
         errors.println("The nodes of host " + selection.host + " are started.");
         return 0;
       }
-      cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, errors::println);
+      cluster.waitUntilStarted(errors::println);
     } catch (IOException e) {
       if (isNew) {
         cluster.stop();

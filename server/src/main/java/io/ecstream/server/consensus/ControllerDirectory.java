@@ -31,6 +31,7 @@ public final class ControllerDirectory {
   /** Where those releases kept a damaged log. */
   private static final String DAMAGED_DIRECTORY_NAME = "damaged";
 
+  private static final String LOG_DIRECTORY_NAME = "raft";
   private static final long REQUIRED_FREE_BYTES = 8 << 20;
   private static final Duration FREE_SPACE_POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -42,11 +43,9 @@ public final class ControllerDirectory {
    * @throws UncheckedIOException if {@code dataDirectory} is inaccessible or in use
    */
   public static FileDisk openDisk(Path dataDirectory, String clusterId) {
-    Path directory = dataDirectory.resolve("raft");
+    Path directory = dataDirectory.resolve(LOG_DIRECTORY_NAME);
     try {
-      if (!hasReservedSpace(directory)) {
-        waitForFreeSpace(directory);
-      }
+      waitForFreeSpace(dataDirectory);
       FileDisk disk = new FileDisk(directory);
       try {
         migrateRatisLog(directory, disk, clusterId);
@@ -111,17 +110,25 @@ public final class ControllerDirectory {
         migratedDirectory);
   }
 
-  private static void waitForFreeSpace(Path directory) throws IOException {
+  /** Returns whether {@link #openDisk} would wait for free space. */
+  public static boolean lacksSpace(Path dataDirectory) throws IOException {
+    Path path = dataDirectory.resolve(LOG_DIRECTORY_NAME).toAbsolutePath();
+    if (hasReservedSpace(path)) {
+      return false;
+    }
     // A full disk may have no room for the directory itself.
-    Path path = directory.toAbsolutePath();
     while (!Files.exists(path)) {
       path = path.resolve("..").normalize();
     }
-    if (Files.getFileStore(path).getUsableSpace() < REQUIRED_FREE_BYTES) {
+    return Files.getFileStore(path).getUsableSpace() < REQUIRED_FREE_BYTES;
+  }
+
+  private static void waitForFreeSpace(Path dataDirectory) throws IOException {
+    if (lacksSpace(dataDirectory)) {
       LOGGER.error(
-          "The disk of {} is full; waiting for {} free bytes", directory, REQUIRED_FREE_BYTES);
+          "The disk of {} is full; waiting for {} free bytes", dataDirectory, REQUIRED_FREE_BYTES);
     }
-    while (Files.getFileStore(path).getUsableSpace() < REQUIRED_FREE_BYTES) {
+    while (lacksSpace(dataDirectory)) {
       LockSupport.parkNanos(FREE_SPACE_POLL_INTERVAL.toNanos());
     }
   }

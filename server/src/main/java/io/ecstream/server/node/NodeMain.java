@@ -3,9 +3,12 @@ package io.ecstream.server.node;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.Credential;
 import io.ecstream.config.certificates.TlsFiles;
+import io.ecstream.server.consensus.ControllerDirectory;
 import io.ecstream.server.runtime.NodeRemovedException;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -32,6 +35,12 @@ public final class NodeMain {
   /** Returns whether {@code output} says that {@code nodeId} has stopped because it is removed. */
   public static boolean reportsRemoval(String output, String nodeId) {
     return output.contains(NodeRemovedException.formatMessage(nodeId));
+  }
+
+  /** Returns whether {@code node} opens no port at its start, because its disk is full. */
+  public static boolean lacksSpaceToStart(NodeConfig node) throws IOException {
+    return node.role() == NodeRole.CONTROLLER
+        && ControllerDirectory.lacksSpace(node.dataDirectory());
   }
 
   public static void main(String[] arguments) {
