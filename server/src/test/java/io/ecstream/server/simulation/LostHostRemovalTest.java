@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.metadata.MemberTable;
+import io.ecstream.server.runtime.Protobufs;
+import io.ecstream.server.wire.Command;
+import io.ecstream.server.wire.NodeMessage;
+import io.ecstream.server.wire.Proposal;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,6 +132,47 @@ final class LostHostRemovalTest {
     }
     reconnectMembers.run();
     verifyProgress();
+  }
+
+  /** Until controller-2 has the confirmation, source-1 could admit its log by the earlier list. */
+  @Test
+  void keepsTheEarlierListUntilItsConfirmationIsReleased() {
+    long firstEpoch = members.getWitnessList().getEpoch();
+    Predicate<Command> isConfirmation =
+        command -> command.getMemberReport().getAppliedList().getEpoch() > firstEpoch;
+    isolateNodes("source-1");
+    dropProposals(isConfirmation);
+    administrator.addNodes(NodeRole.SOURCE, 1, 1);
+    run.waitUntil("an active source-2", () -> members.isActive("source-2"));
+
+    // Without a session, sink-1 has the new list for over 1 s before its first report.
+    dropProposals(_ -> true);
+    run.cluster.getNode("sink-1").restart();
+    run.runForMillis(2000);
+    dropProposals(isConfirmation);
+    run.runForMillis(1000);
+    Runnable reconnectController = isolateNodes("controller-2");
+    dropProposals(_ -> false);
+    run.runForMillis(3000);
+
+    assertThat(members.getMembership().getConfirmedList().getEpoch()).isEqualTo(firstEpoch);
+    assertThat(members.listEarlierLists()).hasSize(1);
+    reconnectController.run();
+    run.waitUntil("the end of the earlier list", () -> members.listEarlierLists().isEmpty());
+    verifyProgress();
+  }
+
+  private void dropProposals(Predicate<Command> isDropped) {
+    UnaryOperator<NodeMessage> filter =
+        message ->
+            Protobufs.parseMessage(Proposal.parser(), message.getPropose().getProposal())
+                    .getCommandList()
+                    .getCommandsList()
+                    .stream()
+                    .anyMatch(isDropped)
+                ? NodeMessage.getDefaultInstance()
+                : message;
+    controllers.forEach(controller -> controller.setMessageFilter(filter));
   }
 
   private void replaceDestroyedSource() {
