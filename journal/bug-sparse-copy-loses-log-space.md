@@ -5,4 +5,5 @@
 - **Cause:** The [reservation](bug-controllers-wait-on-shared-full-disk.md) took the size of a file for its allocation.
 - **Fix:** At its start, a controller writes every block of zeros in both files again. Blocks with content are not written, so a crash cannot tear them.
 - **Test:** `LogFilesTest.writesExactlyTheBlocksThatASparseCopyOmits`.
-- **Cost:** One more read of both files per start, and the write of their zeros. Sparse segments of a source are not allocated: it refuses events sooner on a full disk.
+- **Cost:** One more read of both files per start, and the write of their zeros.
+- **Limit:** Sparse segments of sources and sinks are not allocated. If another program takes the last free block, their writes fail sooner, including those of history marks.
