@@ -1,5 +1,8 @@
 package io.ecstream.kafka;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Range;
+import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
@@ -31,11 +34,9 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 record AbortedResults(ExportServices services, PositionCheck check, Assignment share) {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
-  private record OffsetRange(long startOffset, long endOffset) {}
-
   /** {@code sample} must follow the fencing of the earlier writers. */
   void rewriteResults(TransactionWriter writer, TopicSample sample) throws InterruptedException {
-    Map<TopicPartition, OffsetRange> ranges = findUnverifiedRanges(sample);
+    Table<TopicPartition, Integer, Range<Long>> ranges = findUnverifiedRanges(sample);
     if (ranges.isEmpty()) {
       return;
     }
@@ -61,7 +62,7 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
     } catch (TopicAuthorizationException _) {
       listener.onWarning(
           "the partitions %s have had another leader; without Read on the topic, the export cannot check that Kafka has kept its last commits"
-              .formatted(ranges.keySet()));
+              .formatted(ranges.rowKeySet()));
       return;
     }
     if (!results.isEmpty()) {
@@ -77,52 +78,64 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
    * This scan precedes the uncommitted one, so a result that Kafka deletes meanwhile is not
    * repeated.
    */
-  private long[] readCommittedOffsets(Map<TopicPartition, OffsetRange> ranges) {
+  private long[] readCommittedOffsets(Table<TopicPartition, Integer, Range<Long>> ranges) {
     LongStream.Builder offsets = LongStream.builder();
     scanResults(services.kafka().createConsumer(), ranges, (offset, _) -> offsets.add(offset));
     return offsets.build().sorted().toArray();
   }
 
-  private Map<TopicPartition, OffsetRange> findUnverifiedRanges(TopicSample sample) {
+  /**
+   * Returns a range by partition and shard. An aborted result below its own shard's range can have
+   * its committed copy in another partition, if the partition count has grown.
+   */
+  private Table<TopicPartition, Integer, Range<Long>> findUnverifiedRanges(TopicSample sample) {
     TopicPosition ends = TopicPosition.decodeCursor(sample.endOffsets());
-    Map<TopicPartition, OffsetRange> ranges = new HashMap<>();
+    Table<TopicPartition, Integer, Range<Long>> ranges = HashBasedTable.create();
     for (int shard : share.listShards(ExportPosition.SHARD_COUNT).toArray()) {
       ByteString cursor = check.position().getRecord(shard).history().sample().stableOffsets();
       TopicPosition stableOffsets = new TopicPosition(ends.getTopicId());
-      stableOffsets.loadCursor(cursor);
-      for (int partition = 0; partition < stableOffsets.getPartitionCount(); partition++) {
+      if (!stableOffsets.loadCursor(cursor)) {
+        continue;
+      }
+      for (int partition = 0; partition < ends.getPartitionCount(); partition++) {
+        // The producer can find an added partition before the sample has it.
+        if (partition == stableOffsets.getPartitionCount()) {
+          stableOffsets.addPartition(0);
+        }
         OffsetAndMetadata stable = stableOffsets.getNextOffset(partition);
         OffsetAndMetadata end = ends.getNextOffset(partition);
         if (TopicPosition.getEpoch(end) > TopicPosition.getEpoch(stable)
             && end.offset() > stable.offset()) {
-          ranges.merge(
+          ranges.put(
               new TopicPartition(check.topic(), partition),
-              new OffsetRange(stable.offset(), end.offset()),
-              (first, second) -> first.startOffset < second.startOffset ? first : second);
+              shard,
+              Range.closedOpen(stable.offset(), end.offset()));
         }
       }
     }
     return ranges;
   }
 
-  /** Passes each exported result of the share with its offset, and closes {@code consumer}. */
+  /** Passes each exported result in {@code ranges} with its offset, and closes {@code consumer}. */
   private void scanResults(
       Consumer<byte[], byte[]> consumer,
-      Map<TopicPartition, OffsetRange> ranges,
+      Table<TopicPartition, Integer, Range<Long>> ranges,
       BiConsumer<Long, ConsumerRecord<byte[], byte[]>> action) {
+    Map<TopicPartition, Range<Long>> spans = new HashMap<>();
+    ranges.cellSet().forEach(cell -> spans.merge(cell.getRowKey(), cell.getValue(), Range::span));
     try {
-      consumer.assign(ranges.keySet());
-      Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(ranges.keySet());
-      ranges.forEach(
-          (partition, range) ->
+      consumer.assign(spans.keySet());
+      Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(spans.keySet());
+      spans.forEach(
+          (partition, span) ->
               consumer.seek(
                   partition,
                   Math.max(
-                      range.startOffset, Objects.requireNonNull(firstOffsets.get(partition)))));
-      while (ranges.entrySet().stream()
-          .anyMatch(range -> consumer.position(range.getKey()) < range.getValue().endOffset)) {
+                      span.lowerEndpoint(), Objects.requireNonNull(firstOffsets.get(partition)))));
+      while (spans.entrySet().stream()
+          .anyMatch(span -> consumer.position(span.getKey()) < span.getValue().upperEndpoint())) {
         for (var record : KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
-          if (isExportedResult(record)) {
+          if (isExportedResult(record, ranges)) {
             action.accept(ResultJson.decodeOffset(record.value()), record);
           }
         }
@@ -132,13 +145,16 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
     }
   }
 
-  private boolean isExportedResult(ConsumerRecord<byte[], byte[]> record) {
+  private boolean isExportedResult(
+      ConsumerRecord<byte[], byte[]> record, Table<TopicPartition, Integer, Range<Long>> ranges) {
     if (record.key() == null || !ResultJson.isResult(record.value())) {
       return false;
     }
     int shard = ExportPosition.computeShard(record.key());
     long offset = ResultJson.decodeOffset(record.value());
-    return share.includesShard(shard)
+    Range<Long> range = ranges.get(new TopicPartition(record.topic(), record.partition()), shard);
+    return range != null
+        && range.contains(record.offset())
         && offset < check.position().getNextOffset(shard)
         && services.positionTopic().isNamedBy(record.headers(), !check.hasStreamFilter())
         && check.owner().isOwnResult(record.headers(), offset);
