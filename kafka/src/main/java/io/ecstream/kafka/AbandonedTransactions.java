@@ -1,7 +1,9 @@
 package io.ecstream.kafka;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import io.ecstream.kafka.TransactionInspector.TransactionStart;
 import java.time.Duration;
 import java.util.Collection;
@@ -31,6 +33,7 @@ public final class AbandonedTransactions {
   private final WrittenTopics topics;
   private final Map<String, Object> producerSettings;
   private final Pattern idPattern;
+  private final Multiset<String> failureCounts = ConcurrentHashMultiset.create();
   private Set<TransactionStart> previousTransactions = Set.of();
 
   public AbandonedTransactions(
@@ -84,7 +87,8 @@ public final class AbandonedTransactions {
   private void initializeId(String transactionalId) {
     Map<String, Object> settings = new HashMap<>(producerSettings);
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
-    Producer<byte[], byte[]> producer = new MarkerCheckingProducer(settings, admin, topics);
+    Producer<byte[], byte[]> producer =
+        new MarkerCheckingProducer(settings, admin, topics, failureCounts);
     try {
       producer.initTransactions();
     } catch (KafkaException | IllegalStateException e) {

@@ -77,8 +77,6 @@ final class DeadLetterWriter implements AutoCloseable {
         }
       }
       if (!offsets.isEmpty()) {
-        // The commit of offsets reports an expired transactional id without the type of the error.
-        producer.flush();
         producer.sendOffsetsToTransaction(offsets, consumer.groupMetadata());
         producer.commitTransaction();
       }

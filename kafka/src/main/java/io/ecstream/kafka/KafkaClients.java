@@ -1,6 +1,8 @@
 package io.ecstream.kafka;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -74,6 +76,7 @@ public final class KafkaClients {
   private static final int AUTOMATIC_SOCKET_BUFFER = -1;
 
   private final Map<String, Object> properties;
+  private final Multiset<String> failureCounts = ConcurrentHashMultiset.create();
 
   /** {@code properties} has {@code bootstrap.servers} and any other setting of Kafka's clients. */
   public KafkaClients(Map<String, ?> properties) {
@@ -230,10 +233,12 @@ public final class KafkaClients {
     return createDurableProducer(settings);
   }
 
-  private static Producer<byte[], byte[]> createDurableProducer(Map<String, Object> settings) {
+  private Producer<byte[], byte[]> createDurableProducer(Map<String, Object> settings) {
     settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
     settings.put(ProducerConfig.ACKS_CONFIG, "all");
-    return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    return settings.containsKey(ProducerConfig.TRANSACTIONAL_ID_CONFIG)
+        ? new TransactionalProducer(settings, failureCounts)
+        : new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.ecstream.kafka;
 
+import com.google.common.collect.Multiset;
 import io.ecstream.kafka.TransactionInspector.TransactionStart;
 import java.time.Duration;
 import java.util.List;
@@ -11,22 +12,14 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Kafka can omit a marker (see {@link TransactionRepair}). With this rule, only the last
  * transaction of an id can lack one, and the id's coordinator still has that transaction's outcome.
  */
-public final class MarkerCheckingProducer extends KafkaProducer<byte[], byte[]> {
+public final class MarkerCheckingProducer extends TransactionalProducer {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
 
   /** No id, stream name or key of a state store is this byte alone. */
@@ -43,7 +36,6 @@ public final class MarkerCheckingProducer extends KafkaProducer<byte[], byte[]> 
 
   private final Admin admin;
   private final WrittenTopics topics;
-  private final String transactionalId;
 
   /** The partitions that may lack a marker of the last transaction. */
   private final Set<TopicPartition> uncheckedPartitions = ConcurrentHashMap.newKeySet();
@@ -53,11 +45,14 @@ public final class MarkerCheckingProducer extends KafkaProducer<byte[], byte[]> 
 
   private boolean isInitialized;
 
-  public MarkerCheckingProducer(Map<String, Object> settings, Admin admin, WrittenTopics topics) {
-    super(settings, new ByteArraySerializer(), new ByteArraySerializer());
+  public MarkerCheckingProducer(
+      Map<String, Object> settings,
+      Admin admin,
+      WrittenTopics topics,
+      Multiset<String> failureCounts) {
+    super(settings, failureCounts);
     this.admin = admin;
     this.topics = topics;
-    this.transactionalId = String.valueOf(settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG));
   }
 
   @Override
@@ -102,26 +97,6 @@ public final class MarkerCheckingProducer extends KafkaProducer<byte[], byte[]> 
             callback.onCompletion(metadata, failure);
           }
         });
-  }
-
-  /**
-   * Kafka's producer reports an expired transactional id here only as text. Given the error's type,
-   * Kafka Streams discards the transaction and continues at the committed offsets.
-   */
-  @Override
-  public void sendOffsetsToTransaction(
-      Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
-    try {
-      super.sendOffsetsToTransaction(offsets, group);
-    } catch (KafkaException e) {
-      String message = String.valueOf(e.getMessage());
-      if (message.endsWith(Errors.INVALID_PRODUCER_ID_MAPPING.message())) {
-        var expiry = new InvalidPidMappingException(message);
-        expiry.initCause(e);
-        throw expiry;
-      }
-      throw e;
-    }
   }
 
   @Override

@@ -15,7 +15,6 @@ import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.protocol.Errors;
 
 /** Writes results to a topic in transactions, each with its record in the {@link PositionTopic}. */
 final class TransactionWriter implements AutoCloseable {
@@ -25,13 +24,6 @@ final class TransactionWriter implements AutoCloseable {
    * value is the default of linger.ms, which holds the records back.
    */
   private static final Duration MIN_FLUSH_DELAY = Duration.ofMillis(5);
-
-  /**
-   * Kafka 4.4 fails a commit with this message while it is fencing the producer. The client's
-   * exception has neither a specific type nor a cause.
-   */
-  private static final String FENCED_COMMIT_MESSAGE =
-      "Unhandled error in EndTxnResponse: " + Errors.UNKNOWN_SERVER_ERROR.message();
 
   @SuppressWarnings("ArrayRecordComponent")
   record Transaction(int recordCount, byte[] lastResult) {}
@@ -115,8 +107,7 @@ final class TransactionWriter implements AutoCloseable {
                 cause instanceof ProducerFencedException
                     || cause instanceof InvalidProducerEpochException
                     || cause instanceof InvalidPidMappingException
-                    || cause instanceof InvalidTxnStateException
-                    || FENCED_COMMIT_MESSAGE.equals(cause.getMessage()));
+                    || cause instanceof InvalidTxnStateException);
   }
 
   /** Commits {@code records}, which all have the same writer limit, in one transaction. */

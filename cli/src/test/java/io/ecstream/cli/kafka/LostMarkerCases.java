@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Futures;
@@ -387,7 +388,8 @@ abstract class LostMarkerCases extends JoinFixture {
     return new MarkerCheckingProducer(
         Map.of("bootstrap.servers", broker.address(), "transactional.id", applicationId),
         joinAdmin,
-        new WrittenTopics(joinAdmin, List.of(labelledTopic), _ -> {}));
+        new WrittenTopics(joinAdmin, List.of(labelledTopic), _ -> {}),
+        ConcurrentHashMultiset.create());
   }
 
   private boolean isJoinTransactionCommitted() {

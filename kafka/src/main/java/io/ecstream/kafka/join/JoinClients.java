@@ -1,5 +1,6 @@
 package io.ecstream.kafka.join;
 
+import com.google.common.collect.Multiset;
 import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.JobTracker;
@@ -25,6 +26,7 @@ import org.apache.kafka.streams.KafkaClientSupplier;
 record JoinClients(
     Admin admin,
     WrittenTopics writtenTopics,
+    Multiset<String> failureCounts,
     java.util.function.Consumer<Set<TopicPartition>> onAssignment,
     GroupInputs inputs,
     JobTracker jobs,
@@ -38,7 +40,7 @@ record JoinClients(
 
   @Override
   public Producer<byte[], byte[]> getProducer(Map<String, Object> settings) {
-    return new MarkerCheckingProducer(settings, admin, writtenTopics);
+    return new MarkerCheckingProducer(settings, admin, writtenTopics, failureCounts);
   }
 
   @Override

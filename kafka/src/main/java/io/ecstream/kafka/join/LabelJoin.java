@@ -1,5 +1,6 @@
 package io.ecstream.kafka.join;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import io.ecstream.kafka.AbandonedTransactions;
 import io.ecstream.kafka.DeadLetters;
 import io.ecstream.kafka.GroupInputs;
@@ -171,6 +172,7 @@ public final class LabelJoin {
     return new JoinClients(
         admin,
         writtenTopics,
+        ConcurrentHashMultiset.create(),
         partitions ->
             hasPolledFirstPartition.compareAndSet(false, partitions.contains(firstPartition)),
         inputs,
