@@ -94,7 +94,7 @@ abstract class LostMarkerCases extends JoinFixture {
   void endsEachHangingTransactionWithItsOwnOutcome() throws Exception {
     List<String> topics = new ArrayList<>();
     List<Runnable> endings = new ArrayList<>();
-    int shard = Utils.toPositive(Utils.murmur2(results.getFirst().stream().getBytes(UTF_8))) % 8;
+    int shard = computeStreamHash() % 8;
     try (Closer closer = Closer.create()) {
       for (String idSuffix : List.of("", "/" + shard % 2 + "-of-2")) {
         for (boolean isCommitted : List.of(false, true)) {
@@ -183,6 +183,95 @@ abstract class LostMarkerCases extends JoinFixture {
     runSuccessfully(listTopicArguments(topic, getCountOption()));
 
     assertThat(readIds(topic)).isEqualTo(EVENT_IDS);
+  }
+
+  @Test
+  void repeatsNoAbortedResultThatIsCommittedInAnAddedPartition() throws Exception {
+    String topic = outputTopic + "0";
+    TopicPartition position = new TopicPartition(createExportTopics(topic, 1).name(), 0);
+    runSuccessfully(listTopicArguments(topic, "--count=" + (firstOffset + 1)));
+    Headers earlierHeaders = readRecords(List.of(position)).getLast().headers();
+    try (var writer = createInitializedProducer("ecstream-export:" + topic + ":" + topic)) {
+      writer.beginTransaction();
+      writer.send(createResultRecord(topic, 0, results.get(1))).get();
+      writer.abortTransaction();
+    }
+    TopicPartition addedPartition = addPartitionOfStream(topic);
+    runSuccessfully(listTopicArguments(topic, "--count=" + (firstOffset + 2)));
+    // The other shards were ahead, so their position precedes the abort.
+    int otherShardMask = 0xff ^ (1 << computeStreamHash() % 8);
+    sendPosition(
+        position, topic + "\0\1\2" + (char) otherShardMask, results.get(2), earlierHeaders);
+    moveTopic(topic, 1);
+
+    runSuccessfully(listTopicArguments(topic, getCountOption()));
+
+    assertThat(readIds(topic)).containsExactly(0L);
+    assertThat(listEventIds(readValues(List.of(addedPartition)))).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void writesAnAbortedResultAgainInAPartitionThatThePositionLacks() throws Exception {
+    String topic = outputTopic + "0";
+    TopicPartition position = new TopicPartition(createExportTopics(topic, 1).name(), 0);
+    runSuccessfully(listTopicArguments(topic, "--count=" + (firstOffset + 1)));
+    TopicPartition addedPartition = addPartitionOfStream(topic);
+    // A lost commit marker and a later abort leave an aborted result with a committed position.
+    try (var writer = createInitializedProducer("ecstream-export:" + topic + ":" + topic)) {
+      writer.beginTransaction();
+      writer.send(createResultRecord(topic, addedPartition.partition(), results.get(1))).get();
+      writer.abortTransaction();
+    }
+    sendPosition(
+        position, topic, results.get(1), readRecords(List.of(position)).getLast().headers());
+    moveTopic(topic, 2);
+
+    runSuccessfully(listTopicArguments(topic, getCountOption()));
+
+    assertThat(listEventIds(readValues(List.of(addedPartition)))).containsExactly(1L, 2L, 3L);
+  }
+
+  /** Adds partitions on the first broker until the results' stream has a new one. */
+  private TopicPartition addPartitionOfStream(String topic) throws Exception {
+    int partitionCount = 2;
+    while (computeStreamHash() % partitionCount == 0) {
+      partitionCount++;
+    }
+    var brokerIds = Collections.nCopies(partitionCount - 1, List.of(1));
+    admin
+        .createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount, brokerIds)))
+        .all()
+        .get();
+    TopicPartition partition = new TopicPartition(topic, computeStreamHash() % partitionCount);
+    waitForTransactionMarkers(List.of(partition));
+    return partition;
+  }
+
+  private int computeStreamHash() {
+    return Utils.toPositive(Utils.murmur2(results.getFirst().stream().getBytes(UTF_8)));
+  }
+
+  /** The record has the headers of the first exported result. */
+  private static ProducerRecord<byte[], byte[]> createResultRecord(
+      String topic, int partition, Result result) {
+    return new ProducerRecord<>(
+        topic,
+        partition,
+        result.stream().getBytes(UTF_8),
+        ResultJson.encodeResult(result),
+        readRecords(List.of(new TopicPartition(topic, 0))).getFirst().headers());
+  }
+
+  private static void sendPosition(
+      TopicPartition position, String key, Result lastResult, Headers headers) throws Exception {
+    byte[] value = ResultJson.encodeResult(lastResult);
+    try (var writer = createInitializedProducer(position.topic())) {
+      writer.beginTransaction();
+      writer
+          .send(new ProducerRecord<>(position.topic(), 0, key.getBytes(ISO_8859_1), value, headers))
+          .get();
+      writer.commitTransaction();
+    }
   }
 
   @Test
