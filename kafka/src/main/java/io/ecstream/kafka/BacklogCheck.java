@@ -1,15 +1,11 @@
 package io.ecstream.kafka;
 
-import com.google.common.net.HostAndPort;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -43,15 +39,7 @@ record BacklogCheck(
       OffsetAndMetadata defaultOffset)
       throws InterruptedException {
     TopicPartition partition = new TopicPartition(topic.getName(), partitionIndex);
-    Map<String, Object> settings = kafka.copyProperties();
-    // The broker whose failure has changed the leader can be the bootstrap server.
-    Node leader = TopicInspector.findLeaders(topic.describeSameTopic()).get(partitionIndex);
-    if (leader != null) {
-      settings.put(
-          CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
-          HostAndPort.fromParts(leader.host(), leader.port()).toString());
-    }
-    try (Consumer<byte[], byte[]> consumer = new KafkaClients(settings).createConsumer()) {
+    try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
       consumer.assign(List.of(partition));
       KafkaClients.loadLeaders(consumer, List.of(partition));
       consumer.seek(partition, end);

@@ -72,6 +72,33 @@ abstract class BootstrapFailureCases extends KafkaFixture {
     }
   }
 
+  @Test
+  void omitsAConfiguredBrokerWhileItIsFenced(@TempDir Path brokerDirectory) throws Exception {
+    try (KafkaBroker secondBroker = broker.startSecondBroker(brokerDirectory)) {
+      await().atMost(TIMEOUT).until(() -> admin.describeCluster().nodes().get().size() == 2);
+      secondBroker.shutDown();
+      var servers = new BootstrapServers(secondBroker.address() + "," + broker.address());
+      Thread discoveryThread =
+          servers.startDiscovery(
+              new KafkaClients(Map.of("bootstrap.servers", servers.getAddresses())));
+      try {
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> servers.getAddresses().equals(List.of(broker.address())));
+        try (KafkaBroker restartedBroker = secondBroker.restart()) {
+          await()
+              .atMost(TIMEOUT)
+              .until(() -> servers.getAddresses().contains(secondBroker.address()));
+          restartedBroker.shutDown();
+        }
+      } finally {
+        discoveryThread.interrupt();
+      }
+    } finally {
+      unregisterSecondBroker();
+    }
+  }
+
   private static void unregisterSecondBroker() throws Exception {
     admin.unregisterBroker(2).all().get();
     await().atMost(TIMEOUT).until(() -> admin.describeCluster().nodes().get().size() == 1);

@@ -578,6 +578,30 @@ abstract class LostMarkerCases extends JoinFixture {
     }
   }
 
+  @Test
+  void continuesAnImportWhoseNewLeaderFailsDuringTheEpochCheck() throws Exception {
+    Files.writeString(propertiesFile, "fetch.max.wait.ms=9000\n");
+    moveTopic(inputTopic, 1);
+    sendEvent(0, 0);
+    try (var importer =
+        MonitoredProcess.startCommand(
+            listImportArguments(
+                "--producer-id=" + inputTopic, "--kafka-config=" + propertiesFile))) {
+      importer.waitForMetric("records_total", "1");
+      moveTopic(inputTopic, 2);
+      moveTopic(inputTopic, 2, 1);
+      Thread.sleep(Duration.ofSeconds(2)); // The import sends a fetch to the new leader.
+      // The response waits in the import's socket until that leader is dead, but not yet replaced.
+      sendSignal(importer.process(), "STOP");
+      sendEvent(0, 1);
+      assertThat(readRecords(List.of(new TopicPartition(inputTopic, 0)))).hasSize(2);
+      secondBroker.close();
+      sendSignal(importer.process(), "CONT");
+
+      importer.waitForMetric("records_total", "2");
+    }
+  }
+
   private static void abortResultOfOtherExport(String topic, Result result, List<Header> headers)
       throws Exception {
     byte[] key = result.stream().getBytes(UTF_8);
