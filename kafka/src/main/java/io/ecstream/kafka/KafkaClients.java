@@ -87,7 +87,7 @@ public final class KafkaClients {
     return new HashMap<>(properties);
   }
 
-  Map<String, Object> createSettings() {
+  public Map<String, Object> createSettings() {
     Map<String, Object> settings = copyProperties();
     settings.putIfAbsent(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, REQUEST_TIMEOUT_MILLIS);
     return settings;

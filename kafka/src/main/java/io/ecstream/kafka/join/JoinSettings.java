@@ -39,7 +39,7 @@ final class JoinSettings {
       Path stateDirectory,
       int threadCount,
       int replicaCount) {
-    Map<String, Object> settings = kafka.copyProperties();
+    Map<String, Object> settings = kafka.createSettings();
     settings.keySet().removeIf(JoinSettings::isIgnoredSetting);
     settings.putIfAbsent(StreamsConfig.REPLICATION_FACTOR_CONFIG, replicaCount);
     // Otherwise every kill discards the local state, and the restart reads a whole window from

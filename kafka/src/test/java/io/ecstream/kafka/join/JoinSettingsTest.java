@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.kafka.KafkaClients;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.streams.StreamsConfig;
 import org.junit.jupiter.api.Test;
@@ -34,5 +35,19 @@ class JoinSettingsTest {
         .doesNotContainKeys("partitioner.ignore.keys", "partitioner.class");
     assertThat(config.getClass("processing.exception.handler").getSimpleName())
         .isEqualTo("LogAndFailProcessingExceptionHandler");
+  }
+
+  @Test
+  void givesEachClientARequestTimeoutOfTenSeconds() {
+    KafkaClients kafka = new KafkaClients(Map.of("bootstrap.servers", "unused:1"));
+    StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 1);
+
+    assertThat(
+            List.of(
+                config.getProducerConfigs("client"),
+                config.getMainConsumerConfigs("join", "client", 0),
+                config.getRestoreConsumerConfigs("client"),
+                config.getAdminConfigs("client")))
+        .allSatisfy(settings -> assertThat(settings).containsEntry("request.timeout.ms", 10_000));
   }
 }
