@@ -20,6 +20,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 
@@ -59,11 +60,11 @@ record AbortedResults(ExportServices services, PositionCheck check, Assignment s
                       record.headers()));
             }
           });
-    } catch (TopicAuthorizationException _) {
-      listener.onWarning(
-          "the partitions %s have had another leader; without Read on the topic, the export cannot check that Kafka has kept its last commits"
-              .formatted(ranges.rowKeySet()));
-      return;
+    } catch (TopicAuthorizationException e) {
+      throw new KafkaException(
+          "the partitions %s have had another leader, so the export must check that Kafka has kept its last commits; grant it Read on topic '%s' again"
+              .formatted(ranges.rowKeySet(), check.topic()),
+          e);
     }
     if (!results.isEmpty()) {
       writer.writeRecords(List.copyOf(results.values()));

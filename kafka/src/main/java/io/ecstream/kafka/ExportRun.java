@@ -107,11 +107,16 @@ final class ExportRun implements AutoCloseable {
             _ -> false);
     long nextOffset = subscriber.getNextOffset();
     long committedOffset = -1;
+    boolean isReadable = KafkaClients.hasReadPermission(services.admin(), options.topic());
     BiFunction<byte[], TopicSample, List<PositionRecord>> createPositions =
         (result, sample) ->
             List.of(
                 selection.createPositionRecord(
-                    result, new PositionHistory(subscriber.getHistoryToken(), sample, false)));
+                    result,
+                    new PositionHistory(
+                        subscriber.getHistoryToken(),
+                        isReadable ? sample : sample.omitStableOffsets(),
+                        false)));
     byte[] lastResult = null;
     TopicSample storedSample = TopicSample.EMPTY;
     while (true) {
@@ -143,12 +148,24 @@ final class ExportRun implements AutoCloseable {
         storedSample = sample;
         nextOffset = ResultJson.decodeOffset(lastResult) + 1;
         listener.onCommit(transaction.recordCount());
+        if (!isReadable) {
+          waitForMarkers();
+        }
       } else if (lastResult != null && !sample.equals(storedSample)) {
         // Without further results, no position would have the end offsets after the last ones.
         writer.writePositions(createPositions.apply(lastResult, sample));
         storedSample = sample;
       }
     }
+  }
+
+  /**
+   * Without Read, {@link AbortedResults} cannot recover a commit whose marker is lost, so no
+   * further transaction may abort it.
+   */
+  private void waitForMarkers() throws InterruptedException {
+    TransactionInspector.inspectTopic(services.admin(), options.topic())
+        .waitForMarkers(services.kafka().getMarkerTimeout());
   }
 
   /** Returns the lowest next offset of all shards, or Long.MAX_VALUE for a sole writer. */

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -31,6 +32,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -251,6 +253,12 @@ public final class KafkaClients {
             getTimeoutMillis(ProducerConfig.MAX_BLOCK_MS_CONFIG)));
   }
 
+  /** A coordinator aborts a dead writer's transaction some seconds after its timeout. */
+  public Duration getMarkerTimeout() {
+    return Duration.ofMillis(getTimeoutMillis(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG))
+        .plusSeconds(30);
+  }
+
   private long getTimeoutMillis(String name) {
     return (Long)
         ConfigDef.parseType(
@@ -270,6 +278,16 @@ public final class KafkaClients {
     } catch (TimeoutException e) {
       throw createUnreachableException(e);
     }
+  }
+
+  /** Also returns false if the brokers report no permissions. */
+  static boolean hasReadPermission(Admin admin, String topic) throws InterruptedException {
+    var options = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+    return awaitResult(admin.describeTopics(List.of(topic), options).allTopicNames())
+        .values()
+        .stream()
+        .map(TopicDescription::authorizedOperations)
+        .anyMatch(operations -> operations != null && operations.contains(AclOperation.READ));
   }
 
   /** Returns once a broker has answered, and throws after default.api.timeout.ms. */

@@ -10,4 +10,9 @@ import com.google.protobuf.ByteString;
  */
 record TopicSample(ByteString endOffsets, ByteString stableOffsets) {
   static final TopicSample EMPTY = new TopicSample(ByteString.EMPTY, ByteString.EMPTY);
+
+  /** For a writer that verifies its markers itself, and leaves none to {@link AbortedResults}. */
+  TopicSample omitStableOffsets() {
+    return new TopicSample(endOffsets, ByteString.EMPTY);
+  }
 }

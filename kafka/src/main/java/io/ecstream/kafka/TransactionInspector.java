@@ -1,5 +1,6 @@
 package io.ecstream.kafka;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,10 +14,13 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** Finds the open transactions that a topic had when this object was created. */
 final class TransactionInspector {
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
+
   static final Set<TransactionState> ENDED_STATES =
       Set.of(
           TransactionState.EMPTY,
@@ -40,21 +44,55 @@ final class TransactionInspector {
   private final Admin admin;
   private final String topic;
   private final List<Long> endOffsets;
+  private final long startNanos;
+  private long fetchNanos;
 
   /** Waits until every partition has a leader. */
   TransactionInspector(Admin admin, String topic, int partitionCount) throws InterruptedException {
     this.admin = admin;
     this.topic = topic;
     this.endOffsets = fetchLatestOffsets(partitionCount, IsolationLevel.READ_UNCOMMITTED);
+    this.startNanos = System.nanoTime();
+  }
+
+  static TransactionInspector inspectTopic(Admin admin, String topic) throws InterruptedException {
+    return new TransactionInspector(
+        admin, topic, KafkaClients.describeTopic(admin, topic).partitions().size());
   }
 
   /** Returns the partitions with an open transaction of any producer. Needs only Describe. */
   List<TopicPartition> fetchBlockedPartitions() throws InterruptedException {
+    fetchNanos = System.nanoTime();
     List<Long> stableOffsets = fetchLatestOffsets(endOffsets.size(), IsolationLevel.READ_COMMITTED);
     return IntStream.range(0, endOffsets.size())
         .filter(index -> stableOffsets.get(index) < endOffsets.get(index))
         .mapToObj(index -> new TopicPartition(topic, index))
         .toList();
+  }
+
+  /**
+   * Waits for the markers of all producers. Without Read on the topic, only this shows that a
+   * writer's own markers are not lost.
+   */
+  void waitForMarkers(Duration timeout) throws InterruptedException {
+    for (List<TopicPartition> partitions = fetchBlockedPartitions();
+        !partitions.isEmpty();
+        partitions = fetchBlockedPartitions()) {
+      waitBeforeRetry(partitions, timeout);
+    }
+  }
+
+  /**
+   * Throws if the last fetch found {@code blockedPartitions} over {@code timeout} after the start.
+   */
+  void waitBeforeRetry(List<TopicPartition> blockedPartitions, Duration timeout)
+      throws InterruptedException {
+    if (fetchNanos - startNanos > timeout.toNanos()) {
+      throw new KafkaException(
+          "the partitions %s have had an open transaction for %d s, whose marker Kafka may have lost; this command needs Read on topic '%s' to end one of its own"
+              .formatted(blockedPartitions, timeout.toSeconds(), topic));
+    }
+    Thread.sleep(RETRY_INTERVAL);
   }
 
   /** Needs Read on the topic. Each of {@code transactionalIds} must have been initialized. */

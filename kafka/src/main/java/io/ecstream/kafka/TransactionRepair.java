@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * outcome was. So this class writes a marker with the outcome that the position shows.
  */
 final class TransactionRepair {
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
   private interface OutcomeLookup {
@@ -74,9 +73,6 @@ final class TransactionRepair {
       throws InterruptedException {
     TransactionInspector inspector =
         new TransactionInspector(services.admin(), topic, partitionCount);
-    // A coordinator aborts a dead writer's transaction some seconds after its timeout.
-    Duration timeout = services.kafka().getTransactionTimeout().plusSeconds(30);
-    long startNanos = System.nanoTime();
     boolean describesProducers = true;
     while (true) {
       List<TopicPartition> partitions = inspector.fetchBlockedPartitions();
@@ -100,12 +96,7 @@ final class TransactionRepair {
           endTransaction(transaction, lookup);
         }
       }
-      if (System.nanoTime() - startNanos > timeout.toNanos()) {
-        throw new KafkaException(
-            "the partitions %s have had an open transaction for %d s, whose marker Kafka may have lost; the export needs Read on topic '%s' to end one of its own"
-                .formatted(partitions, timeout.toSeconds(), topic));
-      }
-      Thread.sleep(RETRY_INTERVAL);
+      inspector.waitBeforeRetry(partitions, services.kafka().getMarkerTimeout());
     }
   }
 

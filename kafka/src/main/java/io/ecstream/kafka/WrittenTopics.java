@@ -1,8 +1,10 @@
 package io.ecstream.kafka;
 
 import io.ecstream.kafka.TransactionInspector.TransactionStart;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,12 +18,16 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
 public final class WrittenTopics {
   private final Admin admin;
   private final Set<String> topics = ConcurrentHashMap.newKeySet();
+  private final Set<String> unreadableTopics = ConcurrentHashMap.newKeySet();
+  private final Duration markerTimeout;
   private final Consumer<String> onSkip;
 
   /** The {@code topics} need not exist yet. */
-  public WrittenTopics(Admin admin, Collection<String> topics, Consumer<String> onSkip) {
+  public WrittenTopics(
+      Admin admin, Collection<String> topics, Duration markerTimeout, Consumer<String> onSkip) {
     this.admin = admin;
     this.topics.addAll(topics);
+    this.markerTimeout = markerTimeout;
     this.onSkip = onSkip;
   }
 
@@ -40,15 +46,28 @@ public final class WrittenTopics {
     return partitions;
   }
 
-  /** Waits for the leaders of {@code partitions}. Omits the topics that the join may not read. */
+  /**
+   * Waits for the leaders of {@code partitions}. A topic that the join may not read does not show
+   * its producers, so this waits until its transactions have ended, and throws if one hangs.
+   */
   List<TransactionStart> fetchOpenTransactions(Collection<TopicPartition> partitions)
       throws InterruptedException {
-    List<TopicPartition> readable =
-        partitions.stream().filter(partition -> topics.contains(partition.topic())).toList();
+    List<TopicPartition> readable = new ArrayList<>();
+    Set<String> awaitedTopics = new HashSet<>();
+    for (TopicPartition partition : partitions) {
+      if (unreadableTopics.contains(partition.topic())) {
+        awaitedTopics.add(partition.topic());
+      } else if (topics.contains(partition.topic())) {
+        readable.add(partition);
+      }
+    }
+    for (String topic : awaitedTopics) {
+      TransactionInspector.inspectTopic(admin, topic).waitForMarkers(markerTimeout);
+    }
     try {
       return TransactionInspector.fetchTransactionStarts(admin, readable);
     } catch (TopicAuthorizationException e) {
-      omitTopics(e.unauthorizedTopics(), "Read on it");
+      unreadableTopics.addAll(e.unauthorizedTopics());
     } catch (UnsupportedVersionException _) {
       omitAllTopics();
     }
@@ -57,15 +76,11 @@ public final class WrittenTopics {
 
   /** For brokers that describe no producers or transactions. */
   void omitAllTopics() {
-    omitTopics(topics, "the requests DescribeProducers and DescribeTransactions");
-  }
-
-  private void omitTopics(Set<String> names, String requirement) {
-    for (String name : names) {
+    for (String name : List.copyOf(topics)) {
       if (topics.remove(name)) {
         onSkip.accept(
-            "the check for lost transaction markers in topic '%s', which needs %s"
-                .formatted(name, requirement));
+            "the check for lost transaction markers in topic '%s', which needs the requests DescribeProducers and DescribeTransactions"
+                .formatted(name));
       }
     }
   }

@@ -49,7 +49,7 @@ abstract class FailedTransactionCases extends KafkaFixture {
             inputTopic,
             "group.id",
             inputTopic);
-    WrittenTopics topics = new WrittenTopics(admin, List.of(), _ -> {});
+    WrittenTopics topics = new WrittenTopics(admin, List.of(), TIMEOUT, _ -> {});
     try (var writer = new MarkerCheckingProducer(settings, admin, topics, failureCounts);
         var member =
             new KafkaConsumer<>(

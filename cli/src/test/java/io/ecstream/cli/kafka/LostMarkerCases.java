@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,7 @@ import org.apache.kafka.clients.admin.DescribeTransactionsResult;
 import org.apache.kafka.clients.admin.ForwardingAdmin;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -374,7 +377,6 @@ abstract class LostMarkerCases extends JoinFixture {
   }
 
   @Test
-  @ExpectedFailure("only DescribeProducers shows a hanging transaction's id, and it needs Read")
   void keepsACommitOfTheJoinsProducerWithoutReadPermission() throws Exception {
     try (Admin unauthorized =
         new ForwardingAdmin(Map.of("bootstrap.servers", broker.address())) {
@@ -387,8 +389,14 @@ abstract class LostMarkerCases extends JoinFixture {
             return super.describeProducers(partitions, options);
           }
         }) {
-      assertCommitSurvivesNextAbort(unauthorized);
+      assertThatThrownBy(() -> assertCommitSurvivesNextAbort(unauthorized))
+          .hasMessageContaining("needs Read on topic");
     }
+
+    try (var writer = createJoinProducer(admin)) {
+      writer.initTransactions();
+    }
+    assertThat(readIds(labelledTopic)).containsExactly(1L);
   }
 
   @Test
@@ -477,7 +485,7 @@ abstract class LostMarkerCases extends JoinFixture {
     return new MarkerCheckingProducer(
         Map.of("bootstrap.servers", broker.address(), "transactional.id", applicationId),
         joinAdmin,
-        new WrittenTopics(joinAdmin, List.of(labelledTopic), _ -> {}),
+        new WrittenTopics(joinAdmin, List.of(labelledTopic), Duration.ofSeconds(1), _ -> {}),
         ConcurrentHashMultiset.create());
   }
 

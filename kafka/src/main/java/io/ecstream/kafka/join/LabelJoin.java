@@ -122,7 +122,8 @@ public final class LabelJoin {
     if (deadLetterTopic != null) {
       writtenNames.add(deadLetterTopic);
     }
-    WrittenTopics writtenTopics = new WrittenTopics(admin, writtenNames, listener::onSkip);
+    WrittenTopics writtenTopics =
+        new WrittenTopics(admin, writtenNames, kafka.getMarkerTimeout(), listener::onSkip);
     JoinClients clients = createClients(admin, writtenTopics, inputs, jobs, options, listener);
     // By default RocksDB extracts its library to a temporary file, which each kill leaves behind.
     NativeLibraryLoader.getInstance()
