@@ -4,5 +4,5 @@
 - **Symptom:** Exit 1 with "Unhandled error in EndTxnResponse". Plain Kafka producers got that error in 4 of 4,768 fencings at random times.
 - **Cause:** Kafka 4.4 can answer a commit with `UNKNOWN_SERVER_ERROR` while it is fencing the producer.
 - **Fix:** That error counts as a fencing, also for an import's dead letters. The next run fences the id and reads the stored position, so either outcome of the commit is safe.
-- **Test:** `TransactionWriterTest`. A timeout of `MonitoredProcess.waitForMetric` now includes the exit status and the log.
-- **Cost:** The client's exception has no specific type, so its message is compared. If a broker fails every commit in this way, the export repeats its warning and does not exit.
+- **Test:** `TransactionalProducerTest`. A timeout of `MonitoredProcess.waitForMetric` now includes the exit status and the log.
+- **Cost:** See [bug-join-exits-on-failed-commit.md](bug-join-exits-on-failed-commit.md).
