@@ -77,6 +77,8 @@ final class DeadLetterWriter implements AutoCloseable {
         }
       }
       if (!offsets.isEmpty()) {
+        // After a fatal error of a send, Kafka's producer never completes a pending offset commit.
+        producer.flush();
         producer.sendOffsetsToTransaction(offsets, consumer.groupMetadata());
         producer.commitTransaction();
       }
