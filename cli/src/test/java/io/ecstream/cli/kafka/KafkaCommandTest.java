@@ -35,6 +35,12 @@ class KafkaCommandTest extends KafkaTestBase {
   class ExportOwner extends ExportOwnerCases {}
 
   @Nested
+  class FailedTransaction extends FailedTransactionCases {}
+
+  @Nested
+  class ReadPermission extends ReadPermissionCases {}
+
+  @Nested
   class Join extends JoinCases {}
 
   @Nested
