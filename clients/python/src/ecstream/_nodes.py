@@ -31,16 +31,16 @@ _CLUSTER_MISMATCH_CODE = grpc.StatusCode.FAILED_PRECONDITION
 # A silent connection is replaced after twice this time. TCP alone would resume it up to 2 minutes
 # after a partition.
 _KEEPALIVE_MILLIS = 10_000
-# Only the connection of unary calls has these. gRPC's ping times out even while data arrives, which
-# would close a stream on a slow link. The owner of a stream calls `replace_connection` instead.
-_KEEPALIVE_OPTIONS = (
-    ("grpc.keepalive_time_ms", _KEEPALIVE_MILLIS),
-    ("grpc.keepalive_permit_without_calls", 1),
-    ("grpc.http2.ping_timeout_ms", _KEEPALIVE_MILLIS),
-    ("grpc.http2.max_pings_without_data", 0),
-)
+# gRPC's ping times out even while data arrives, which would close a stream on a slow link. So only
+# TCP must acknowledge the pings of a stream's connection.
+_INFINITE_MILLIS = 2**31 - 1
 _UNARY_CONNECTION_INDEX = -1
 _CHANNEL_OPTIONS = (
+    ("grpc.keepalive_time_ms", _KEEPALIVE_MILLIS),
+    # gRPC sets TCP_USER_TIMEOUT to this.
+    ("grpc.keepalive_timeout_ms", _KEEPALIVE_MILLIS),
+    ("grpc.keepalive_permit_without_calls", 1),
+    ("grpc.http2.max_pings_without_data", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 100),
     # Despite its name, this is the timeout of a connection attempt.
@@ -133,6 +133,8 @@ class Nodes:
             _close_channel(self._channels.pop(key))
         for index in range(len(self)):
             self.get_channel(index)
+            # Otherwise the first unary call after `close` would create an open channel.
+            self.get_channel(index, _UNARY_CONNECTION_INDEX)
 
     def get_channel(self, index: int, connection_index: int = 0) -> grpc.Channel:
         """Each `connection_index` is a separate TCP connection."""
@@ -244,7 +246,8 @@ class Nodes:
 
     def _create_channel(self, address: str, connection_index: int) -> grpc.Channel:
         is_unary = connection_index == _UNARY_CONNECTION_INDEX
-        options = _CHANNEL_OPTIONS + (_KEEPALIVE_OPTIONS if is_unary else ())
+        ping_timeout_millis = _KEEPALIVE_MILLIS if is_unary else _INFINITE_MILLIS
+        options = (*_CHANNEL_OPTIONS, ("grpc.http2.ping_timeout_ms", ping_timeout_millis))
         if self._credentials is None:
             return grpc.insecure_channel(f"dns:///{address}", options)
         return grpc.secure_channel(f"dns:///{address}", self._credentials, options)
