@@ -23,7 +23,8 @@ final class EventParser {
   /**
    * The events of a block, up to its first invalid row.
    *
-   * @param epochSeconds the time of each event; empty without a time column
+   * @param epochSeconds the time of each event, NaN for a row of empty values; empty without a time
+   *     column
    * @param failure the fault of that row, if there is one
    * @param minusOneLine the first line with the binary label -1, or 0
    * @param unterminatedLine the line of the last event if no line break follows it, or 0
@@ -198,7 +199,8 @@ final class EventParser {
         throw new CsvException(header.inputName(), row.getLine(), e.getReason());
       }
       if (timeColumn >= 0) {
-        epochSeconds.add(TimeParser.parseEpochSeconds(row, timeColumn));
+        epochSeconds.add(
+            row.isBlank() ? Double.NaN : TimeParser.parseEpochSeconds(row, timeColumn));
       }
       events.addEvent(event);
       if (layout.eventId() < 0) {

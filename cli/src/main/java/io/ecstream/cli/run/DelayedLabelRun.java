@@ -57,7 +57,8 @@ final class DelayedLabelRun {
   /**
    * Returns the micro-batches of {@code events}, without their {@code events} field.
    *
-   * @param epochSeconds the time of each event, if the delay is a duration
+   * @param epochSeconds the time of each event, if the delay is a duration. NaN does not advance
+   *     the time
    */
   List<ResultBatch> processEvents(
       EventColumns events, ByteBuffer standardizedRows, double[] epochSeconds) {
@@ -100,7 +101,7 @@ final class DelayedLabelRun {
   /** Events of different times are in different micro-batches, as on a cluster with no backlog. */
   private int findBatchEnd(int firstRow, int rowCount, double[] epochSeconds) {
     int maxEndRow = Math.min(rowCount, firstRow + job.getBatchEventLimit());
-    int endRow = delay.isDuration() ? firstRow : maxEndRow;
+    int endRow = delay.isDuration() ? firstRow + 1 : maxEndRow;
     while (endRow < maxEndRow && epochSeconds[endRow] == epochSeconds[firstRow]) {
       endRow++;
     }
@@ -113,7 +114,7 @@ final class DelayedLabelRun {
           "event number %d is %d s older than an earlier one, which exceeds --label-delay; sort the rows by --time-column"
               .formatted(eventCount + 1, Math.round(currentTime - time)));
     }
-    currentTime = Math.max(currentTime, time);
+    currentTime = Double.isNaN(time) ? currentTime : Math.max(currentTime, time);
     while (hasDueLabel()) {
       updateRows.clear();
       updateLabels.clear();

@@ -199,6 +199,16 @@ class RunCommandTest {
   }
 
   @Test
+  void scoresARowOfEmptyValuesAtTheTimeOfTheRowAbove() throws IOException {
+    Path input =
+        writeInput("label,x,day\n,,\n1,1,2024-05-01\n,,\n0,2,2024-05-02\n,,\n1,3,2024-05-03\n");
+    Path results = directory.resolve("results.csv");
+    runSuccessfully("run", input, "--label-delay=1h", "--time-column=day", "--output", results);
+    assertThat(Files.readAllLines(results).stream().skip(1).map(line -> line.split(",", -1)[2]))
+        .containsExactly("0", "0", "0", "1", "1", "2");
+  }
+
+  @Test
   void refusesRowsThatAreNotInTimeOrder() throws IOException {
     Path input = writeInput("label,x,day\n1,1,2024-05-31\n0,2,2024-05-30T02:00:00+02:00\n");
     assertThat(CommandResult.runForFailure("run", input, "--label-delay=1h", "--time-column=day"))
