@@ -6,4 +6,5 @@
 - **Fix:** At its start, a controller writes every block of zeros in both files again. Blocks with content are not written, so a crash cannot tear them.
 - **Test:** `LogFilesTest.writesExactlyTheBlocksThatASparseCopyOmits`.
 - **Cost:** One more read of both files per start, and the write of their zeros.
-- **Limit:** Sparse segments of sources and sinks are not allocated. If another program takes the last free block, their writes fail sooner, including those of history marks.
+- **The same mistake:** Sources and sinks could not write their history marks on that disk. They now allocate their history segments in the same way (`SparseFilesTest`).
+  Sparse segments of payload and results only make a full disk refuse events sooner.

@@ -6,11 +6,11 @@ import io.ecstream.server.runtime.Checksums;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.runtime.Protobufs;
 import io.ecstream.server.storage.Disk;
+import io.ecstream.server.storage.SparseFiles;
 import io.ecstream.server.wire.RaftLogRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -81,23 +81,7 @@ final class LogFiles {
         disk.createFile(fileName);
       }
       extendFile(disk, fileName, MIN_FILE_BYTES);
-      rewriteZeroBlocks(disk, fileName);
-    }
-  }
-
-  /** A sparse copy of the file has holes instead of those blocks, and so no space for them. */
-  private static void rewriteZeroBlocks(Disk disk, String fileName) throws IOException {
-    ByteString bytes = disk.read(fileName, 0, Math.toIntExact(disk.getFileBytes(fileName)));
-    ByteString zeroBlock = PADDING.substring(0, Disk.BLOCK_BYTES);
-    for (int position = 0; position < bytes.size(); position += Disk.BLOCK_BYTES) {
-      int start = position;
-      while (bytes.substring(position).startsWith(zeroBlock)) {
-        position += Disk.BLOCK_BYTES;
-      }
-      if (position > start) {
-        disk.write(
-            fileName, start, Collections.nCopies((position - start) / Disk.BLOCK_BYTES, zeroBlock));
-      }
+      SparseFiles.rewriteZeroBlocks(disk, fileName);
     }
   }
 

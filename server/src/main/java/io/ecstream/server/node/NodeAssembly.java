@@ -21,6 +21,7 @@ import io.ecstream.server.storage.Disk;
 import io.ecstream.server.storage.DiskWatcher;
 import io.ecstream.server.storage.FileDisk;
 import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.storage.SparseFiles;
 import io.ecstream.server.transport.EventLoops;
 import io.grpc.BindableService;
 import java.nio.file.Path;
@@ -108,6 +109,7 @@ final class NodeAssembly {
 
   private NodeStorage openStorage() {
     FileDisk disk = new FileDisk(node.dataDirectory());
+    SparseFiles.allocateHistorySegments(disk);
     NodeStorage storage = NodeStorage.open(environment, disk);
     DiskWatcher.startWatching(disk, /* deletionHandler= */ null);
     JobUpdateWarmUp.warmUpJobUpdates();
