@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An open CSV whose header has been read. docs/files.md lists the accepted forms. */
 public final class CsvInput implements Closeable {
-  private final Path file;
   private final CsvOptions options;
   private final TextInput text;
   private final CsvHeader header;
@@ -30,12 +29,8 @@ public final class CsvInput implements Closeable {
   private @Nullable DecimalMarkDetector pendingDetector;
 
   private CsvInput(
-      Path file,
-      CsvOptions options,
-      TextInput text,
-      Function<CsvHeader, List<String>> listRequiredNames)
+      CsvOptions options, TextInput text, Function<CsvHeader, List<String>> listRequiredNames)
       throws IOException {
-    this.file = file;
     this.options = options;
     this.text = text;
     this.header = CsvHeader.readHeader(text, listRequiredNames, skippedLines);
@@ -53,9 +48,19 @@ public final class CsvInput implements Closeable {
   public static CsvInput open(
       Path file, CsvOptions options, Function<CsvHeader, List<String>> listRequiredNames)
       throws IOException {
-    TextInput text = TextInput.open(file, options.encoding);
+    return readHeader(TextInput.open(file, options.encoding), options, listRequiredNames);
+  }
+
+  /** See {@link TextInput#reopenInput}. */
+  CsvInput reopenInput(Function<CsvHeader, List<String>> listRequiredNames) throws IOException {
+    return readHeader(text.reopenInput(options.encoding), options, listRequiredNames);
+  }
+
+  private static CsvInput readHeader(
+      TextInput text, CsvOptions options, Function<CsvHeader, List<String>> listRequiredNames)
+      throws IOException {
     try {
-      return new CsvInput(file, options, text, listRequiredNames);
+      return new CsvInput(options, text, listRequiredNames);
     } catch (IOException e) {
       text.close();
       throw new IOException("%s is truncated or damaged (%s)".formatted(text.name(), e), e);
@@ -133,7 +138,7 @@ public final class CsvInput implements Closeable {
       addLaterRows(detector, block);
       if (!detector.showsDecimalPoint() && detector.hasAmbiguousInteger() && isRegularFile()) {
         pendingDetector = null;
-        try (CsvInput input = open(file, options, _ -> header.names())) {
+        try (CsvInput input = reopenInput(_ -> header.names())) {
           RecordSplitter splitter = createSplitter.apply(input);
           for (TextBlock next = splitter.readBlock();
               next != null && !detector.showsDecimalPoint();

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads an input CSV as validated events. Background threads parse ahead of the caller. */
 public final class EventCsvReader implements Closeable {
 
-  private final Path file;
   private final CsvOptions options;
   private final CsvInput input;
   private final BlockPipeline.BlockSource<RowBlock> rowBlocks;
@@ -44,8 +43,7 @@ public final class EventCsvReader implements Closeable {
   private boolean isMinusOneLabelKnown;
   private boolean isFirstRowChecked;
 
-  private EventCsvReader(Path file, CsvOptions options, CsvInput input, JobSelection selection) {
-    this.file = file;
+  private EventCsvReader(CsvOptions options, CsvInput input, JobSelection selection) {
     this.options = options;
     this.input = input;
     this.selection = selection;
@@ -75,8 +73,23 @@ public final class EventCsvReader implements Closeable {
             file,
             options,
             header -> InputFeatures.listColumnNames(selectJob.apply(header).parsedJob()));
+    return createReader(input, options, selectJob);
+  }
+
+  /**
+   * Reads the open regular file again, even if it was renamed or deleted. Close the result before
+   * this reader.
+   */
+  public EventCsvReader reopenReader(JobSelection newSelection) throws IOException {
+    List<String> names = InputFeatures.listColumnNames(newSelection.parsedJob());
+    return createReader(input.reopenInput(_ -> names), options, _ -> newSelection);
+  }
+
+  private static EventCsvReader createReader(
+      CsvInput input, CsvOptions options, Function<CsvHeader, JobSelection> selectJob)
+      throws IOException {
     try {
-      return new EventCsvReader(file, options, input, selectJob.apply(input.getHeader()));
+      return new EventCsvReader(options, input, selectJob.apply(input.getHeader()));
     } catch (RuntimeException e) {
       input.close();
       throw e;
@@ -263,7 +276,7 @@ public final class EventCsvReader implements Closeable {
 
   /** Reads the whole file again, and returns null unless its first row totals the others. */
   private @Nullable CsvException findLeadingTotalsFault() throws InterruptedException {
-    try (EventCsvReader reader = open(file, options, _ -> selection)) {
+    try (EventCsvReader reader = reopenReader(selection)) {
       reader.setCommittedPrefix(CommittedPrefix.coverAllEvents(0));
       while (reader.readEvents() != null) {
         // The sequencer adds up the rows.
@@ -296,8 +309,7 @@ public final class EventCsvReader implements Closeable {
       throw SignedLabelCheck.createException(
           getInputName(), minusOneLine, "it has -1, and the later labels of a pipe are unknown");
     }
-    SignedLabelCheck.checkFile(
-        file, options, input.getHeader(), layout, minusOneLine, parser.getNumberColumns());
+    SignedLabelCheck.checkFile(input, layout, minusOneLine, parser.getNumberColumns());
     isMinusOneLabelKnown = true;
   }
 

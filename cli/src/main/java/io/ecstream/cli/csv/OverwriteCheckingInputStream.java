@@ -2,8 +2,8 @@ package io.ecstream.cli.csv;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.Arrays;
 
 /**
@@ -16,13 +16,43 @@ final class OverwriteCheckingInputStream extends InputStream {
   private record Sample(long position, ByteBuffer bytes) {}
 
   private final String name;
-  private final FileChannel channel;
+
+  /** Not a FileChannel, which an interrupt of one stream's thread would close for all streams. */
+  private final RandomAccessFile file;
+
+  private final long startPosition;
+  private final boolean ownsFile;
+  private long position;
   private Sample firstSample = new Sample(0, ByteBuffer.allocate(0));
   private Sample lastSample = firstSample;
 
-  OverwriteCheckingInputStream(String name, FileChannel channel) {
+  OverwriteCheckingInputStream(String name, RandomAccessFile file, long startPosition) {
+    this(name, file, startPosition, true);
+  }
+
+  private OverwriteCheckingInputStream(
+      String name, RandomAccessFile file, long startPosition, boolean ownsFile) {
     this.name = name;
-    this.channel = channel;
+    this.file = file;
+    this.startPosition = startPosition;
+    this.ownsFile = ownsFile;
+    position = startPosition;
+  }
+
+  /**
+   * Returns a stream of the same open file from the start position, which also verifies this one's
+   * samples. It is valid until this stream is closed.
+   */
+  synchronized OverwriteCheckingInputStream reopenStream() {
+    OverwriteCheckingInputStream stream =
+        new OverwriteCheckingInputStream(name, file, startPosition, false);
+    stream.firstSample = firstSample;
+    stream.lastSample = lastSample;
+    return stream;
+  }
+
+  synchronized long getPosition() {
+    return position;
   }
 
   @Override
@@ -32,9 +62,8 @@ final class OverwriteCheckingInputStream extends InputStream {
   }
 
   @Override
-  public int read(byte[] bytes, int offset, int length) throws IOException {
-    long position = channel.position();
-    int byteCount = channel.read(ByteBuffer.wrap(bytes, offset, length));
+  public synchronized int read(byte[] bytes, int offset, int length) throws IOException {
+    int byteCount = readBytes(position, bytes, offset, length);
     verifySample(firstSample);
     verifySample(lastSample);
     if (byteCount > 0) {
@@ -45,13 +74,26 @@ final class OverwriteCheckingInputStream extends InputStream {
       int skippedLength = byteCount - sampleLength;
       lastSample =
           copySample(position + skippedLength, bytes, offset + skippedLength, sampleLength);
+      position += byteCount;
     }
     return byteCount;
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    if (ownsFile) {
+      synchronized (file) {
+        file.close();
+      }
+    }
+  }
+
+  private int readBytes(long filePosition, byte[] bytes, int offset, int length)
+      throws IOException {
+    synchronized (file) {
+      file.seek(filePosition);
+      return file.read(bytes, offset, length);
+    }
   }
 
   private static Sample copySample(long position, byte[] bytes, int offset, int length) {
@@ -63,7 +105,10 @@ final class OverwriteCheckingInputStream extends InputStream {
     ByteBuffer current = ByteBuffer.allocate(sample.bytes().remaining());
     int byteCount = 0;
     while (current.hasRemaining() && byteCount >= 0) {
-      byteCount = channel.read(current, sample.position() + current.position());
+      int offset = current.position();
+      byteCount =
+          readBytes(sample.position() + offset, current.array(), offset, current.remaining());
+      current.position(offset + Math.max(0, byteCount));
     }
     if (!current.flip().equals(sample.bytes())) {
       throw new IOException(

@@ -2,7 +2,6 @@ package io.ecstream.cli.csv;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -11,8 +10,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
 
-/** A regular file that is being read through {@code channel}. */
-record RegularFile(Path path, FileChannel channel) {
+/** A regular file that is being read through {@code stream}. */
+record RegularFile(Path path, OverwriteCheckingInputStream stream) {
   /** Covers writers that reopen the file, and those of other users or hosts, which /proc hides. */
   private static final Duration MIN_UNMODIFIED_DURATION = Duration.ofSeconds(2);
 
@@ -27,7 +26,7 @@ record RegularFile(Path path, FileChannel channel) {
     }
     Duration age = Duration.between(Files.getLastModifiedTime(path).toInstant(), Instant.now());
     Thread.sleep(age.isNegative() ? MIN_UNMODIFIED_DURATION : MIN_UNMODIFIED_DURATION.minus(age));
-    return isOpenForWriting(realPath) || Files.size(path) != channel.position();
+    return isOpenForWriting(realPath) || Files.size(path) != stream.getPosition();
   }
 
   private static boolean isOpenForWriting(Path realPath) {

@@ -2,7 +2,6 @@ package io.ecstream.cli.csv;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 
 /**
  * Establishes that a binary label of -1 means class 0, and not a missing label: the whole file must
@@ -18,16 +17,11 @@ final class SignedLabelCheck {
 
   private SignedLabelCheck() {}
 
-  /** Reads the labels of the regular file {@code file}, whose first -1 is on minusOneLine. */
+  /** Reads the labels of the regular file {@code openInput}, whose first -1 is on minusOneLine. */
   static void checkFile(
-      Path file,
-      CsvOptions options,
-      CsvHeader header,
-      EventLayout layout,
-      long minusOneLine,
-      int[] numberColumns)
+      CsvInput openInput, EventLayout layout, long minusOneLine, int[] numberColumns)
       throws InterruptedException {
-    try (CsvInput input = CsvInput.open(file, options, _ -> header.names())) {
+    try (CsvInput input = openInput.reopenInput(_ -> openInput.getHeader().names())) {
       String inputName = input.getHeader().inputName();
 
       boolean hasPositiveLabel = false;

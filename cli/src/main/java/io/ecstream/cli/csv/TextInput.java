@@ -8,13 +8,14 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
@@ -56,22 +57,42 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
         isStandardInput
             ? Files.isRegularFile(source) && Files.isReadable(source) && countLinks(source) > 0
             : Files.isRegularFile(source);
-    InputStream bytes =
-        isStandardInput && !isRegularFile ? System.in : new FileInputStream(source.toFile());
-    RegularFile regularFile = null;
-    if (isRegularFile) {
-      FileChannel channel = ((FileInputStream) bytes).getChannel();
-      if (isStandardInput) {
-        // The shell may have read lines. Descriptor 0 keeps its position for the next reader.
-        channel.position(new FileInputStream(FileDescriptor.in).getChannel().position());
-      }
-      regularFile = new RegularFile(source, channel);
-      bytes =
-          ReadAheadInputStream.builder()
-              .setInputStream(new OverwriteCheckingInputStream(name, channel))
-              .setBufferSize(READ_AHEAD_BYTES)
-              .get();
+    if (!isRegularFile) {
+      return openStream(
+          name, isStandardInput ? System.in : new FileInputStream(source.toFile()), null, encoding);
     }
+    // The shell may have read lines. Descriptor 0 keeps its position for the next reader.
+    long startPosition =
+        isStandardInput ? new FileInputStream(FileDescriptor.in).getChannel().position() : 0;
+    OverwriteCheckingInputStream stream =
+        new OverwriteCheckingInputStream(
+            name, new RandomAccessFile(source.toFile(), "r"), startPosition);
+    return openRegularFile(name, new RegularFile(source, stream), encoding);
+  }
+
+  /**
+   * Reads the open regular file again, since a rotation may have given its path to another. Close
+   * the result before this input.
+   */
+  TextInput reopenInput(Charset encoding) throws IOException {
+    RegularFile openFile = Objects.requireNonNull(file);
+    return openRegularFile(
+        name, new RegularFile(openFile.path(), openFile.stream().reopenStream()), encoding);
+  }
+
+  private static TextInput openRegularFile(String name, RegularFile file, Charset encoding)
+      throws IOException {
+    InputStream bytes =
+        ReadAheadInputStream.builder()
+            .setInputStream(file.stream())
+            .setBufferSize(READ_AHEAD_BYTES)
+            .get();
+    return openStream(name, bytes, file, encoding);
+  }
+
+  private static TextInput openStream(
+      String name, InputStream bytes, @Nullable RegularFile regularFile, Charset encoding)
+      throws IOException {
     try {
       return new TextInput(
           name, decodeBytes(name, decompressBytes(name, bytes), encoding), regularFile);

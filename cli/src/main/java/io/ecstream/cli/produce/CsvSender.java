@@ -89,15 +89,9 @@ public final class CsvSender {
       throws IOException, InterruptedException {
     List<JobDescription> jobs = inspector.fetchJobs();
     InputIndex index = new InputIndex(clientConfig, inspector);
-    try (EventCsvReader reader = InputLayout.openReader(file, csvOptions, jobs);
-        // Opened now, because a rotation can rename the file while its committed rows are skipped.
-        EventCsvReader scanReader =
-            producerId == null && reader.isRegularFile() && reader.getLayout().eventId() >= 0
-                ? InputLayout.openReader(file, csvOptions, jobs)
-                : null) {
+    try (EventCsvReader reader = InputLayout.openReader(file, csvOptions, jobs)) {
       Path realPath = findRealPath(file);
-      InputMatcher matcher =
-          new InputMatcher(file, csvOptions, reader, sendOptions.skipsChangedEvents);
+      InputMatcher matcher = new InputMatcher(reader, sendOptions.skipsChangedEvents);
       List<InputLayout> layouts = InputLayout.listLayouts(reader.getHeader(), jobs);
       Optional<Candidate> candidate =
           matcher.findCandidate(
@@ -181,8 +175,7 @@ public final class CsvSender {
       }
       // Without an id column, equal rows in different inputs are ordinary.
       OverlapCheck overlapCheck =
-          new OverlapCheck(
-              index, state, errors, producerId == null && currentLayout.hasIdColumn(), scanReader);
+          new OverlapCheck(index, state, errors, producerId == null && currentLayout.hasIdColumn());
       if (layout.hasSameFieldColumns(currentLayout) || !position.hasLaterRows()) {
         return sendRemainingEvents(
             matcher, position, position, state, secondEventCheck, overlapCheck);
@@ -198,7 +191,7 @@ public final class CsvSender {
             change
                 + ". A pipe cannot be read under both, so nothing was sent. Pass --skip-committed once, to send the later rows with the current columns");
       }
-      try (EventCsvReader currentReader = currentLayout.reopenReader(file, csvOptions)) {
+      try (EventCsvReader currentReader = currentLayout.reopenReader(reader)) {
         List<LeadingEvent> currentEvents = currentLayout.peekLeadingEvents(currentReader);
         InputPosition currentPosition = new InputPosition(currentReader, currentLayout, prefix);
         try {
@@ -251,7 +244,7 @@ public final class CsvSender {
       throws IOException, InterruptedException {
     try {
       if (loadSendableEvents(position) > 0) {
-        overlapCheck.checkFile(position.layout);
+        overlapCheck.checkFile(matcher, position.layout);
         ProducerOptions options =
             ProducerOptions.DEFAULTS.withJobEpoch(position.layout.sentJob.getJobEpoch());
         try (Producer producer = Producer.open(clientConfig, state.producerId(), options)) {

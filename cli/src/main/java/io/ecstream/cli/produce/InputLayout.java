@@ -88,12 +88,12 @@ final class InputLayout {
         file, options, header -> new InputLayout(header, jobs).getJobSelection());
   }
 
-  /** Opens a regular file once more, with these columns. */
-  EventCsvReader reopenReader(Path file, CsvOptions options) throws IOException {
-    return EventCsvReader.open(file, options, _ -> getJobSelection());
+  /** Reads the regular file of {@code reader} once more, with these columns. */
+  EventCsvReader reopenReader(EventCsvReader reader) throws IOException {
+    return reader.reopenReader(getJobSelection());
   }
 
-  JobSelection getJobSelection() {
+  private JobSelection getJobSelection() {
     return new JobSelection(parsedJob, sentJob);
   }
 

@@ -2,13 +2,11 @@ package io.ecstream.cli.produce;
 
 import io.ecstream.cli.csv.CommittedPrefix;
 import io.ecstream.cli.csv.CsvException;
-import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.client.ProducerInspector.CommittedState;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.EventColumns;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,8 +18,7 @@ import java.util.stream.Collectors;
  * Compares an input with the producer ids that may have sent it. If there is one, the input must
  * start with its committed events, and is refused otherwise.
  */
-record InputMatcher(
-    Path file, CsvOptions options, EventCsvReader reader, boolean skipsChangedEvents) {
+record InputMatcher(EventCsvReader reader, boolean skipsChangedEvents) {
   /** A producer id, and the columns with which it may have read the input. */
   record Candidate(InputLayout layout, CommittedState state) {
     CommittedPrefix getPrefix() {
@@ -93,7 +90,7 @@ record InputMatcher(
     if (events.size() != 1 || !reader.isRegularFile()) {
       return events;
     }
-    try (EventCsvReader secondReader = layout.reopenReader(file, options)) {
+    try (EventCsvReader secondReader = layout.reopenReader(reader)) {
       InputPosition position = new InputPosition(secondReader, layout, CommittedPrefix.EMPTY);
       while (position.getSecondEvent() == null && position.loadEvents() > 0) {
         position.takeEvents(position.loadEvents());
@@ -133,7 +130,7 @@ record InputMatcher(
 
   private boolean isPrefixOfFile(Candidate candidate) throws IOException, InterruptedException {
     InputLayout layout = candidate.layout();
-    try (EventCsvReader secondReader = layout.reopenReader(file, options)) {
+    try (EventCsvReader secondReader = layout.reopenReader(reader)) {
       InputPosition position = new InputPosition(secondReader, layout, candidate.getPrefix());
       return position.skipToIndex(candidate.state().committedSequence())
           && position.matchesCursor(InputCursor.parseCursor(candidate.state()));
@@ -166,7 +163,7 @@ record InputMatcher(
     if (!reader.isRegularFile()) {
       return description;
     }
-    try (EventCsvReader secondReader = layout.reopenReader(file, options)) {
+    try (EventCsvReader secondReader = layout.reopenReader(reader)) {
       InputPosition position = new InputPosition(secondReader, layout, candidate.getPrefix());
       if (!position.skipToIndex(eventIndex) || position.loadEvents() == 0) {
         return description;

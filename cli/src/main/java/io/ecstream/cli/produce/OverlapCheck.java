@@ -8,6 +8,7 @@ import io.ecstream.client.ClientException;
 import io.ecstream.client.ProducerInspector.CommittedState;
 import io.ecstream.protocol.v1.EventColumns;
 import io.grpc.Status;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,39 +22,29 @@ final class OverlapCheck {
   private final CommittedState state;
   private final PrintWriter errors;
   private final boolean isEnabled;
-  private final @Nullable EventCsvReader scanReader;
   private @Nullable RangeIndex cachedRanges;
 
-  /**
-   * Does nothing unless {@code isEnabled}. {@code state} is that of the input's producer id. {@code
-   * scanReader} is an unused second reader of the input, or null for a pipe.
-   */
-  OverlapCheck(
-      InputIndex index,
-      CommittedState state,
-      PrintWriter errors,
-      boolean isEnabled,
-      @Nullable EventCsvReader scanReader) {
+  /** Does nothing unless {@code isEnabled}. {@code state} is that of the input's producer id. */
+  OverlapCheck(InputIndex index, CommittedState state, PrintWriter errors, boolean isEnabled) {
     this.index = index;
     this.state = state;
     this.errors = errors;
     this.isEnabled = isEnabled;
-    this.scanReader = scanReader;
   }
 
   /** Call this before any event is sent. Reads a regular file to its end, and ignores a pipe. */
-  void checkFile(InputLayout layout) throws InterruptedException {
-    if (!isEnabled || scanReader == null) {
+  void checkFile(InputMatcher matcher, InputLayout layout)
+      throws IOException, InterruptedException {
+    if (!isEnabled || !matcher.reader().isRegularFile()) {
       return;
     }
     RangeIndex ranges = loadRanges();
     OverlapFinder finder = new OverlapFinder(ranges.getRangesByProducer().values());
-    try {
-      scanReader.replaceJob(layout.getJobSelection());
-      scanReader.setCommittedPrefix(new Candidate(layout, state).getPrefix());
-      for (EventColumns events = scanReader.readEvents();
+    try (EventCsvReader reader = layout.reopenReader(matcher.reader())) {
+      reader.setCommittedPrefix(new Candidate(layout, state).getPrefix());
+      for (EventColumns events = reader.readEvents();
           events != null;
-          events = scanReader.readEvents()) {
+          events = reader.readEvents()) {
         finder.addEvents(EventChecksums.hashEvents(layout.selectHashedColumns(events)));
       }
     } catch (CsvException _) {
@@ -61,7 +52,7 @@ final class OverlapCheck {
     }
     for (Map.Entry<String, InputRange> other : ranges.getRangesByProducer().entrySet()) {
       if (!other.getKey().equals(state.producerId())) {
-        requireNoOverlap(scanReader.getInputName(), finder, other.getKey(), other.getValue());
+        requireNoOverlap(matcher.reader().getInputName(), finder, other.getKey(), other.getValue());
       }
     }
     commitRange(finder.getFileRange());

@@ -33,6 +33,19 @@ class OverwrittenInputTest {
   }
 
   @Test
+  void readsTheOpenFileAgainAfterItWasDeleted() throws IOException {
+    Path file = Files.writeString(directory.resolve("events.csv"), "1,2\n".repeat(LINE_COUNT));
+    try (TextInput input = TextInput.open(file, UTF_8)) {
+      Files.delete(file);
+      input.reopenInput(UTF_8).close();
+      try (TextInput secondInput = input.reopenInput(UTF_8)) {
+        assertThat(secondInput.reader().lines().count()).isEqualTo(LINE_COUNT);
+      }
+      assertThat(input.reader().lines().count()).isEqualTo(LINE_COUNT);
+    }
+  }
+
+  @Test
   void readsAFileThatGrowsAndIsThenReplacedByARename() throws IOException {
     Path file = Files.writeString(directory.resolve("events.csv"), "1,2\n".repeat(LINE_COUNT));
     try (TextInput input = TextInput.open(file, UTF_8)) {

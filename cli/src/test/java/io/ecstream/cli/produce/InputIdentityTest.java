@@ -3,7 +3,6 @@ package io.ecstream.cli.produce;
 import static io.ecstream.cli.CommandResult.runCommand;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
-import static io.ecstream.cli.CommandResult.startCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -17,8 +16,6 @@ import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
 import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
-import java.io.StringWriter;
-import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -462,23 +459,16 @@ class InputIdentityTest {
 
   /** Returns the exit code of a produce whose input is renamed before it skips committed events. */
   private int produceWithRotation(Path input, boolean createsEmptyFile) throws Exception {
-    StringWriter errors =
-        new StringWriter() {
-          @Override
-          public void write(String text, int offset, int length) {
-            try {
-              if (text.substring(offset, offset + length).contains("skipping")) {
-                Files.move(input, Path.of(input + ".1"));
-                if (createsEmptyFile) {
-                  Files.createFile(input);
-                }
+    int exitCode =
+        SkipCallback.runProduce(
+            config,
+            input,
+            () -> {
+              Files.move(input, Path.of(input + ".1"));
+              if (createsEmptyFile) {
+                Files.createFile(input);
               }
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          }
-        };
-    int exitCode = startCommand(errors, "produce", config, input.toString()).get();
+            });
     assertThat(Path.of(input + ".1")).exists();
     return exitCode;
   }

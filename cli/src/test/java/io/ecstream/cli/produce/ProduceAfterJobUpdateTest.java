@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +192,28 @@ class ProduceAfterJobUpdateTest {
   }
 
   @Test
+  void skipsNoRowOfAFileThatReplacesTheInputDuringTheSkip() throws Exception {
+    String job = "{features: [{name: speed}], columns: {label: %s}}";
+    String header = "event_id,late_45,late_60,speed\n";
+    String longer = header + "21,1,0,121\n22,1,0,122\n23,1,0,123\n";
+    String other = header + "31,1,0,131\n32,1,0,132\n33,1,0,133\n";
+    updateJob(job.formatted("late_45"));
+    Path input = writeFile(longer.replace("23,1,0,123\n", ""));
+    runSuccessfully("produce", config, input);
+    updateJob(job.formatted("late_60"));
+
+    Files.writeString(input, longer);
+    assertThat(SkipCallback.runProduce(config, input, () -> Files.writeString(input, other)))
+        .isOne();
+    Files.writeString(input, longer);
+    SkipCallback rotation =
+        () -> Files.move(writeFile(other), input, StandardCopyOption.ATOMIC_MOVE);
+    assertThat(SkipCallback.runProduce(config, input, rotation)).isZero();
+    runSuccessfully("produce", config, Files.move(input, directory.resolve("other.csv")));
+    assertThat(listIdsAndLabels()).containsExactly("21:1", "22:1", "23:0", "31:0", "32:0", "33:0");
+  }
+
+  @Test
   void resumesAFileWhoseNewIdAndStreamColumnsAreEmptyInTheCommittedRows() throws Exception {
     updateJob("{features: [{name: v}], columns: {event_id: pallet}}");
     Path input = writeFile("pallet,v\n901,910\n902,911\n");
@@ -274,7 +297,7 @@ class ProduceAfterJobUpdateTest {
     List<JobDescription> jobs = List.of(job.setMaxRequestEvents(maxRequestEvents).build());
     CsvOptions options = new CsvOptions();
     try (EventCsvReader reader = InputLayout.openReader(input, options, jobs)) {
-      return new InputMatcher(input, options, reader, false)
+      return new InputMatcher(reader, false)
           .readLeadingEvents(InputLayout.listLayouts(reader.getHeader(), jobs).getFirst());
     }
   }
