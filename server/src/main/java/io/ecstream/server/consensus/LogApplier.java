@@ -27,6 +27,9 @@ final class LogApplier {
 
   private long snapshotDueCount;
 
+  /** The last position at which {@link #shrinkLog} has created a snapshot. */
+  private LogPosition shrinkPosition = new LogPosition(0, 0);
+
   /**
    * The end of the unapplied entries that {@link #findConfirmedList} has parsed, and their list.
    */
@@ -76,14 +79,33 @@ final class LogApplier {
     }
     if (entryCount >= snapshotDueCount
         || log.countBytes(snapshotIndex, commitIndex) >= MAX_BYTES_BETWEEN_SNAPSHOTS) {
-      log.compactEntries(
-          RaftSnapshot.newBuilder()
-              .setPosition(appliedPosition.toMessage())
-              .setEntryCount(entryCount)
-              .setState(stateMachine.createSnapshot())
-              .build());
-      scheduleSnapshot();
+      compactEntries(stateMachine.createSnapshot());
     }
+  }
+
+  /** Replaces the applied entries with a snapshot, if that makes the log smaller. */
+  void shrinkLog() {
+    RaftSnapshot snapshot = log.getSnapshot();
+    long snapshotIndex = snapshot.getPosition().getIndex();
+    if (appliedPosition.index() <= snapshotIndex || appliedPosition.equals(shrinkPosition)) {
+      return;
+    }
+    shrinkPosition = appliedPosition;
+    ByteString state = stateMachine.createSnapshot();
+    if (state.size() - snapshot.getState().size()
+        < log.countBytes(snapshotIndex, appliedPosition.index())) {
+      compactEntries(state);
+    }
+  }
+
+  private void compactEntries(ByteString state) {
+    log.compactEntries(
+        RaftSnapshot.newBuilder()
+            .setPosition(appliedPosition.toMessage())
+            .setEntryCount(entryCount)
+            .setState(state)
+            .build());
+    scheduleSnapshot();
   }
 
   Optional<ByteString> createFirstEntry(long term) {

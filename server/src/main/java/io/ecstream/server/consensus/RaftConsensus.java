@@ -151,6 +151,8 @@ public class RaftConsensus implements Consensus {
     if (writer.hasFailed()) {
       core.abandonRole();
       quorumEndNanos = nowNanos;
+      // On a full disk, the retry must fit the whole log into the existing file.
+      getApplier().shrinkLog();
     } else {
       getAdmission().poll();
       core.poll(nowNanos);

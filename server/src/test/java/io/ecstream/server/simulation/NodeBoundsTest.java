@@ -161,6 +161,29 @@ final class NodeBoundsTest {
   }
 
   @Test
+  void controllersWithFullDisksCommitMoreEntriesThanTheirLogFilesHold() {
+    SimulatedCluster cluster = createCluster(1 << 30, Scenario.UNREACHED_QUEUE_BYTES);
+    cluster.releasedEntries.setSnapshotInterval(1_000_000);
+    startProducers(cluster, 1);
+    var _ = new ModelSubscriber(cluster, "default", () -> {});
+    cluster.getAllNodes().forEach(SimulatedNode::start);
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    for (SimulatedNode controller : cluster.getNodes(NodeRole.CONTROLLER)) {
+      controller.restart(); // Creates the second log file.
+      cluster.scheduler.runFor(Duration.ofSeconds(1));
+    }
+
+    cluster
+        .getNodes(NodeRole.CONTROLLER)
+        .forEach(node -> node.getDisk().setForeignBytes(SimulatedNode.DISK_BYTES));
+    cluster.scheduler.runFor(Duration.ofSeconds(60));
+
+    long startOffset = getEndOffset(cluster);
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(getEndOffset(cluster)).isGreaterThan(startOffset);
+  }
+
+  @Test
   void sourcesCountTheEventsOfARepeatedRequestOnce() {
     ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
     run.finishInput();
