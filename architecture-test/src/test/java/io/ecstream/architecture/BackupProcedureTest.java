@@ -33,6 +33,18 @@ class BackupProcedureTest {
   }
 
   @Test
+  void aBackupHasTheFilesBehindASymbolicLink() throws Exception {
+    Path volume = Files.createDirectory(directory.resolve("volume"));
+    Path dataDirectory = Files.createSymbolicLink(directory.resolve("prod/data"), volume);
+    Files.writeString(volume.resolve("log-0"), "before");
+    assertThat(runBlock("tar --create", 0)).isZero();
+    Files.delete(volume.resolve("log-0"));
+
+    assertThat(runBlock("tar --extract", 0)).isZero();
+    assertThat(dataDirectory.resolve("log-0")).hasContent("before");
+  }
+
+  @Test
   void aRestoreChangesNothingIfTheStopFails() throws Exception {
     assertThat(runBlock("tar --extract", 1)).isNotZero();
     assertThat(directory.resolve("prod/log-0")).hasContent("after");
