@@ -8,5 +8,5 @@
   1. Gaps between the replies counted as stalls, which raised the target from 80 to up to 300 ms.
   2. A probe starts once the limit has fallen, even if the order has not drained, as when the sources follow the other sink. So a queue counted as a base latency of up to 270 ms.
   3. The order exceeded the limit by up to 20,000 events, probably because events that are synced but not committed do not count.
-- **Failed attempt:** With a probe that waits for the order to drain, the worst latency per second was still 0.16 to 0.83 s.
+- **Failed attempt:** With a probe that waits for the order to drain, the worst latency per second was still 0.16 to 0.83 s. That probe was [adopted later](bug-probe-measures-other-sinks-queue.md).
 - **Test:** `FloodTest.quietProducerKeepsItsLatencyWhileAFloodSaturatesAllLinksToTheSinks`, an expected failure. It does not cover the three causes of the real runs.

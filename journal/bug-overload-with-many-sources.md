@@ -38,7 +38,7 @@ A bound from the lowest recent sync latency did as well as the mean in these cas
 - If a source's proposals share one queue with its copies, an overload still lowers the simulated output, from 8,600 to 6,900 events/s, and a quiet producer waits 3 s
   (an expected failure in `ScaledOverloadTest`). With the earlier refill, the output stopped.
 - The runs on separate machines were not repeated, and no real source ran on a limited link.
-- **Four sources without spare CPU deliver a third to a half less than before.** That is [still open](bug-overload-without-spare-cpu.md).
+- **Four sources without spare CPU deliver a third to a half less than before.** That is [partly fixed](bug-overload-without-spare-cpu.md).
   On 32 cores, 4 sources under an overload [delivered as much as before](cost-of-fixes.md).
 
 Real processes: 2+1, `freight`, label share 0.02, 2 million events/s offered by 8 producers. All nodes and the generator shared 4 cores of a busy machine, and were still compiling.

@@ -53,17 +53,13 @@ final class ScaledOverloadTest {
   /** The pauses model the wait for a core. With more credit, about 15,000 events/s are scored. */
   @Test
   void anOverloadUsesTheCapacityWithoutSpareCpu() {
-    ScaledCluster run = new ScaledCluster(1, 4, 0, Link.PROCESSOR_OUTPUT, 400_000);
-    for (SimulatedNode node : run.cluster.getAllNodes()) {
-      var _ =
-          new GrayFaults(run.cluster)
-              .pauseInDutyCycle(node, Duration.ofMillis(40), Duration.ofMillis(5));
-    }
+    assertOutputWithoutSpareCpu(4);
+  }
 
-    run.setProducerCount(60);
-    run.measureInterval(4);
-
-    assertThat(run.measureInterval(4).resultsPerSecond()).isGreaterThan(10_000);
+  @Test
+  @ExpectedFailure("without spare CPU, the credit window takes seconds to grow")
+  void anOverloadReachesTheCapacityWithin2SecondsWithoutSpareCpu() {
+    assertOutputWithoutSpareCpu(2);
   }
 
   @ParameterizedTest
@@ -90,5 +86,20 @@ final class ScaledOverloadTest {
     run.measureInterval(3);
 
     assertThat(run.measureInterval(4).resultsPerSecond()).isGreaterThanOrEqualTo(sustainedRate);
+  }
+
+  /** Measures the second interval of {@code intervalSeconds}. */
+  private static void assertOutputWithoutSpareCpu(int intervalSeconds) {
+    ScaledCluster run = new ScaledCluster(1, 4, 0, Link.PROCESSOR_OUTPUT, 400_000);
+    for (SimulatedNode node : run.cluster.getAllNodes()) {
+      var _ =
+          new GrayFaults(run.cluster)
+              .pauseInDutyCycle(node, Duration.ofMillis(40), Duration.ofMillis(5));
+    }
+
+    run.setProducerCount(60);
+    run.measureInterval(intervalSeconds);
+
+    assertThat(run.measureInterval(intervalSeconds).resultsPerSecond()).isGreaterThan(10_000);
   }
 }
