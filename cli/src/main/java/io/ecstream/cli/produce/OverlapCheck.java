@@ -89,14 +89,18 @@ final class OverlapCheck {
       CommittedState other = index.fetchUnlessDeleted(otherId);
       long committedCount = other == null ? otherRange.eventCount() : other.committedSequence();
       long fileEventCount = finder.getFileRange().eventCount();
-      if (overlap.countAlignedEvents(state.committedSequence(), fileEventCount, committedCount)
-          > 0) {
+      long alignedCount =
+          overlap.countAlignedEvents(state.committedSequence(), fileEventCount, committedCount);
+      if (alignedCount > 0) {
+        long alignedStartIndex = Math.max(state.committedSequence(), overlap.getShift());
         throw new IllegalArgumentException(
-            "%s overlaps the input of producer '%s', which %s: its events number %d to %d are number %d to %d there. Nothing was sent. Remove the rows which that producer has committed; to send them again as new events, pass --producer-id %s"
+            "%s overlaps the input of producer '%s', which %s: its events number %d to %d align with committed ones, because its events number %d to %d are number %d to %d there. Nothing was sent. Remove all the rows which that producer has committed, since only those at its start and end are recognized; to send them again as new events, pass --producer-id %s"
                 .formatted(
                     inputName,
                     otherId,
                     other == null ? "was deleted" : "has committed " + committedCount + " events",
+                    alignedStartIndex + 1,
+                    alignedStartIndex + alignedCount,
                     overlap.fileIndex() + 1,
                     overlap.fileIndex() + overlap.eventCount(),
                     overlap.otherIndex() + 1,

@@ -27,7 +27,6 @@ class InputOverlapTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure("the error names only the four compared events")
   void namesEveryRowOfAnOverlap() throws IOException {
     runSuccessfully("produce", config, writeInput("aligned", IntStream.range(100, 200)));
 
