@@ -489,6 +489,16 @@ class InputIdentityTest {
     assertEventCount(30);
   }
 
+  @Test
+  @ExpectedFailure("a file whose ids restart can have the same first and last hashes")
+  void repeatsNoRowOfACopyWithThreeCorrectedFirstRows() throws Exception {
+    String[] firstRows = "1,1 2,2 3,3 4,4 5,5 6,6 7,7 8,8 9,9 10,10".split(" ", -1);
+    String[] secondRows = "1,0 2,0 3,0 4,4 5,5 6,6 7,7 8,8 9,9 10,10".split(" ", -1);
+    runSuccessfully("produce", config, writeInput("1.csv", "three-corrected", firstRows));
+    runCommand("produce", config, writeInput("2.csv", "three-corrected", secondRows));
+    assertEventCount(10);
+  }
+
   /** Writes a row for each id from {@code startId} up to, but excluding, {@code endId}. */
   private Path writeRange(String stream, int startId, int endId) throws IOException {
     return writeInput(
