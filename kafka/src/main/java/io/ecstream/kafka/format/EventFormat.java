@@ -16,11 +16,14 @@ public record EventFormat(
 
   static final String SERVED_PREDICTION_FIELD = "served_prediction";
 
-  /** Returns a hash of the job and the options, which is the same in every process. */
+  /**
+   * Returns a hash of the job and the options, which is the same in every process. It omits
+   * job_epoch, since a running import keeps its job after an update of the optimizer.
+   */
   public long computeHash() {
     return Hashing.farmHashFingerprint64()
         .newHasher()
-        .putBytes(names.getJob().toByteArray())
+        .putBytes(names.getJob().toBuilder().clearJobEpoch().build().toByteArray())
         .putBoolean(allowsAbsentFeatures)
         .putBoolean(allowsLabelsWithoutFeatures)
         .hash()

@@ -30,6 +30,16 @@ class RecordFormatTest {
       """;
 
   @Test
+  void hashesTheFeaturesButNotTheJobEpoch() {
+    List<Long> hashes =
+        Stream.of(JOB, JOB.toBuilder().setJobEpoch(1).build(), createJob("x", "z"))
+            .map(job -> new EventFormat(new FieldNames(List.of(job)), false, false).computeHash())
+            .toList();
+
+    assertThat(hashes.get(0)).isEqualTo(hashes.get(1)).isNotEqualTo(hashes.get(2));
+  }
+
+  @Test
   void decodesFieldsByName() {
     assertThat(createDecoder(false).decodeEvent(null, VALUE.getBytes(UTF_8)))
         .usingRecursiveComparison()
