@@ -32,8 +32,11 @@ public final class LossReporter {
     long offset = Objects.requireNonNull(failure.offsetOutOfRangePartitions().get(partition));
     if (failure instanceof LogTruncationException truncation) {
       OffsetAndMetadata divergence = truncation.divergentOffsets().get(partition);
+      // A broker gives no offset for a leader epoch above its own.
       if (divergence == null) {
-        throw createTruncationException(partition.partition(), offset);
+        throw LeaderCheck.createFormerLeaderException(
+            partition,
+            "it lacks the leader epoch in which offset %d was reached".formatted(offset));
       }
       reportTruncation(partition.partition(), divergence.offset(), offset);
       return divergence;

@@ -67,11 +67,19 @@ final class PositionReader implements AutoCloseable {
 
   /** Waits for the open transactions. A shard's position is final once its writers are fenced. */
   ExportPosition readFinalPosition() throws InterruptedException {
-    long firstOffset = fetchFirstOffset();
-    long endOffset =
+    return readFinalPosition(
         KafkaClients.fetchOffsets(
                 admin, partition.topic(), 1, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)
-            .getFirst();
+            .getFirst());
+  }
+
+  /** Like {@link #readFinalPosition()}, after a {@link LeaderCheck} with {@code writer}. */
+  ExportPosition readVerifiedPosition(TransactionWriter writer) throws InterruptedException {
+    return readFinalPosition(LeaderCheck.seekToVerifiedEnd(admin, writer, consumer, partition));
+  }
+
+  private ExportPosition readFinalPosition(long endOffset) {
+    long firstOffset = fetchFirstOffset();
     ExportPosition position = readPosition(firstOffset, endOffset);
     // Compaction never advances the first offset.
     if (!position.hasEveryShard() && firstOffset > 0) {

@@ -15,10 +15,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 
@@ -68,7 +66,7 @@ final class Reconciler {
     long topicCount =
         endOffset == 0
             ? 0
-            : countExportedResults(kafka, admin, ResultJson.decodeOffset(lastResult));
+            : countExportedResults(kafka, admin, writer, ResultJson.decodeOffset(lastResult));
     try (Subscriber subscriber = Subscriber.open(cluster, owner.subscription(), firstOffset)) {
       ResultRecords records = createRecords(subscriber, this::skipIfExported);
       while (!records.isExhausted()) {
@@ -129,19 +127,24 @@ final class Reconciler {
   }
 
   /** Reads the whole topic, and returns how many results pass {@link #isComparable}. */
-  private long countExportedResults(KafkaClients kafka, Admin admin, long lastOffset)
+  private long countExportedResults(
+      KafkaClients kafka, Admin admin, TransactionWriter writer, long lastOffset)
       throws InterruptedException {
     matchedRecords.loadRecords(kafka, admin, firstOffset);
     int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
-    var ends =
-        KafkaClients.fetchOffsets(
-            admin, topic, partitionCount, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     Map<TopicPartition, Long> unreachedEnds = new HashMap<>();
-    IntStream.range(0, partitionCount)
-        .forEach(index -> unreachedEnds.put(new TopicPartition(topic, index), ends.get(index)));
+    List<TopicPartition> partitions =
+        IntStream.range(0, partitionCount)
+            .mapToObj(index -> new TopicPartition(topic, index))
+            .toList();
     long resultCount = 0;
     try (Consumer<byte[], byte[]> consumer = kafka.createConsumer()) {
-      consumer.assign(unreachedEnds.keySet());
+      consumer.assign(partitions);
+      consumer.seekToEnd(partitions); // The check needs a position for every assigned partition.
+      for (TopicPartition partition : partitions) {
+        unreachedEnds.put(
+            partition, LeaderCheck.seekToVerifiedEnd(admin, writer, consumer, partition));
+      }
       consumer.seekToBeginning(unreachedEnds.keySet());
       while (!unreachedEnds.isEmpty()) {
         for (ConsumerRecord<byte[], byte[]> record :

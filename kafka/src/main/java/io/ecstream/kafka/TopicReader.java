@@ -76,6 +76,7 @@ final class TopicReader implements AutoCloseable {
     int partitionCount = fetchPartitionCount();
     Map<Integer, OffsetAndMetadata> endOffsets =
         KafkaClients.awaitResult(topic.requestEndOffsets(listPartitions(0, partitionCount)));
+    endOffsets.forEach(this::checkLeaderEpoch);
     endOffsets.forEach((partition, end) -> unreachedEndOffsets.put(partition, end.offset()));
     position.addMissingEpochs(endOffsets);
     assignPartitions(0, partitionCount);
@@ -151,6 +152,18 @@ final class TopicReader implements AutoCloseable {
       topic.describeSameTopic();
       for (EndOffsetSampler.Sample sample : samples) {
         recordBacklogEnd(sample.partition(), sample.end());
+      }
+    }
+  }
+
+  /** Throws if {@code end}, which was requested after the position, is that of a former leader. */
+  private void checkLeaderEpoch(int partition, OffsetAndMetadata end) {
+    if (partition < position.getPartitionCount() && end.leaderEpoch().isPresent()) {
+      int positionEpoch = TopicPosition.getEpoch(position.getNextOffset(partition));
+      if (TopicPosition.getEpoch(end) < positionEpoch) {
+        throw LeaderCheck.createFormerLeaderException(
+            new TopicPartition(options.topic(), partition),
+            "it lacks leader epoch %d, which the import has reached".formatted(positionEpoch));
       }
     }
   }

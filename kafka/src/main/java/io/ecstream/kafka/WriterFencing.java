@@ -47,7 +47,7 @@ record WriterFencing(ExportServices services) {
           new TransactionRepair(
               services, writer, fenceOtherWriters(share.memberCount(), writerLimit));
       repair.repairPositionTopic();
-      ExportPosition position = reader.readFinalPosition();
+      ExportPosition position = reader.readVerifiedPosition(writer);
       if (position.getWriterLimit() == writerLimit) {
         repair.repairResultTopic();
         return position;

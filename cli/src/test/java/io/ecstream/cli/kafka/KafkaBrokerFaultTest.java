@@ -12,4 +12,7 @@ class KafkaBrokerFaultTest extends KafkaTestBase {
 
   @Nested
   class BootstrapFailure extends BootstrapFailureCases {}
+
+  @Nested
+  class FormerLeader extends FormerLeaderCases {}
 }

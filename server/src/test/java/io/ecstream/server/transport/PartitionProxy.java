@@ -9,18 +9,18 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A TCP proxy whose connections can go unresponsive without closing, as in a network partition. */
-final class PartitionProxy implements AutoCloseable {
+public final class PartitionProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final HostPort target;
   private volatile int blackholedSocketCount;
 
-  PartitionProxy(String targetAddress) throws IOException {
+  public PartitionProxy(String targetAddress) throws IOException {
     target = HostPort.parse(targetAddress);
     Thread.ofPlatform().daemon().start(this::acceptConnections);
   }
 
-  String getAddress() {
+  public String getAddress() {
     return "127.0.0.1:" + listener.getLocalPort();
   }
 
