@@ -92,15 +92,13 @@ final class OverlapCheck {
       long alignedCount =
           overlap.countAlignedEvents(state.committedSequence(), fileEventCount, committedCount);
       if (alignedCount > 0) {
-        long alignedStartIndex = Math.max(state.committedSequence(), overlap.getShift());
+        // Aligned events can be new, as in a file sorted by stream, so their range is not reported.
         throw new IllegalArgumentException(
-            "%s overlaps the input of producer '%s', which %s: its events number %d to %d align with committed ones, because its events number %d to %d are number %d to %d there. Nothing was sent. Remove all the rows which that producer has committed, since only those at its start and end are recognized; to send them again as new events, pass --producer-id %s"
+            "%s overlaps the input of producer '%s', which %s: for example, events number %d to %d are number %d to %d there. Nothing was sent. Only the first and last events of that input are recorded, so any other row can be committed or new. Compare the two inputs, and remove all the rows which that producer has committed, and no others; to send them again as new events, pass --producer-id %s"
                 .formatted(
                     inputName,
                     otherId,
                     other == null ? "was deleted" : "has committed " + committedCount + " events",
-                    alignedStartIndex + 1,
-                    alignedStartIndex + alignedCount,
                     overlap.fileIndex() + 1,
                     overlap.fileIndex() + overlap.eventCount(),
                     overlap.otherIndex() + 1,

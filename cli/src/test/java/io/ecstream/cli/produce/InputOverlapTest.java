@@ -27,13 +27,14 @@ class InputOverlapTest {
   @TempDir Path directory;
 
   @Test
-  void namesEveryRowOfAnOverlap() throws IOException {
+  void callsNoUncomparedRowCommitted() throws IOException {
     runSuccessfully("produce", config, writeInput("aligned", IntStream.range(100, 200)));
 
-    assertThat(runForFailure("produce", config, writeInput("aligned", IntStream.range(150, 250))))
-        .contains("its events number 1 to 50 ");
-    assertThat(runForFailure("produce", config, writeInput("aligned", IntStream.range(70, 150))))
-        .contains("its events number 31 to 80 ");
+    // The 30 new rows precede the 50 committed ones, and so align with other committed ones.
+    IntStream ids = IntStream.concat(IntStream.range(500, 530), IntStream.range(150, 200));
+    assertThat(runForFailure("produce", config, writeInput("aligned", ids)))
+        .contains("for example, events number 77 to 80 ", "remove all the rows", "no others")
+        .doesNotContain("number 1 to ");
   }
 
   @Test
