@@ -121,7 +121,7 @@ public record CsvHeader(
               : "lines %d to %d look like events"
                   .formatted(eventLines.getFirst(), eventLines.getLast());
       throw new CsvException(
-          "%s: %s, but lines above the header on line %d would be skipped; move the header to the top"
+          "%s: %s, but lines above the header on line %d would be skipped; remove a title or a summary, or move the header above the events"
               .formatted(inputName, finding, line));
     }
   }

@@ -38,11 +38,13 @@ final class DecimalMarkDetector {
     }
   }
 
-  /** Returns whether a column of integers refuses 1.234 until some row shows the decimal point. */
+  /**
+   * Returns whether a column with integers refuses 1.234 until some row shows the decimal point.
+   */
   boolean needsDecimalPoint() {
     return header.delimiter() == ','
         && listMarks().isEmpty()
-        && samples.stream().anyMatch(ColumnSample::hasOnlyIntegers);
+        && (samples.stream().anyMatch(ColumnSample::hasOnlyIntegers) || hasAmbiguousInteger());
   }
 
   /** Takes a row beyond the sample. Call {@link #createParsers} first. */
@@ -56,9 +58,11 @@ final class DecimalMarkDetector {
     }
   }
 
-  /** Returns whether a later row has a value such as 1.234 in a column of integers. */
+  /**
+   * Returns whether the sample has 1.250 beside integers, or a later row 1.234 after only integers.
+   */
   boolean hasAmbiguousInteger() {
-    return hasAmbiguousInteger;
+    return hasAmbiguousInteger || samples.stream().anyMatch(ColumnSample::suggestsGroupedIntegers);
   }
 
   boolean showsDecimalPoint() {

@@ -122,7 +122,14 @@ final class EventParser {
     EventCollector collector = new EventCollector(block.getUnterminatedLine());
     CsvException failure = null;
     try {
-      block.forEachRow(collector::addRow);
+      boolean hasNul = block.hasNul();
+      block.forEachRow(
+          row -> {
+            if (hasNul) {
+              requireNoNul(row);
+            }
+            collector.addRow(row);
+          });
     } catch (CsvException e) {
       // The other fields of a row of totals may be invalid too.
       failure = collector.captionIdFaultsByRow.getOrDefault(collector.rowCount, e);
@@ -139,6 +146,19 @@ final class EventParser {
         collector.emptyRows,
         collector.emptyIdLinesByRow,
         collector.captionIdFaultsByRow);
+  }
+
+  /** Checks the used columns of {@code row}. */
+  private void requireNoNul(CsvRow row) {
+    IntStream columns = IntStream.concat(featureParser.listHeaderIndexes(), layout.listIndexes());
+    for (int column : IntStream.concat(columns, IntStream.of(timeColumn)).toArray()) {
+      if (column >= 0 && row.getText(column).indexOf('\0') >= 0) {
+        throw new CsvException(
+            header.inputName(),
+            row.getLine(),
+            "column '%s' %s".formatted(header.names().get(column), RecordSplitter.NUL_FAULT));
+      }
+    }
   }
 
   private final class EventCollector {

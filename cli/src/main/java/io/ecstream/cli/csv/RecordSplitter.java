@@ -5,6 +5,7 @@ import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ final class RecordSplitter {
   record TextBlock(
       String text, long firstLine, int rowCount, long unterminatedLine, List<Long> emptyRowLines) {}
 
+  static final String NUL_FAULT =
+      "has a NUL character, as a damaged or partly copied file does; copy the file again or, if the original has NUL characters too, remove them";
+
   private static final int READ_CHARS = 1 << 16;
   private static final int MAX_RECORD_CHARS = BoundedLineReader.MAX_LINE_CHARS;
   private static final int MAX_BLOCK_CHARS = 16 << 20;
@@ -35,7 +39,8 @@ final class RecordSplitter {
 
   /**
    * Matches a row whose values are all empty, or is null if such rows are skipped. Without an id
-   * column they are events, except at the end of the input, where spreadsheets add them.
+   * column they are events, except where spreadsheets add them: at the end of the input, or of a
+   * part before a repeated header.
    */
   private final @Nullable Pattern emptyRowPattern;
 
@@ -65,6 +70,7 @@ final class RecordSplitter {
   private boolean isInQuotes;
   private boolean isQuotedField;
   private boolean hasQuotedLineBreak;
+  private boolean hasNul;
   private int carriageReturnEnd = -1;
   private boolean isExhausted;
   private @Nullable CsvException failure;
@@ -146,11 +152,20 @@ final class RecordSplitter {
       } else if (character != '\0') {
         handleLineBreak(character);
       } else if (!allowsNul) {
-        stopReading(
-            "the row has a NUL character, as a damaged or partly copied file does; copy or save the file again");
+        handleNul();
       }
     }
     return true;
+  }
+
+  /**
+   * Consecutive NULs can replace whole rows. {@link EventParser} checks the column of a single one.
+   */
+  private void handleNul() {
+    if (hasNul && buffer[position - 2] == '\0') {
+      stopReading("the row " + NUL_FAULT);
+    }
+    hasNul = true;
   }
 
   /** A quote opens at the start of a field, or after a closing quote as the second of a pair. */
@@ -187,7 +202,7 @@ final class RecordSplitter {
   private void endRecord() {
     if (hasQuotedLineBreak && countEventLines() > 1) {
       stopReading(
-          "a quoted field contains whole rows; remove the stray quote, or enclose the field in quotes and double each quote in it");
+          "a quoted field contains whole rows; remove the stray quote, or enclose the field in quotes and double each quote in it; if it is quoted correctly, remove its line breaks");
       return;
     }
     hasQuotedLineBreak = false;
@@ -201,9 +216,25 @@ final class RecordSplitter {
         hasPendingRow = buffer[index] > ' ' && buffer[index] != header.delimiter();
       }
     }
-    if (!hasPendingRow) {
+    if (hasNul && !hasPendingRow) {
+      stopReading("the row " + NUL_FAULT);
+    } else if (!hasPendingRow) {
       startRecord();
+    } else if (pendingEmptyRowCount > 0 && isRepeatedHeader()) {
+      pendingEmptyRowCount = 0;
     }
+    hasNul = false;
+  }
+
+  private boolean isRepeatedHeader() {
+    List<String> fields = CsvHeader.parseFields(header.delimiter(), getRecordText());
+    return fields.size() == header.names().size()
+        && IntStream.range(0, fields.size())
+            .allMatch(column -> header.repeatsName(column, fields.get(column)));
+  }
+
+  private String getRecordText() {
+    return new String(buffer, recordStart, position - recordStart);
   }
 
   /** Adds one of the empty rows before the pending row, or else that row. */
@@ -227,10 +258,7 @@ final class RecordSplitter {
   }
 
   private long countEventLines() {
-    return new String(buffer, recordStart, position - recordStart)
-        .lines()
-        .filter(eventLineMatcher::matchesQuotedLine)
-        .count();
+    return getRecordText().lines().filter(eventLineMatcher::matchesQuotedLine).count();
   }
 
   private void startBlock() {

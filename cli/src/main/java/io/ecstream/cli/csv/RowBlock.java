@@ -28,6 +28,10 @@ public final class RowBlock {
     return block.unterminatedLine();
   }
 
+  boolean hasNul() {
+    return block.text().indexOf('\0') >= 0;
+  }
+
   boolean endsWithQuote() {
     return block.text().endsWith("\"");
   }
