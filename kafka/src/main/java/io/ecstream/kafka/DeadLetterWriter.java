@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * copied offsets to a consumer group, and a later run skips those. For one thread.
  */
 final class DeadLetterWriter implements AutoCloseable {
-  private final KafkaClients kafka;
+  private final Function<String, Producer<byte[], byte[]>> createProducer;
+  private final Function<String, Consumer<byte[], byte[]>> createConsumer;
   private final @Nullable DeadLetters deadLetters;
 
   /** The transactional id and the group id. */
@@ -40,11 +42,13 @@ final class DeadLetterWriter implements AutoCloseable {
    * @param formatHash identifies the job and the options that determine which records are invalid
    */
   DeadLetterWriter(
-      KafkaClients kafka,
+      Function<String, Producer<byte[], byte[]>> createProducer,
+      Function<String, Consumer<byte[], byte[]>> createConsumer,
       @Nullable DeadLetters deadLetters,
       String shardProducerId,
       long formatHash) {
-    this.kafka = kafka;
+    this.createProducer = createProducer;
+    this.createConsumer = createConsumer;
     this.deadLetters = deadLetters;
     this.id = "ecstream-import:" + shardProducerId;
     this.formatHash = formatHash;
@@ -57,8 +61,8 @@ final class DeadLetterWriter implements AutoCloseable {
     }
     try {
       if (producer == null || consumer == null) {
-        consumer = kafka.createOffsetConsumer(id);
-        producer = kafka.createCopyingProducer(id);
+        consumer = createConsumer.apply(id);
+        producer = createProducer.apply(id);
         producer.initTransactions(); // The offsets are final once earlier writers are fenced.
       }
       loadRanges(consumer, letters);

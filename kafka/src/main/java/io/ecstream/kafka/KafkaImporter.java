@@ -177,7 +177,8 @@ public final class KafkaImporter implements AutoCloseable {
       JobWatcher jobWatcher = new JobWatcher(latestJob, jobs.getLast(), listener);
       DeadLetterWriter letterWriter =
           new DeadLetterWriter(
-              kafka,
+              kafka::createCopyingProducer,
+              kafka::createOffsetConsumer,
               deadLetters,
               cursors.getGroupId(origin).getShardProducerId(shard),
               format.computeHash());

@@ -33,7 +33,10 @@ class TransactionalProducerTest {
         assertThat(convertFailure(failure))
             .isInstanceOf(ProducerFencedException.class)
             .hasCause(failure)
-            .matches(TransactionWriter::isFencing);
+            .matches(TransactionWriter::isFencing)
+            .matches(
+                fencing ->
+                    TransactionWriter.isFencing(new KafkaException("dead letters", fencing)));
       }
     }
   }
