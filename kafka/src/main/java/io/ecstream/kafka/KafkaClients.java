@@ -56,6 +56,13 @@ public final class KafkaClients {
    */
   private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
 
+  /**
+   * An administrative client uses a partition's cached leader while its metadata lists that broker,
+   * and a broker that accepts connections without answering causes no refresh. The default is 5
+   * minutes.
+   */
+  private static final int METADATA_MAX_AGE_MILLIS = 5_000;
+
   /** Bounds the abort of an open transaction, which otherwise waits for a broker indefinitely. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -95,13 +102,19 @@ public final class KafkaClients {
     return settings;
   }
 
+  private Map<String, Object> createRefreshingSettings() {
+    Map<String, Object> settings = createSettings();
+    settings.putIfAbsent(CommonClientConfigs.METADATA_MAX_AGE_CONFIG, METADATA_MAX_AGE_MILLIS);
+    return settings;
+  }
+
   public Admin createAdmin() {
-    return Admin.create(createSettings());
+    return Admin.create(createRefreshingSettings());
   }
 
   /** Returns a client that fences transactional ids as fast as a producer does. */
   Admin createFencingAdmin() {
-    Map<String, Object> settings = createSettings();
+    Map<String, Object> settings = createRefreshingSettings();
     settings.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, FIRST_RETRY_BACKOFF_MILLIS);
     return Admin.create(settings);
   }
@@ -195,7 +208,7 @@ public final class KafkaClients {
 
   /** Returns a producer without transactions. */
   public Producer<byte[], byte[]> createProducer() {
-    Map<String, Object> settings = createSettings();
+    Map<String, Object> settings = createRefreshingSettings();
     settings.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
     return createDurableProducer(settings);
   }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -36,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
@@ -49,12 +51,14 @@ import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.header.Header;
@@ -378,25 +382,48 @@ abstract class LostMarkerCases extends JoinFixture {
 
   @Test
   void keepsACommitOfTheJoinsProducerWithoutReadPermission() throws Exception {
-    try (Admin unauthorized =
-        new ForwardingAdmin(Map.of("bootstrap.servers", broker.address())) {
-          @Override
-          public DescribeProducersResult describeProducers(
-              Collection<TopicPartition> partitions, DescribeProducersOptions options) {
-            if (!partitions.isEmpty()) {
-              throw new TopicAuthorizationException(Set.of(labelledTopic));
-            }
-            return super.describeProducers(partitions, options);
-          }
-        }) {
+    try (Admin unauthorized = createAdminWithoutRead()) {
       assertThatThrownBy(() -> assertCommitSurvivesNextAbort(unauthorized))
           .hasMessageContaining("needs Read on topic");
     }
 
     try (var writer = createJoinProducer(admin)) {
       writer.initTransactions();
+      writer.beginTransaction();
+      writer.send(createLabelledRecord(2)).get();
+      writer.abortTransaction();
     }
     assertThat(readIds(labelledTopic)).containsExactly(1L);
+  }
+
+  /** During a rebalance, the other thread commits only after this one has polled again. */
+  @Test
+  @ExpectedFailure("without Read, an open transaction of another thread looks like a hanging one")
+  void commitsBesideAnOpenTransactionWithoutReadPermission() throws Exception {
+    try (Admin unauthorized = createAdminWithoutRead();
+        var writer = createJoinProducer(unauthorized);
+        var otherWriter = createInitializedProducer(applicationId + "-other")) {
+      writer.initTransactions();
+      writer.beginTransaction();
+      otherWriter.beginTransaction();
+      otherWriter.send(createLabelledRecord(1)).get();
+      writer.send(createLabelledRecord(2)).get();
+
+      assertThatCode(writer::commitTransaction).doesNotThrowAnyException();
+    }
+  }
+
+  private Admin createAdminWithoutRead() {
+    return new ForwardingAdmin(Map.of("bootstrap.servers", broker.address())) {
+      @Override
+      public DescribeProducersResult describeProducers(
+          Collection<TopicPartition> partitions, DescribeProducersOptions options) {
+        if (!partitions.isEmpty()) {
+          throw new TopicAuthorizationException(Set.of(labelledTopic));
+        }
+        return super.describeProducers(partitions, options);
+      }
+    };
   }
 
   @Test
@@ -530,6 +557,29 @@ abstract class LostMarkerCases extends JoinFixture {
   @ExpectedFailure(value = "several requests can time out in series", isDeterministic = false)
   void continuesAnExportWithin29SecondsAfterItsLeaderStopsAnswering() throws Exception {
     assertExportWithPausedLeader(Duration.ofSeconds(29));
+  }
+
+  @Test
+  void listsOffsetsAfterTheCachedLeaderStopsAnswering() throws Exception {
+    moveTopic(inputTopic, 2);
+    moveTopic(inputTopic, 2, 1);
+    sendEvent(0, 0);
+    // The first timeout refreshes the metadata before Kafka fences the broker.
+    var kafka =
+        new KafkaClients(Map.of("bootstrap.servers", broker.address(), "request.timeout.ms", 3000));
+    try (Admin client = kafka.createAdmin()) {
+      Callable<List<Long>> fetchEndOffsets =
+          () ->
+              KafkaClients.fetchOffsets(
+                  client, inputTopic, 1, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+      assertThat(fetchEndOffsets.call()).containsExactly(1L);
+      sendSignal(secondBroker.process(), "STOP");
+      try {
+        assertThat(fetchEndOffsets.call()).containsExactly(1L);
+      } finally {
+        sendSignal(secondBroker.process(), "CONT");
+      }
+    }
   }
 
   private void assertExportWithPausedLeader(Duration timeout) throws Exception {
