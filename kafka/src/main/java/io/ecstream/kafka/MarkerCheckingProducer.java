@@ -55,6 +55,12 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
     this.topics = topics;
   }
 
+  /** Returns a record that changes no state store. */
+  public static ProducerRecord<byte[], byte[]> createTombstone(TopicPartition partition) {
+    return new ProducerRecord<>(
+        partition.topic(), partition.partition(), new byte[] {TOMBSTONE_KEY}, null);
+  }
+
   @Override
   public void initTransactions() {
     if (isLastCommitted == null) {
@@ -116,10 +122,7 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
         partitions = retryCall(this::fetchHangingPartitions)) {
       super.beginTransaction();
       for (TopicPartition partition : partitions) {
-        ParallelSender.sendRecord(
-            this,
-            new ProducerRecord<>(
-                partition.topic(), partition.partition(), new byte[] {TOMBSTONE_KEY}, null));
+        ParallelSender.sendRecord(this, createTombstone(partition));
       }
       flush();
       if (Boolean.TRUE.equals(isLastCommitted)) {

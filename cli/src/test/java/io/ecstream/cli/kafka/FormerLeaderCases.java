@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
+import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.join.ChangelogAdmin;
 import io.ecstream.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +34,13 @@ abstract class FormerLeaderCases extends KafkaFixture {
       try (Admin client = brokers.createAdmin()) {
         client.createTopics(List.of(new NewTopic(outputTopic, Map.of(0, List.of(1))))).all().get();
       }
-      var export = MonitoredProcess.startConnector(brokers.first(), listExportArguments());
+      // A periodic refresh of the metadata can reach either broker, and so avoid the former leader.
+      Path settings =
+          Files.writeString(
+              brokerDirectory.resolve("client.properties"), "metadata.max.age.ms=300000");
+      var export =
+          MonitoredProcess.startConnector(
+              brokers.first(), listExportArguments("--kafka-config=" + settings));
       closer.register(export::close);
       produceEvents(1, ByteString.EMPTY);
       export.waitForMetric("records_total", "1");
@@ -41,6 +53,28 @@ abstract class FormerLeaderCases extends KafkaFixture {
       boolean hasExited = export.process().process().waitFor(TIMEOUT);
       assertThat(export.logFile()).content().contains("stop or reconnect that broker");
       assertThat(hasExited).isTrue();
+    }
+  }
+
+  @Test
+  void restoresAChangelogUpToTheEndOfTheNewLeader(@TempDir Path brokerDirectory) throws Exception {
+    try (Closer closer = Closer.create()) {
+      var brokers = PartitionedBrokers.startBrokers(closer, brokerDirectory, inputTopic, "compact");
+      Map<String, Object> settings = Map.of("bootstrap.servers", brokers.first().address());
+      TopicPartition changelog = new TopicPartition(inputTopic, 0);
+      var request = Map.of(changelog, OffsetSpec.latest());
+      try (Admin client = new ChangelogAdmin(settings, new KafkaClients(settings))) {
+        client.listOffsets(request).all().get(); // Caches the leader.
+        brokers.replaceLeader();
+        sendWithNewProducer(brokers.first(), 0);
+
+        var listedEnd = client.listOffsets(request).partitionResult(changelog);
+        var restoredEnd =
+            client.listOffsets(request, new ListOffsetsOptions()).partitionResult(changelog);
+
+        assertThat(listedEnd.get().offset()).isZero();
+        assertThat(restoredEnd.get().offset()).isPositive();
+      }
     }
   }
 

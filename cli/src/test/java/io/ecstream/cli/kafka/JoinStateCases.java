@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -92,6 +93,18 @@ abstract class JoinStateCases extends JoinFixture {
               "1 0.1 1 0.1", "2 0.2 0 0.2", "3 0.3 1 0.3", "4 0.4 0 0.4", "5 0.5 1 0.5");
       waitForCounter("labelled_events", 6);
       waitForCounter("duplicate_labels", 1);
+    }
+  }
+
+  /** {@link FormerLeaderCases} shows that only this write gives a current end offset. */
+  @Test
+  void writesATombstoneBeforeItRestoresAStore() throws Exception {
+    sendScoredEvent(0, "kiel", 1, 0.5);
+    try (var _ = startJoin()) {
+      waitForCounter("kept_events", 1);
+      var records =
+          readRecords(List.of(new TopicPartition(applicationId + "-entries-changelog", 0)));
+      assertThat(records).first().extracting(ConsumerRecord::value).isNull();
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Multiset;
 import io.ecstream.kafka.GroupInputs;
 import io.ecstream.kafka.GroupLossDetector;
 import io.ecstream.kafka.JobTracker;
+import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
 import io.ecstream.kafka.MarkerCheckingProducer;
 import io.ecstream.kafka.WrittenTopics;
@@ -24,6 +25,7 @@ import org.apache.kafka.streams.KafkaClientSupplier;
  * @param onAssignment gets the partitions of a main consumer after each poll
  */
 record JoinClients(
+    KafkaClients kafka,
     Admin admin,
     WrittenTopics writtenTopics,
     Multiset<String> failureCounts,
@@ -35,7 +37,7 @@ record JoinClients(
     implements KafkaClientSupplier {
   @Override
   public Admin getAdmin(Map<String, Object> settings) {
-    return Admin.create(settings);
+    return new ChangelogAdmin(settings, kafka);
   }
 
   @Override

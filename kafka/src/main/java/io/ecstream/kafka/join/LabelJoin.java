@@ -171,6 +171,7 @@ public final class LabelJoin {
     TopicPartition firstPartition =
         new TopicPartition(JoinTopology.getRepartitionTopic(applicationId), 0);
     return new JoinClients(
+        kafka,
         admin,
         writtenTopics,
         ConcurrentHashMultiset.create(),

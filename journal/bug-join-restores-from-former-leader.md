@@ -1,0 +1,8 @@
+# The join lost events after it restored its state from a former leader
+
+- **Found by:** an independent model tester (review of the Kafka fixes).
+- **Symptom:** The leader of the changelogs lost its links to the other broker, and clients still reached it. A second process then took over. In two of four runs, 600 labelled events gave 500 records, with no error.
+- **Cause:** Kafka Streams restores a store up to the end offset that its administrative client lists. The former leader listed its old one, so the store lacked the events since the cut, although their input offsets were committed.
+- **Fix:** `ChangelogAdmin` takes each end offset from the acknowledgement of a tombstone, which only the current leader can give. A consumer that reads from the former leader then waits.
+- **Test:** `FormerLeaderCases.restoresAChangelogUpToTheEndOfTheNewLeader` and `JoinStateCases.writesATombstoneBeforeItRestoresAStore`.
+- **Cost:** One more producer per process, and one tombstone per store and restoration. The event path is unchanged. With or without the fix, the join can stall until that broker is stopped or reconnected, as an import does.
