@@ -27,8 +27,10 @@ final class LogApplier {
 
   private long snapshotDueCount;
 
-  /** The last position at which {@link #shrinkLog} has created a snapshot. */
+  /** The last position at which {@link #shrinkLog} has created a snapshot, and its limit. */
   private LogPosition shrinkPosition = new LogPosition(0, 0);
+
+  private long shrinkMaxBytes;
 
   /**
    * The end of the unapplied entries that {@link #findConfirmedList} has parsed, and their list.
@@ -83,17 +85,23 @@ final class LogApplier {
     }
   }
 
-  /** Replaces the applied entries with a snapshot, if that makes the log smaller. */
-  void shrinkLog() {
+  /**
+   * Replaces the applied entries with a snapshot, if that makes the log smaller and at most {@code
+   * maxBytes}.
+   */
+  void shrinkLog(long maxBytes) {
     RaftSnapshot snapshot = log.getSnapshot();
     long snapshotIndex = snapshot.getPosition().getIndex();
-    if (appliedPosition.index() <= snapshotIndex || appliedPosition.equals(shrinkPosition)) {
+    if (appliedPosition.index() <= snapshotIndex
+        || (appliedPosition.equals(shrinkPosition) && maxBytes <= shrinkMaxBytes)) {
       return;
     }
     shrinkPosition = appliedPosition;
+    shrinkMaxBytes = maxBytes;
     ByteString state = stateMachine.createSnapshot();
     if (state.size() - snapshot.getState().size()
-        < log.countBytes(snapshotIndex, appliedPosition.index())) {
+            < log.countBytes(snapshotIndex, appliedPosition.index())
+        && state.size() + log.countBytes(appliedPosition.index(), log.getLastIndex()) <= maxBytes) {
       compactEntries(state);
     }
   }

@@ -66,6 +66,9 @@ final class LogFiles {
   /** The size that this generation has requested for the other file. */
   private long reservedBytes;
 
+  /** The other file's size after a failed extension, until {@link #takeCompactionLimit} uses it. */
+  private long nextFileBytes = Long.MAX_VALUE;
+
   LogFiles(Disk disk, String clusterId) {
     this.disk = disk;
     this.clusterId = clusterId;
@@ -129,6 +132,20 @@ final class LogFiles {
     }
   }
 
+  /**
+   * Returns the bytes to compact the log to, if it is about to exceed the other file, and otherwise
+   * 0. A restart must write the whole log there, and cannot compact it, because the commit index is
+   * not stored. Returns each limit once.
+   */
+  long takeCompactionLimit() {
+    if (contentBytes <= nextFileBytes - MIN_FILE_BYTES / 4) {
+      return 0;
+    }
+    long limitBytes = Math.max(0, nextFileBytes - MIN_FILE_BYTES / 2);
+    nextFileBytes = Long.MAX_VALUE;
+    return limitBytes;
+  }
+
   private void writeAndSync(RaftLogRecord.Builder record, long randomToken) throws IOException {
     boolean isFirst = record.hasSnapshot();
     long nextGeneration = isFirst ? generation + 1 : generation;
@@ -139,6 +156,7 @@ final class LogFiles {
       endPosition = 0;
       contentBytes = 0;
       reservedBytes = MIN_FILE_BYTES;
+      nextFileBytes = Long.MAX_VALUE;
       closeDeletedFiles();
       if (!disk.listFiles().contains(fileName)) {
         disk.createFile(fileName);
@@ -177,7 +195,9 @@ final class LogFiles {
     }
     reservedBytes = minBytes;
     try {
+      nextFileBytes = disk.getFileBytes(fileName);
       extendFile(disk, fileName, minBytes);
+      nextFileBytes = Long.MAX_VALUE;
     } catch (FileLostException e) {
       throw e;
     } catch (IOException e) {

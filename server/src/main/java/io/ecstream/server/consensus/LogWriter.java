@@ -35,6 +35,11 @@ final class LogWriter {
     return hasFailed;
   }
 
+  /** See {@link LogFiles#takeCompactionLimit}. Returns 0 during a write, which owns the files. */
+  long takeCompactionLimit() {
+    return isWriting ? 0 : files.takeCompactionLimit();
+  }
+
   /** Returns whether the current or the last write is slow. */
   boolean isSlow(long nowNanos) {
     return nowNanos - slowEndNanos < 0

@@ -152,10 +152,14 @@ public class RaftConsensus implements Consensus {
       core.abandonRole();
       quorumEndNanos = nowNanos;
       // On a full disk, the retry must fit the whole log into the existing file.
-      getApplier().shrinkLog();
+      getApplier().shrinkLog(Long.MAX_VALUE);
     } else {
       getAdmission().poll();
       core.poll(nowNanos);
+      long limitBytes = writer.takeCompactionLimit();
+      if (limitBytes > 0) {
+        getApplier().shrinkLog(limitBytes);
+      }
     }
     writer.poll(nowNanos);
     getApplier().applyEntries(core.getCommitIndex());

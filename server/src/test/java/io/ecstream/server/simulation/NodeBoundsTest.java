@@ -2,11 +2,13 @@ package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.source.SourceListener;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ProducerRange;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -184,6 +186,29 @@ final class NodeBoundsTest {
   }
 
   @Test
+  void controllersRestartOnFullDisksWithOneSmallLogFile() throws IOException {
+    SimulatedCluster cluster = createCluster(1 << 30, Scenario.UNREACHED_QUEUE_BYTES);
+    cluster.releasedEntries.setSnapshotInterval(1_000_000);
+    startProducers(cluster, 4);
+    var _ = new ModelSubscriber(cluster, "default", () -> {});
+    for (SimulatedNode controller : cluster.getNodes(NodeRole.CONTROLLER)) {
+      SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1), 49 << 20);
+      createZeroFile(disk, "log-0", 576 << 10);
+      createZeroFile(disk, "log-1", 48 << 20);
+      controller.replaceDisk(disk);
+    }
+    cluster.getAllNodes().forEach(SimulatedNode::start);
+    cluster.scheduler.runFor(Duration.ofSeconds(25));
+
+    cluster.getNodes(NodeRole.CONTROLLER).forEach(SimulatedNode::restart);
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+    long startOffset = getEndOffset(cluster);
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(getEndOffset(cluster)).isGreaterThan(startOffset);
+  }
+
+  @Test
   void sourcesCountTheEventsOfARepeatedRequestOnce() {
     ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
     run.finishInput();
@@ -256,6 +281,12 @@ final class NodeBoundsTest {
         (senderId, receiverId) ->
             (senderId.equals(nodeId) && receiverId.startsWith("controller"))
                 || (receiverId.equals(nodeId) && senderId.startsWith("controller")));
+  }
+
+  private static void createZeroFile(SimulatedDisk disk, String fileName, int byteCount)
+      throws IOException {
+    disk.createFile(fileName);
+    disk.write(fileName, 0, List.of(ByteString.copyFrom(new byte[byteCount])));
   }
 
   private static SimulatedCluster createCluster(long maxBacklogBytes, long maxQueueBytes) {
