@@ -8,6 +8,9 @@ import org.slf4j.LoggerFactory;
 
 /** Allocates the holes of the files that a node must be able to write on a full disk. */
 public final class SparseFiles {
+  /** Remains for the first records of the controllers that share the disk. */
+  private static final long MIN_FREE_BYTES = 8 << 20;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SparseFiles.class);
 
   private SparseFiles() {}
@@ -35,7 +38,7 @@ public final class SparseFiles {
       while (bytes.substring(position).startsWith(zeroBlock)) {
         position += Disk.BLOCK_BYTES;
       }
-      if (position > start) {
+      if (position > start && disk.getUsableBytes() - (position - start) >= MIN_FREE_BYTES) {
         disk.write(
             fileName, start, Collections.nCopies((position - start) / Disk.BLOCK_BYTES, zeroBlock));
       }
