@@ -2,6 +2,7 @@ package io.ecstream.launcher;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.server.node.NodeMain;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +36,7 @@ final class SourceDiskCheck {
   private List<String> listFailedIds() {
     return config.getNodes(NodeRole.SINK).stream()
         .flatMap(sink -> monitoring.fetchStatus(sink).path("sources").valueStream())
-        .filter(source -> source.path("failure").asText().startsWith("its disk is full"))
+        .filter(source -> source.path("failure").asText().equals(NodeMain.SOURCE_DISK_FAILURE))
         .map(source -> source.path("id").asText())
         .toList();
   }

@@ -32,6 +32,9 @@ import java.util.Optional;
  * acknowledged.
  */
 public final class SourceRole implements Role {
+  /** The result of {@link #findFailure} while the payload log is not writable. */
+  public static final String DISK_FAILURE = "its disk is full or failing";
+
   private final Environment environment;
   private final NodeServices services;
   private final MetadataReplica replica;
@@ -191,7 +194,7 @@ public final class SourceRole implements Role {
       return Optional.of("no controller with a quorum answers");
     }
     if (!payloadLog.isWritable()) {
-      return Optional.of("its disk is full or failing");
+      return Optional.of(DISK_FAILURE);
     }
     if (!replicator.hasReachableHolders(environment.getNanoTime())) {
       return Optional.of("it reaches no source or sink that may hold a second copy");
