@@ -198,11 +198,11 @@ public final class HistoryRequests {
       return Optional.empty();
     }
     return models
-        .findConflictingVersion(selected, request.getTimeMillis())
+        .findConflictingVersion(selected)
         .map(
             version ->
                 Status.INVALID_ARGUMENT.withDescription(
-                    "a sink's clock was wrong: model version %d has a time after %s, but a later version has one before; select a version from 'ecstream model list' by its number"
+                    "a sink's clock was wrong: model version %d has a later time than a newer version, so the version at %s is unknown; select a version from 'ecstream model list' by its number"
                         .formatted(version, Instant.ofEpochMilli(request.getTimeMillis()))));
   }
 

@@ -89,12 +89,12 @@ final class KeptModels {
   }
 
   /**
-   * Returns a version before {@code selected} whose time is after {@code timeMillis}. Then the
-   * clocks disagree about which versions existed at that time.
+   * Returns a version before {@code selected} that has a later time. Then a clock was wrong, and
+   * {@code selected} may not have existed at the requested time.
    */
-  Optional<Long> findConflictingVersion(Checkpoint selected, long timeMillis) {
+  Optional<Long> findConflictingVersion(Checkpoint selected) {
     return modelsByBatch.headMap(selected.getNextBatch()).values().stream()
-        .filter(saved -> saved.getState().getTimeMillis() > timeMillis)
+        .filter(saved -> saved.getState().getTimeMillis() > selected.getTimeMillis())
         .findFirst()
         .map(this::readVersion);
   }
@@ -127,9 +127,9 @@ final class KeptModels {
   }
 
   /**
-   * Raises each version's time to that of its predecessor, which a lagging sink may have computed
-   * later. The predecessor existed when a checkpoint reached the version, so a time beyond that
-   * report shows a wrong clock, and stays out of order.
+   * Raises a time that is before the predecessor's to the report time, by which the version
+   * existed. Either a lagging sink computed the predecessor later, or the version's clock was slow.
+   * A predecessor's time beyond that report shows a wrong clock, and stays out of order.
    */
   private void orderTimes(Checkpoint checkpoint, long nowMillis) {
     long previousMillis = 0;
@@ -142,9 +142,12 @@ final class KeptModels {
         maxMillis = checkpoint.getReportTimeMillis();
       } else {
         // No report exists yet. Raised to nowMillis, the version would be after every past time.
-        maxMillis = previousMillis <= nowMillis ? nowMillis : 0;
+        maxMillis = previousMillis <= nowMillis ? previousMillis : 0;
       }
-      long timeMillis = Math.max(state.getTimeMillis(), Math.min(previousMillis, maxMillis));
+      long timeMillis =
+          state.getTimeMillis() < previousMillis
+              ? Math.max(state.getTimeMillis(), maxMillis)
+              : state.getTimeMillis();
       if (state.getTimeMillis() != 0) {
         entry.setValue(
             entry.getValue().toBuilder()

@@ -62,7 +62,29 @@ final class KeptModelsTest {
 
     assertThat(models.findModel(ExportModelRequest.newBuilder().setTimeMillis(3_000).build()))
         .contains(latest);
-    assertThat(models.findConflictingVersion(latest, 3_000)).isPresent();
+    assertThat(models.findConflictingVersion(latest)).isPresent();
+  }
+
+  @Test
+  void aVersionWithAnEarlierTimeThanItsPredecessorHasItsReportTime() {
+    Checkpoint earlier = Checkpoint.newBuilder().setNextBatch(1).setTimeMillis(5_000).build();
+    Checkpoint latest = Checkpoint.newBuilder().setNextBatch(2).setTimeMillis(1_000).build();
+    MetadataSnapshot snapshot =
+        MetadataSnapshot.newBuilder()
+            .setCheckpoint(latest.toBuilder().setReportTimeMillis(8_000))
+            .addSavedModels(
+                SavedModel.newBuilder().setState(earlier).setReason(Reason.REASON_EXPORT))
+            .build();
+    Learner learner = new Learner(Job.withDefaults(List.of(new Feature("x", 0, 1))));
+
+    KeptModels models =
+        new KeptModels(
+            MetadataState.fromSnapshot(snapshot), latest, learner, /* nowMillis= */ 9_000);
+
+    assertThat(models.findModel(ExportModelRequest.newBuilder().setTimeMillis(7_999).build()))
+        .contains(earlier);
+    assertThat(models.findModel(ExportModelRequest.newBuilder().setTimeMillis(8_000).build()))
+        .contains(latest.toBuilder().setTimeMillis(8_000).build());
   }
 
   private static Optional<Long> selectBatchBeforeFirstEvent(Duration uptimeAtFirstEvent) {

@@ -56,6 +56,17 @@ final class WallClockTest {
   }
 
   @Test
+  void selectionByTimeFailsBetweenTheLastCorrectTimeAndABackwardJump() {
+    run.runForMillis(INTERVAL_MILLIS + 3_000);
+    long selectedMillis = run.getOrder().getCheckpoint().getTimeMillis();
+    assertThat(listPeriodicVersions().getLast().getTimeMillis()).isLessThan(selectedMillis);
+
+    setClockError(Duration.ofHours(-2));
+    run.runForMillis(2_000);
+    assertThat(exportModel(selectedMillis).toString()).contains("a sink's clock was wrong");
+  }
+
+  @Test
   void aTimeBeforeTheFirstEventSelectsTheInitialVersion() {
     run.runForMillis(2 * INTERVAL_MILLIS);
 
