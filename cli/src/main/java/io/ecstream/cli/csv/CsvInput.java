@@ -51,8 +51,9 @@ public final class CsvInput implements Closeable {
     return readHeader(TextInput.open(file, options.encoding), options, listRequiredNames);
   }
 
-  /** See {@link TextInput#reopenInput}. */
-  CsvInput reopenInput(Function<CsvHeader, List<String>> listRequiredNames) throws IOException {
+  /** Reads the open regular file again, not its path. Close the result before this input. */
+  public CsvInput reopenInput(Function<CsvHeader, List<String>> listRequiredNames)
+      throws IOException {
     return readHeader(text.reopenInput(options.encoding), options, listRequiredNames);
   }
 

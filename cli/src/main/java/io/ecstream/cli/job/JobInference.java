@@ -134,7 +134,8 @@ final class JobInference {
       BitSet incompleteColumns = inference.findIncompleteColumns(profile);
       if (!incompleteColumns.isEmpty()) {
         inference.requireRegularFile(input, incompleteColumns.nextSetBit(0));
-        try (CsvInput repeatedInput = openInput(file, options, choices.getColumns())) {
+        try (CsvInput repeatedInput =
+            input.reopenInput(header -> listRequiredNames(header, choices.getColumns()))) {
           profile = inference.profileColumns(repeatedInput, incompleteColumns);
         }
       }
