@@ -4,22 +4,37 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
 
-/** A regular file that is being read through {@code stream}. */
-record RegularFile(Path path, OverwriteCheckingInputStream stream) {
+/** A regular file that is being read through {@code stream}. {@code fileKey} is its inode. */
+record RegularFile(Path path, Object fileKey, OverwriteCheckingInputStream stream) {
   /** Covers writers that reopen the file, and those of other users or hosts, which /proc hides. */
   private static final Duration MIN_UNMODIFIED_DURATION = Duration.ofSeconds(2);
 
+  static Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+  }
+
   /**
    * After the last byte was read, returns whether the file has changed or is open for writing.
-   * Waits until the last modification is {@link #MIN_UNMODIFIED_DURATION} old.
+   * Waits until the last modification is {@link #MIN_UNMODIFIED_DURATION} old. Returns true if the
+   * file is no longer at {@code path}, by which its writers are found.
    */
   boolean mayGrow() throws IOException, InterruptedException {
+    try {
+      return mayGrowAtPath() || !fileKey.equals(readFileKey(path));
+    } catch (NoSuchFileException _) {
+      return true;
+    }
+  }
+
+  private boolean mayGrowAtPath() throws IOException, InterruptedException {
     Path realPath = path.toRealPath();
     if (isOpenForWriting(realPath)) {
       return true;

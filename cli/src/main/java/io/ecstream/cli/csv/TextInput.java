@@ -64,10 +64,11 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
     // The shell may have read lines. Descriptor 0 keeps its position for the next reader.
     long startPosition =
         isStandardInput ? new FileInputStream(FileDescriptor.in).getChannel().position() : 0;
+    Object fileKey = RegularFile.readFileKey(source);
     OverwriteCheckingInputStream stream =
         new OverwriteCheckingInputStream(
             name, new RandomAccessFile(source.toFile(), "r"), startPosition);
-    return openRegularFile(name, new RegularFile(source, stream), encoding);
+    return openRegularFile(name, new RegularFile(source, fileKey, stream), encoding);
   }
 
   /**
@@ -77,7 +78,9 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
   TextInput reopenInput(Charset encoding) throws IOException {
     RegularFile openFile = Objects.requireNonNull(file);
     return openRegularFile(
-        name, new RegularFile(openFile.path(), openFile.stream().reopenStream()), encoding);
+        name,
+        new RegularFile(openFile.path(), openFile.fileKey(), openFile.stream().reopenStream()),
+        encoding);
   }
 
   private static TextInput openRegularFile(String name, RegularFile file, Charset encoding)

@@ -88,7 +88,7 @@ final class InputPosition {
     }
     String problem =
         mayInputGrow
-            ? "the file is still being written; wait for the writer"
+            ? "the file is still being written or has left its path; run the command on it once it is complete"
             : "its value in column '%s' has fewer characters or decimals than all others, so it may be truncated; complete the line and end it with a line break"
                 .formatted(reader.getHeader().names().getLast());
     throw new CsvException(

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,22 @@ class OverwrittenInputTest {
         assertThat(secondInput.reader().lines().count()).isEqualTo(LINE_COUNT);
       }
       assertThat(input.reader().lines().count()).isEqualTo(LINE_COUNT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsThatARenamedFileWithAWriterMayGrow(boolean hasCopyAtPath) throws Exception {
+    Path file = Files.writeString(directory.resolve("events.csv"), "x,y\n1,71");
+    try (Writer writer = Files.newBufferedWriter(file, StandardOpenOption.APPEND);
+        TextInput input = TextInput.open(file, UTF_8)) {
+      input.reader().transferTo(Writer.nullWriter());
+      Path archive = Files.move(file, directory.resolve("events.csv.1"));
+      if (hasCopyAtPath) {
+        Files.copy(archive, file);
+      }
+      assertThat(Objects.requireNonNull(input.file()).mayGrow()).isTrue();
+      writer.write("5\n");
     }
   }
 
