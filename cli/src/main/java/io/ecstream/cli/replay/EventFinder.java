@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,7 @@ final class EventFinder {
   /** One input file, with the events that have been read and not taken. */
   static final class Input {
     private final Queue<Segment> segments;
-    private final Map<Key, Queue<Event>> pendingEvents = new HashMap<>();
+    private Map<Key, Queue<Event>> pendingEvents = new HashMap<>();
     private long readCount;
 
     /** Each segment's reader starts at the input's first event. */
@@ -79,6 +80,8 @@ final class EventFinder {
 
     /** The index after the event that was taken last. A producer's events keep their order. */
     private long nextIndex;
+
+    private long minTakenIndex = Long.MAX_VALUE;
 
     Input(List<Segment> segments) {
       this.segments = new ArrayDeque<>(segments);
@@ -158,16 +161,30 @@ final class EventFinder {
       input.pendingEvents.remove(key);
     }
     input.nextIndex = events.element().index() + 1;
+    input.minTakenIndex = Math.min(input.minTakenIndex, events.element().index());
     previousInput = input;
     return events.remove();
   }
 
-  /** Returns the key of an event that has not been taken, if there is one. */
-  @Nullable Key findRemainingEvent() throws InterruptedException {
+  /**
+   * Returns the key of an event that has not been taken and is not in {@code earlierKeys}, those of
+   * the results before the replay's start. Unless {@code hasAllEarlierKeys}, each event above an
+   * input's first taken one also counts as earlier. Call this last.
+   */
+  @Nullable Key findRemainingEvent(Set<Key> earlierKeys, boolean hasAllEarlierKeys)
+      throws InterruptedException {
     for (Input input : inputs) {
-      if (!input.pendingEvents.isEmpty() || readEvents(input)) {
-        return input.pendingEvents.keySet().iterator().next();
-      }
+      long startIndex = hasAllEarlierKeys ? 0 : input.minTakenIndex;
+      do {
+        for (Map.Entry<Key, Queue<Event>> entry : input.pendingEvents.entrySet()) {
+          if (!earlierKeys.contains(entry.getKey())
+              && entry.getValue().stream().anyMatch(event -> event.index() >= startIndex)) {
+            return entry.getKey();
+          }
+        }
+        // A cleared map would keep its capacity, which each iteration scans.
+        input.pendingEvents = new HashMap<>();
+      } while (readEvents(input));
     }
     return null;
   }

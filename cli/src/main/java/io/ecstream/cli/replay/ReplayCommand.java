@@ -1,5 +1,6 @@
 package io.ecstream.cli.replay;
 
+import com.google.common.collect.EvictingQueue;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CommittedPrefix;
@@ -20,11 +21,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -41,6 +44,9 @@ import picocli.CommandLine.Spec;
       "Uses the micro-batch boundaries of the results, and exits 0 only if every bit agrees."
     })
 public final class ReplayCommand implements Callable<Integer> {
+  /** Bounds the memory for the results from before --model. */
+  private static final int MAX_EARLIER_KEYS = 500_000;
+
   @Spec private CommandSpec spec;
 
   @Mixin private RunHistory history;
@@ -161,17 +167,16 @@ public final class ReplayCommand implements Callable<Integer> {
     InputEpochs.parseEpochs(epochs)
         .forEach(
             (startIndex, epoch) -> {
-              // A model file omits each job that has the columns of the one before it.
-              boolean isInModelFile =
-                  epoch < run.getJobsByEpoch().firstKey()
-                      && run.getEarlierJobsByEpoch().floorKey(epoch) != null;
-              if (!isInModelFile && !jobsByEpoch.containsKey(epoch)) {
+              if (epoch > run.getJobsByEpoch().lastKey()) {
                 throw new IllegalArgumentException(
-                    "--input-epoch %1$d is not the epoch of --job or a --job-update; correct it, or pass --earlier-job %1$d=FILE with the output of 'ecstream job show --epoch %1$d'"
+                    "--input-epoch %d is after the epoch of --job and of each --job-update; correct it"
                         .formatted(epoch));
               }
+              // A model file omits a job with the names of the one before it, and all if none
+              // differ.
+              long knownEpoch = Math.max(epoch, jobsByEpoch.firstKey());
               jobsByStartIndex.put(
-                  startIndex, List.copyOf(jobsByEpoch.headMap(epoch, true).values()));
+                  startIndex, List.copyOf(jobsByEpoch.headMap(knownEpoch, true).values()));
             });
     if (jobsByStartIndex.size() > 1 && !Files.isRegularFile(file)) {
       throw new IllegalArgumentException(
@@ -247,10 +252,13 @@ public final class ReplayCommand implements Callable<Integer> {
         ProgressReporter progress =
             new ProgressReporter(spec.commandLine().getErr(), "results checked")) {
       ReplayChecker checker = new ReplayChecker(run, finder, results.hasServedPredictions());
+      Queue<EventFinder.Key> earlierKeys = EvictingQueue.create(MAX_EARLIER_KEYS);
       for (Result result = results.readResult(); result != null; result = results.readResult()) {
         if (result.offset() >= run.getFirstOffset() || progress.getCount() > 0) {
           checker.addResult(result);
           progress.addCount(1);
+        } else {
+          earlierKeys.add(finder.createKey(result.stream(), result.formatId(), result.label()));
         }
       }
       checker.checkBatch();
@@ -260,7 +268,10 @@ public final class ReplayCommand implements Callable<Integer> {
                 .formatted(resultFile, run.getFirstOffset()));
       }
       EventFinder.Key remainingEvent =
-          isPartial || history.modelFile != null ? null : finder.findRemainingEvent();
+          isPartial
+              ? null
+              : finder.findRemainingEvent(
+                  new HashSet<>(earlierKeys), earlierKeys.size() == run.getFirstOffset());
       if (remainingEvent != null) {
         throw new IllegalArgumentException(
             "an input event has no result (%s); consume the rest, or pass --partial"

@@ -95,7 +95,10 @@ final class ReplayedRun {
   String getEpochAdvice() {
     return jobsByEpoch.lastKey() == 0
         ? ""
-        : "; if a producer started or restarted under an earlier job, pass --input-epoch FILE=EPOCH[,EPOCH@COUNT]";
+        : "; if a producer started or restarted under an earlier job, pass --input-epoch FILE=EPOCH[,EPOCH@COUNT]"
+            + (jobsByEpoch.firstKey() > 0 && earlierJobsByEpoch.isEmpty()
+                ? ", and --earlier-job EPOCH=FILE if an earlier release exported --model"
+                : "");
   }
 
   /** Applies the changes before {@code batch}, and returns the run that is to process it. */

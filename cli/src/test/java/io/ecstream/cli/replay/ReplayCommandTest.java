@@ -268,6 +268,63 @@ class ReplayCommandTest {
     assertThat(result.exitCode()).as(result.errors()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1234, 0",
+    "1, 234, 0",
+    "0, 3124, 0",
+    "0, 124, 1",
+    "0, 134, 1",
+    "0, 123, 1",
+    "1, 24, 1",
+    "1, 23, 1"
+  })
+  void requiresAResultForEachEventAfterTheModel(int firstOffset, String ids, int expectedExitCode)
+      throws IOException {
+    CommandResult result = runAudit(firstOffset, ids);
+
+    assertThat(result.exitCode()).as(result.errors()).isEqualTo(expectedExitCode);
+    assertThat(runAudit(firstOffset, ids, "--partial").exitCode()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("without the earlier results, event 2 may be from before the model")
+  void requiresAResultForTheFirstEventAfterTheModel() throws IOException {
+    assertThat(runAudit(1, "34").exitCode()).isOne();
+  }
+
+  @Test
+  void acceptsAnEpochFromBeforeAModelWhoseNamesNeverChanged() throws IOException {
+    String option = "--input-epoch=" + directory.resolve("a.csv");
+
+    assertThat(runAudit(0, "1234", option + "=0").output()).contains("3 results");
+    assertThat(runAudit(0, "1234", option + "=2").errors()).contains("--input-epoch 2 is after");
+  }
+
+  /** Replays the events 1 to 4 from a model at offset 1. Each digit of {@code ids} is a result. */
+  private CommandResult runAudit(int firstOffset, String ids, String... options)
+      throws IOException {
+    Path input = writeFile("a.csv", "event_id,c\n1,A\n2,A\n3,A\n4,A\n");
+    Path model =
+        writeFile(
+            "model.json",
+            """
+            {"version": 1, "next_batch": 1, "features": [{"name": "c=A"}],
+             "weights": [1], "intercept": 0,
+             "state": {"next_offset": 1, "job_epoch": 1, "frozen": false,
+                       "optimizer": {"learning_rate": 0.5}, "optimizer_state": []}}
+            """);
+    StringBuilder results = new StringBuilder(RESULT_HEADER);
+    for (int index = 0; index < ids.length(); index++) {
+      results.append(
+          "%1$d,%1$d,1,default,%2$s,,1.0\n".formatted(firstOffset + index, ids.charAt(index)));
+    }
+    List<String> arguments = new ArrayList<>(List.of("--input=" + input, "--model=" + model));
+    arguments.addAll(List.of(options));
+    return runJob(
+        CATEGORY_JOB.formatted("A"), results.toString(), arguments.toArray(String[]::new));
+  }
+
   @Test
   void readsTheEmptyRowsOfAnInputAsEachReleaseDid() throws IOException {
     Path input = writeFile("a.csv", "stream,x\na,1\n,\nb,1\n,\nc,1\n");
