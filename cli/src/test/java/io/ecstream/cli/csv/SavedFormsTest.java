@@ -249,6 +249,22 @@ class SavedFormsTest extends CsvReaderFixture {
   }
 
   @Test
+  @ExpectedFailure("the check for leading totals waits 2 s for the end of the pipe")
+  void returnsACaptionedFirstEventOfAnIdlePipeAtOnce() throws Exception {
+    // The minimum excludes pauses of a loaded machine.
+    long minNanos = Long.MAX_VALUE;
+    for (int attempt = 0; attempt < 3; attempt++) {
+      try (PipedOutputStream writer = new PipedOutputStream();
+          EventCsvReader reader = openUnfinishedPipe(writer)) {
+        long startNanos = System.nanoTime();
+        assertThat(reader.readEvents()).isNotNull();
+        minNanos = Math.min(minNanos, System.nanoTime() - startNanos);
+      }
+    }
+    assertThat(minNanos).isLessThan(TimeUnit.MILLISECONDS.toNanos(500));
+  }
+
+  @Test
   void reportsARowOfTotalsAboveTheEventsOfASlowPipeAtItsEnd() throws Exception {
     PipedOutputStream writer = new PipedOutputStream();
     try (EventCsvReader reader = openUnfinishedPipe(writer)) {
