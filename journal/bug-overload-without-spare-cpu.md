@@ -10,7 +10,9 @@
 - **Test:** `RunBuilderTest.latePollsSendAFloodInFewerRunsAtTheSameRate` and `ScaledOverloadTest.anOverloadUsesTheCapacityWithoutSpareCpu`.
 - **Cost:** Both changes are on the event path. Without spare CPU, a throttled request waits up to two more run intervals, and the window is longer. A source with a steady quiet producer saves no runs. The rate on 32 cores was not measured again.
 - **Open:** The output still rises more slowly than with the earlier refill (`anOverloadReachesTheCapacityWithin2SecondsWithoutSpareCpu`, an expected failure).
-  In 3 of 4 seeds of that simulation, the subscriber's rate also fell to about 5,000 results/s after 12 to 16 s. In the one that was traced, the sink still scored over 20,000. That cause is unknown.
+  In 3 of 4 seeds of that simulation, the subscriber's rate also fell to about 5,000 results/s after 12 to 16 s.
+  That comes from the simulated subscriber, whose stripes are 1 to 49 offsets wide. Results that it has not consumed within 500 ms are read from the disk, one block of a stripe at a time, so it never catches up.
+  With the clients' width of 8,192, all 4 seeds still delivered over 30,000 results/s after 20 s.
 
 ## Measurements
 

@@ -18,7 +18,9 @@ import java.util.Queue;
  *   <li>The window also covers three times a recent stall of scoring. A flood causes no stall, and
  *       a window that filled at each one would keep the cluster from catching up.
  *   <li>The time in which this sink cannot poll does not count. Without spare CPU, the credit and
- *       the commits wait for a core at each hop too, and the window must cover those waits.
+ *       the commits wait for a core at each hop too, and the window must cover those waits. The
+ *       base latency and the stalls omit that time like the rate, or the window would count it
+ *       twice.
  *   <li>While scoring has stopped or the order is stale, there is no limit, because the backlog
  *       must absorb an outage.
  *   <li>The limit falls gradually, so that producers continue meanwhile.
@@ -66,9 +68,10 @@ final class CreditWindow {
   /**
    * An advance of the order.
    *
+   * @param activeNanos the sink's active time at its arrival
    * @param isProbe whether it is the first after the window was drained
    */
-  private record Commit(long endOffset, long timeNanos, boolean isProbe) {}
+  private record Commit(long endOffset, long timeNanos, long activeNanos, boolean isProbe) {}
 
   private final double minEventsPerPair;
   private final Queue<Commit> commits = new ArrayDeque<>();
@@ -80,6 +83,13 @@ final class CreditWindow {
   private long periodStartNanos;
   private double periodMinLatencyNanos;
   private long pollNanos;
+
+  /** The time since the start, without the delays of polls. */
+  private long activeNanos;
+
+  /** The active time since the last reply or result. */
+  private long idleNanos;
+
   private double rateTimeConstantNanos;
   private double eventsPerNano;
   private double peakEventsPerNano;
@@ -153,7 +163,7 @@ final class CreditWindow {
       boolean isProbe =
           Double.isFinite(probeLimitCount)
               && Math.max(limitCount, (double) (endOffset - scoredOffset)) <= probeLimitCount;
-      commits.add(new Commit(newEndOffset, nowNanos, isProbe));
+      commits.add(new Commit(newEndOffset, nowNanos, activeNanos, isProbe));
       endOffset = newEndOffset;
       probeLimitCount = isProbe ? Double.POSITIVE_INFINITY : probeLimitCount;
     }
@@ -179,6 +189,7 @@ final class CreditWindow {
   private void updateRates(long scoredCount, long nowNanos) {
     double elapsedNanos = (double) Math.min(nowNanos - pollNanos, IDLE_POLL_INTERVAL_NANOS);
     pollNanos = nowNanos;
+    activeNanos += (long) elapsedNanos;
     long latencyNanos = commits.isEmpty() ? 0 : nowNanos - commits.element().timeNanos();
     rateTimeConstantNanos =
         Math.clamp(
@@ -192,7 +203,10 @@ final class CreditWindow {
             + (double) scoredCount / rateTimeConstantNanos;
     double decay = StrictMath.exp(-elapsedNanos / (MEMORY_TARGETS * getTargetNanos()));
     peakEventsPerNano = Math.max(eventsPerNano, peakEventsPerNano * decay);
-    long idleNanos = Math.min(nowNanos - progressNanos, nowNanos - replyNanos);
+    idleNanos =
+        Math.min(
+            idleNanos + (long) elapsedNanos,
+            Math.min(nowNanos - progressNanos, nowNanos - replyNanos));
     stallNanos = Math.clamp((double) idleNanos, stallNanos * decay, MAX_STALL_NANOS);
   }
 
@@ -214,7 +228,9 @@ final class CreditWindow {
     }
 
     periodMinLatencyNanos = Math.min(periodMinLatencyNanos, latencyNanos);
-    baseLatencyNanos = commit.isProbe() ? latencyNanos : Math.min(baseLatencyNanos, latencyNanos);
+    double activeLatencyNanos = (double) (activeNanos - commit.activeNanos());
+    baseLatencyNanos =
+        commit.isProbe() ? activeLatencyNanos : Math.min(baseLatencyNanos, activeLatencyNanos);
   }
 
   private double getTargetNanos() {

@@ -62,6 +62,25 @@ final class ScaledOverloadTest {
     assertOutputWithoutSpareCpu(2);
   }
 
+  @Test
+  @ExpectedFailure("sources also follow the longer window of a sink that lacks CPU time")
+  void aQuietProducerKeepsItsLatencyInAFloodWhileOneSinkLacksCpu() {
+    for (long seed = 1; seed <= 4; seed++) {
+      ScaledCluster run = new ScaledCluster(seed, 2, 0, Link.PROCESSOR_OUTPUT, 100_000);
+      run.setProducerCount(25);
+      run.measureInterval(7);
+
+      var _ =
+          new GrayFaults(run.cluster)
+              .pauseInDutyCycle(
+                  run.cluster.getNode("sink-0"), Duration.ofMillis(70), Duration.ofMillis(30));
+
+      assertThat(run.measureInterval(6).quietLatencyMillis())
+          .as("seed %d", seed)
+          .isBetween(1L, 200L);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"4", "8"})
   void aFloodDelaysAQuietProducerByAtMost240Millis(int sourceCount) {

@@ -20,6 +20,10 @@ final class CreditWindowTest {
   private int delayMillis = 10;
   private int refillMillis = 1;
   private long peerLimitCount;
+
+  /** The sink does not poll for this part of every 100 ms. */
+  private int pauseMillis;
+
   private long nowMillis;
   private long offeredCount;
   private long endOffset;
@@ -66,6 +70,26 @@ final class CreditWindowTest {
     runFor(2000);
     assertThat(runFor(10_000)).isEqualTo(10_000 * capacityPerMilli);
     assertThat(maxUnscoredCount).isLessThan(110 * capacityPerMilli);
+  }
+
+  /** The window is twice the base latency, which is the delay and up to one pause. */
+  @Test
+  void pausesOfTheSinkDoNotMultiplyTheBaseLatency() {
+    delayMillis = 200;
+    pauseMillis = 70;
+    runFor(60_000);
+
+    assertThat(runFor(20_000)).isGreaterThan(16_000 * capacityPerMilli);
+    assertThat(maxUnscoredCount).isLessThan(600 * capacityPerMilli);
+  }
+
+  @Test
+  void aPauseOfTheSinkIsNotAStallOfScoring() {
+    runFor(10_000);
+
+    window.poll(scoredOffset, endOffset, (nowMillis + 100) * 1_000_000);
+
+    assertThat(window.getCreditEndOffset() - scoredOffset).isLessThan(110 * capacityPerMilli);
   }
 
   @Test
@@ -150,7 +174,9 @@ final class CreditWindowTest {
       while (delayedOffsets.size() > delayMillis) {
         scoredOffset = delayedOffsets.remove();
       }
-      window.poll(scoredOffset, endOffset, ++nowMillis * 1_000_000);
+      if (++nowMillis % 100 >= pauseMillis) {
+        window.poll(scoredOffset, endOffset, nowMillis * 1_000_000);
+      }
       maxUnscoredCount = Math.max(maxUnscoredCount, endOffset - scoredOffset);
 
       maxWaitingCount = Math.max(maxWaitingCount, offeredCount - endOffset);
