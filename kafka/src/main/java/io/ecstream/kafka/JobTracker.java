@@ -46,8 +46,7 @@ public final class JobTracker {
   }
 
   private EventFormat fetchFormat() throws InterruptedException {
-    if (inspector.fetchLatestJob().getFeaturesEpoch()
-        != format.names().getJob().getFeaturesEpoch()) {
+    if (!JobWatcher.hasSameFormat(inspector.fetchLatestJob(), format.names().getJob())) {
       format = createFormat.apply(inspector.fetchJobs());
     }
     return format;

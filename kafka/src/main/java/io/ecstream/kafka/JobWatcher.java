@@ -13,10 +13,16 @@ record JobWatcher(
   boolean isJobOutdated() throws InterruptedException {
     while (true) {
       try {
-        return latestJob.fetchValue().getFeaturesEpoch() != job.getFeaturesEpoch();
+        return !hasSameFormat(latestJob.fetchValue(), job);
       } catch (UnknownOutcomeException e) {
         listener.onWarning(String.valueOf(e.getMessage()));
       }
     }
+  }
+
+  /** features_epoch omits the offsets and scales, which decide whether a value is valid. */
+  static boolean hasSameFormat(JobDescription first, JobDescription second) {
+    return first.getFeaturesEpoch() == second.getFeaturesEpoch()
+        && first.getFeaturesList().equals(second.getFeaturesList());
   }
 }
