@@ -43,6 +43,13 @@ final class LeaderCheck {
     }
   }
 
+  /** For a stored leader epoch above the broker's, which a restore of Kafka also causes. */
+  static KafkaException createUnknownEpochException(TopicPartition partition, String evidence) {
+    return new KafkaException(
+        createFormerLeaderException(partition, evidence).getMessage()
+            + ". If instead Kafka was restored from a backup, its log is truncated; see docs/kafka.md");
+  }
+
   static KafkaException createFormerLeaderException(TopicPartition partition, String evidence) {
     return new KafkaException(
         "topic '%s', partition %d: a broker has answered as the leader, but %s, as after Kafka has replaced a leader that cannot reach the controller; stop or reconnect that broker, and run the command again"

@@ -34,7 +34,7 @@ public final class LossReporter {
       OffsetAndMetadata divergence = truncation.divergentOffsets().get(partition);
       // A broker gives no offset for a leader epoch above its own.
       if (divergence == null) {
-        throw LeaderCheck.createFormerLeaderException(
+        throw LeaderCheck.createUnknownEpochException(
             partition,
             "it lacks the leader epoch in which offset %d was reached".formatted(offset));
       }

@@ -161,7 +161,7 @@ final class TopicReader implements AutoCloseable {
     if (partition < position.getPartitionCount() && end.leaderEpoch().isPresent()) {
       int positionEpoch = TopicPosition.getEpoch(position.getNextOffset(partition));
       if (TopicPosition.getEpoch(end) < positionEpoch) {
-        throw LeaderCheck.createFormerLeaderException(
+        throw LeaderCheck.createUnknownEpochException(
             new TopicPartition(options.topic(), partition),
             "it lacks leader epoch %d, which the import has reached".formatted(positionEpoch));
       }
