@@ -138,6 +138,20 @@ abstract class ExportSafetyCases extends KafkaFixture {
   }
 
   @Test
+  @ExpectedFailure("only the deleted record showed that the event had a result")
+  void writesNoSecondResultAfterKafkaHasDeletedTheFirst() throws Exception {
+    produceEvents(1, ByteString.EMPTY);
+    sendResultOfEarlierRelease(outputTopic, readResults(1).getFirst());
+    for (var partition : listPartitions(outputTopic)) {
+      deleteRecords(outputTopic, partition.partition(), -1);
+    }
+
+    runSuccessfully(listExportArguments("--reconcile"));
+
+    assertThat(readEventIds()).isEmpty();
+  }
+
+  @Test
   void refusesToContinueAfterAnInterruptedReconciliation() throws Exception {
     produceEvents(5000, ByteString.EMPTY);
     // The topic refuses this result, which follows the first transaction.
