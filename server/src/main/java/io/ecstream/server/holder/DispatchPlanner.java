@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which micro-batches this holder dispatches. The first holder of a run sends it unasked at
@@ -30,6 +31,8 @@ import java.util.stream.LongStream;
  */
 final class DispatchPlanner {
   private record ServedAttempt(int attempt, long timeNanos) {}
+
+  private record DeferredRequest(String sinkId, DispatchRequest request, long firstBatch) {}
 
   private final String nodeId;
   private final Network network;
@@ -41,6 +44,7 @@ final class DispatchPlanner {
   private final LinkedHashMap<Long, ServedAttempt> recentAttempts = new LinkedHashMap<>();
   private final Map<Integer, PairWindow> windowsByPair = new HashMap<>();
   private long seenEndBatch;
+  private @Nullable DeferredRequest deferredRequest;
 
   DispatchPlanner(
       String nodeId,
@@ -58,11 +62,31 @@ final class DispatchPlanner {
     isPlanAutomatic = config.settings().plan() == Plan.AUTO;
   }
 
-  /** Drops the request if too many are in progress; the sink then repeats it. */
+  /**
+   * While too many requests are in progress, the one for the oldest micro-batch waits, because the
+   * output depends on it. The others are dropped, and the sinks repeat them.
+   */
   void handleRequest(String sinkId, DispatchRequest request, long nowNanos) {
-    if (!loader.hasCapacity()) {
-      return;
+    serveDeferredRequest(nowNanos);
+    if (loader.hasCapacity()) {
+      serveRequest(sinkId, request, nowNanos);
+    } else if (request.getBatchesCount() > 0) {
+      long firstBatch = request.getBatches(0).getBatch();
+      if (deferredRequest == null || firstBatch <= deferredRequest.firstBatch()) {
+        deferredRequest = new DeferredRequest(sinkId, request, firstBatch);
+      }
     }
+  }
+
+  private void serveDeferredRequest(long nowNanos) {
+    DeferredRequest deferred = deferredRequest;
+    if (deferred != null && loader.hasCapacity()) {
+      deferredRequest = null;
+      serveRequest(deferred.sinkId(), deferred.request(), nowNanos);
+    }
+  }
+
+  private void serveRequest(String sinkId, DispatchRequest request, long nowNanos) {
     Set<String> suspectedIds = Set.copyOf(request.getSuspectedIdsList());
     ProcessorPool.Choice choice =
         new ProcessorPool.Choice(
@@ -91,7 +115,8 @@ final class DispatchPlanner {
     loader.dispatchEntries(entries, new Options(purpose, request.getTrainer(), choice, sinkId));
   }
 
-  void poll() {
+  void poll(long nowNanos) {
+    serveDeferredRequest(nowNanos);
     BatchOrder order = replica.getState().getOrder();
     if (seenEndBatch < order.getNextBatch()) {
       // The first entries after a start are a backlog, and say nothing about the rate.

@@ -150,7 +150,7 @@ public final class NodeServices {
     if (storage.payloadLog().isWritable()) {
       replacer.poll(nowNanos);
     }
-    planner.poll();
+    planner.poll(nowNanos);
     dispatcher.poll(pair -> sinkReports.getPair(pair).getFastest().getNextBatch(), nowNanos);
 
     replica.poll(nowNanos);

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.NodeRole;
+import io.ecstream.server.metadata.BatchOrder;
 import io.ecstream.server.source.SourceListener;
 import io.ecstream.server.source.SourceRole;
+import io.ecstream.server.wire.DispatchRequest;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.ProducerRange;
+import io.ecstream.server.wire.Trainer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -209,6 +213,34 @@ final class NodeBoundsTest {
   }
 
   @Test
+  void aHolderWithAFullQueueServesOnlyTheOldestRequest() {
+    SimulatedCluster cluster = createCluster(1 << 30, 16 << 10);
+    startProducers(cluster, 4);
+    cluster.getAllNodes().forEach(SimulatedNode::start);
+    cluster.getNodes(NodeRole.PROCESSOR).forEach(SimulatedNode::crash);
+    cluster.scheduler.runFor(Duration.ofSeconds(6));
+    List<Long> servedBatches = new ArrayList<>();
+    cluster
+        .getNode("sink-0")
+        .setMessageFilter(
+            message -> {
+              message
+                  .getManifests()
+                  .getManifestsList()
+                  .forEach(each -> servedBatches.add(each.getBatch()));
+              return message;
+            });
+
+    requestManifests(cluster, 3, cluster.history.getState().getOrder().getNextBatch());
+    requestManifests(cluster, 1, 2);
+    requestManifests(cluster, 0, 1);
+    requestManifests(cluster, 2, 3);
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(servedBatches).contains(0L, 3L).doesNotContain(1L, 2L);
+  }
+
+  @Test
   void sourcesCountTheEventsOfARepeatedRequestOnce() {
     ScriptedRun run = new ScriptedRun(1, ScriptedRun.createNodes(2), 20_000_000);
     run.finishInput();
@@ -281,6 +313,21 @@ final class NodeBoundsTest {
         (senderId, receiverId) ->
             (senderId.equals(nodeId) && receiverId.startsWith("controller"))
                 || (receiverId.equals(nodeId) && senderId.startsWith("controller")));
+  }
+
+  private static void requestManifests(SimulatedCluster cluster, long firstBatch, long endBatch) {
+    BatchOrder order = cluster.history.getState().getOrder();
+    DispatchRequest.Builder request = DispatchRequest.newBuilder().setTrainer(Trainer.TRAINER_SINK);
+    for (long batch = firstBatch; batch < endBatch; batch++) {
+      request.addBatches(order.getBatch(batch));
+    }
+    NodeMessage message = NodeMessage.newBuilder().setDispatchRequest(request).build();
+    cluster
+        .getNode("source-0")
+        .findInstance()
+        .orElseThrow()
+        .role()
+        .handleMessage("sink-0", message);
   }
 
   private static void createZeroFile(SimulatedDisk disk, String fileName, int byteCount)

@@ -1,6 +1,7 @@
 package io.ecstream.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +86,11 @@ final class SimulationTest {
   @ValueSource(longs = {3384, 3415})
   void outputHasNoPauseIfAHedgeLosesItsProcessors(long seed) {
     assertThat(new Simulation(seed).run().longestGapNanos()).isLessThan(50_000_000);
+  }
+
+  @Test
+  void outputResumesIfLaterHedgesFillTheHoldersQueues() {
+    assertThatCode(new Simulation(11864)::run).doesNotThrowAnyException();
   }
 
   @Test
