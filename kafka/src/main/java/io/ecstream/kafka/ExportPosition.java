@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.utils.Utils;
 
 /** The last {@link PositionRecord} of each shard of an export. */
@@ -33,9 +32,7 @@ final class ExportPosition {
 
   /** Applies a record that follows all earlier ones in the topic. */
   void applyRecord(PositionRecord record) {
-    IntStream.range(0, SHARD_COUNT)
-        .filter(shard -> (record.shardMask() >> shard & 1) == 1)
-        .forEach(shard -> records.put(shard, record));
+    record.listShards().forEach(shard -> records.put(shard, record));
     writerLimit = record.writerLimit();
   }
 

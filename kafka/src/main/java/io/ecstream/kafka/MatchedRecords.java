@@ -46,8 +46,16 @@ final class MatchedRecords {
     this.partition = topic.getPartition();
   }
 
-  /** Loads the records that stand for results below {@code firstOffset} in the current history. */
-  void loadRecords(KafkaClients kafka, Admin admin, long firstOffset) throws InterruptedException {
+  /**
+   * Loads the records that stand for results below {@code firstOffset} in the current history.
+   * {@code positionObserver} gets every record of the position topic.
+   */
+  void loadRecords(
+      KafkaClients kafka,
+      Admin admin,
+      long firstOffset,
+      java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> positionObserver)
+      throws InterruptedException {
     long endOffset =
         KafkaClients.fetchOffsets(
                 admin, partition.topic(), 1, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)
@@ -58,6 +66,7 @@ final class MatchedRecords {
       consumer.seekToBeginning(List.of(partition));
       while (consumer.position(partition) < endOffset) {
         for (var record : KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
+          positionObserver.accept(record);
           Matcher key =
               KEY_FORMAT.matcher(record.key() == null ? "" : new String(record.key(), UTF_8));
           if (key.matches()

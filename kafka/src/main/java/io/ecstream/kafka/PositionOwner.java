@@ -2,7 +2,9 @@ package io.ecstream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ecstream.kafka.format.ResultJson;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -46,6 +48,12 @@ record PositionOwner(String clusterId, String subscription, long unmarkedEndOffs
         createHeader(CLUSTER_HEADER, clusterId),
         createHeader(SUBSCRIPTION_HEADER, subscription),
         createHeader(UNMARKED_END_HEADER, Long.toString(unmarkedEndOffset)));
+  }
+
+  /** Returns whether the value of {@code record} is a result that this cluster scored. */
+  boolean isOwnResult(ConsumerRecord<byte[], byte[]> record) {
+    return ResultJson.isResult(record.value())
+        && isOwnResult(record.headers(), ResultJson.decodeOffset(record.value()));
   }
 
   /** Returns whether this cluster scored the exported result at {@code offset}. */

@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import io.ecstream.kafka.format.ResultJson;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,11 @@ record PositionRecord(
 
   PositionRecord withOwner(PositionOwner newOwner) {
     return new PositionRecord(shardMask, writerLimit, lastResult, newOwner, history);
+  }
+
+  IntStream listShards() {
+    return IntStream.range(0, ExportPosition.SHARD_COUNT)
+        .filter(shard -> (shardMask >> shard & 1) == 1);
   }
 
   long getNextOffset() {

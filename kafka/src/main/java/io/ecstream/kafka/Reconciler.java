@@ -37,6 +37,7 @@ final class Reconciler {
   private final String topic;
   private final List<Header> resultHeaders;
   private final MatchedRecords matchedRecords;
+  private final RetentionCheck retentionCheck;
   private final long firstOffset;
   private final long endOffset;
 
@@ -54,6 +55,7 @@ final class Reconciler {
     this.topic = check.topic();
     this.resultHeaders = check.createResultHeaders(positionTopic);
     this.matchedRecords = new MatchedRecords(cluster, owner.subscription(), positionTopic);
+    this.retentionCheck = new RetentionCheck(check, positionTopic);
     this.firstOffset = check.getCommittedOffset();
     this.endOffset = check.resultCount();
   }
@@ -67,6 +69,10 @@ final class Reconciler {
         endOffset == 0
             ? 0
             : countExportedResults(kafka, admin, writer, ResultJson.decodeOffset(lastResult));
+    // A run without an unmatched result writes none, so it cannot repeat one.
+    if (Arrays.stream(exportedCounts).sum() < eventHashes.length) {
+      retentionCheck.checkTopic(admin);
+    }
     try (Subscriber subscriber = Subscriber.open(cluster, owner.subscription(), firstOffset)) {
       ResultRecords records = createRecords(subscriber, this::skipIfExported);
       while (!records.isExhausted()) {
@@ -130,7 +136,7 @@ final class Reconciler {
   private long countExportedResults(
       KafkaClients kafka, Admin admin, TransactionWriter writer, long lastOffset)
       throws InterruptedException {
-    matchedRecords.loadRecords(kafka, admin, firstOffset);
+    matchedRecords.loadRecords(kafka, admin, firstOffset, retentionCheck::applyPosition);
     int partitionCount = KafkaClients.describeTopic(admin, topic).partitions().size();
     Map<TopicPartition, Long> unreachedEnds = new HashMap<>();
     List<TopicPartition> partitions =
@@ -149,6 +155,7 @@ final class Reconciler {
       while (!unreachedEnds.isEmpty()) {
         for (ConsumerRecord<byte[], byte[]> record :
             KafkaClients.pollOrFail(consumer, POLL_TIMEOUT)) {
+          retentionCheck.applyResult(record);
           if (isComparable(record)) {
             resultCount++;
             if (matchResult(record.value())
@@ -165,12 +172,8 @@ final class Reconciler {
 
   /** Returns whether {@code record} stands for a result of this cluster from firstOffset on. */
   private boolean isComparable(ConsumerRecord<byte[], byte[]> record) {
-    if (!ResultJson.isResult(record.value())) {
-      return false;
-    }
-    long offset = ResultJson.decodeOffset(record.value());
-    return offset >= firstOffset
-        && owner.isOwnResult(record.headers(), offset)
+    return owner.isOwnResult(record)
+        && ResultJson.decodeOffset(record.value()) >= firstOffset
         && !matchedRecords.isLoaded(record);
   }
 

@@ -138,7 +138,6 @@ abstract class ExportSafetyCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("only the deleted record showed that the event had a result")
   void writesNoSecondResultAfterKafkaHasDeletedTheFirst() throws Exception {
     produceEvents(1, ByteString.EMPTY);
     sendResultOfEarlierRelease(outputTopic, readResults(1).getFirst());
@@ -146,9 +145,71 @@ abstract class ExportSafetyCases extends KafkaFixture {
       deleteRecords(outputTopic, partition.partition(), -1);
     }
 
+    assertThat(runForFailure(listExportArguments("--reconcile")))
+        .contains("Kafka has deleted", "--count " + cluster.countEvents());
+    assertThat(readEventIds()).isEmpty();
+
+    consumeResults(outputTopic);
+    runSuccessfully(listExportArguments("--reconcile"));
+    assertThat(readEventIds()).isEmpty();
+    produceEvents(2, ByteString.EMPTY);
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void reconcilesAfterADeletionIfTheTopicHasEveryUnconsumedOffset() throws Exception {
+    sendConsumedResults(1);
+    deleteFirstResult();
+
+    assertReconciliation(firstOffset + 1);
+  }
+
+  @Test
+  void reconcilesAfterADeletionBeforeAConsumedResult() throws Exception {
+    sendConsumedResults(2);
+    deleteFirstResult();
+
+    assertReconciliation(firstOffset + 100);
+  }
+
+  @Test
+  void reconcilesAfterADeletionBelowTheEndOffsetsOfAConsumedPosition() throws Exception {
+    produceEvents(1, ByteString.EMPTY);
+    exportRemainingResults();
+    deleteFirstResult();
+
+    assertReconciliation(firstOffset + 100);
+  }
+
+  /** The positions of these results have no end offsets. */
+  private void sendConsumedResults(int resultCount) throws Exception {
+    produceEvents(resultCount, ByteString.EMPTY);
+    for (Result result : readResults(resultCount)) {
+      sendResultOfEarlierRelease(outputTopic, result);
+    }
+    consumeResults(outputTopic);
+  }
+
+  private void deleteFirstResult() throws Exception {
+    var record = readRecords(listPartitions(outputTopic)).getFirst();
+    deleteRecords(outputTopic, record.partition(), record.offset() + 1);
+  }
+
+  /** Of two events, the first has a result at {@code exportedOffset} from before a restore. */
+  private void assertReconciliation(long exportedOffset) throws Exception {
+    int retainedCount = readEventIds().size();
+    Result result = new Result(exportedOffset, 0, 0, "stream-0", 0, Double.NaN, 0.5);
+    var position = readRecords(List.of(new TopicPartition(outputTopic + ".position", 0))).getLast();
+    var record =
+        new ProducerRecord<>(
+            outputTopic, "stream-0", new String(ResultJson.encodeResult(result), UTF_8));
+    position.headers().headers("ecstream.cluster").forEach(record.headers()::add);
+    producer.send(record).get();
+    produceEvents(2, ByteString.EMPTY);
+
     runSuccessfully(listExportArguments("--reconcile"));
 
-    assertThat(readEventIds()).isEmpty();
+    assertThat(readEventIds()).hasSize(retainedCount + 2).endsWith(0L, 1L);
   }
 
   @Test
