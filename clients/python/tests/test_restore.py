@@ -1,13 +1,14 @@
-"""Subscribers that have read results which a restore from a backup discards."""
+"""Clients whose results or producer epochs a restore from a backup discards."""
 
 import shutil
 from collections.abc import Iterator
+from contextlib import ExitStack
 from typing import NamedTuple
 
 import pytest
 from local_cluster import LocalCluster, generate_frame, run_command, start_cluster
 
-from ecstream import ClientConfig, ClientError, Producer, Subscriber
+from ecstream import ClientConfig, ClientError, Producer, Subscriber, UnknownOutcomeError
 
 TIMEOUT_SECONDS = 120
 
@@ -18,33 +19,52 @@ class RestoredCluster(NamedTuple):
     config: ClientConfig
     subscriber: Subscriber
     backup_token: str
+    # Both were opened between the backup and the restore.
+    producer: Producer
+    legacy_producer: Producer
+    # Was opened before the backup, and has committed 50 discarded events.
+    continued_producer: Producer
 
 
-def send_events(cluster: LocalCluster, event_count: int) -> None:
-    with Producer(cluster.read_config(), "producer") as producer:
+def send_events(cluster: LocalCluster, event_count: int, producer_id: str = "producer") -> None:
+    with Producer(cluster.read_config(), producer_id) as producer:
         producer.send(generate_frame(event_count, seed=event_count))
 
 
 @pytest.fixture(scope="module")
 def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[RestoredCluster]:
     directory = tmp_path_factory.mktemp("restore")
-    with start_cluster(directory) as cluster, Subscriber(cluster.read_config()) as subscriber:
+    with start_cluster(directory) as cluster, ExitStack() as clients:
+        subscriber = clients.enter_context(Subscriber(cluster.read_config()))
         send_events(cluster, 100)
         subscriber.poll(TIMEOUT_SECONDS, min_count=100)
         backup_token = subscriber.history_token
+        continued_producer = clients.enter_context(Producer(cluster.read_config(), "continued"))
         run_command("cluster", "stop", cluster.directory)
         shutil.copytree(cluster.directory, directory / "backup")
         run_command("cluster", "start", cluster.directory)
-        send_events(cluster, 50)
+        continued_producer.send(generate_frame(50, seed=50))
         # A restart does not stop the subscriber.
         assert subscriber.poll(TIMEOUT_SECONDS, min_count=50).next_offset == 150
+        legacy_producer = clients.enter_context(Producer(cluster.read_config(), "reused"))
+        # Clients of earlier releases send no owner_token.
+        legacy_producer._session.owner_token = 0
+        producer = clients.enter_context(Producer(cluster.read_config(), "reused"))
 
         run_command("cluster", "stop", cluster.directory)
         shutil.rmtree(cluster.directory)
         (directory / "backup").rename(cluster.directory)
         run_command("cluster", "start", cluster.directory)
-        send_events(cluster, 300)
-        yield RestoredCluster(cluster.read_config(), subscriber, backup_token)
+        send_events(cluster, 120, "reused")
+        send_events(cluster, 180, "reused")
+        yield RestoredCluster(
+            cluster.read_config(),
+            subscriber,
+            backup_token,
+            producer,
+            legacy_producer,
+            continued_producer,
+        )
 
 
 def test_the_token_of_the_backup_stays_valid(restored: RestoredCluster) -> None:
@@ -65,3 +85,21 @@ def test_a_subscriber_with_discarded_results_fails(restored: RestoredCluster) ->
 def test_an_offset_without_a_token_is_refused_after_a_restore(restored: RestoredCluster) -> None:
     with pytest.raises(ClientError):
         Subscriber(restored.config, "default", 150).close()
+
+
+def test_a_producer_whose_epoch_was_reused_fails(restored: RestoredCluster) -> None:
+    with pytest.raises(UnknownOutcomeError, match="restored from a backup"):
+        restored.producer.send(generate_frame(10, seed=10), timeout_seconds=TIMEOUT_SECONDS)
+
+
+@pytest.mark.xfail(reason="the request equals one of the successor", raises=pytest.fail.Exception)
+def test_a_reused_epoch_without_an_owner_token_is_refused(restored: RestoredCluster) -> None:
+    with pytest.raises(ClientError):
+        restored.legacy_producer.send(generate_frame(10, seed=10), timeout_seconds=TIMEOUT_SECONDS)
+
+
+@pytest.mark.xfail(reason="the request equals an overtaking one", raises=AssertionError)
+def test_a_producer_above_the_restored_sequence_fails(restored: RestoredCluster) -> None:
+    with pytest.raises(UnknownOutcomeError) as failure:
+        restored.continued_producer.send(generate_frame(10, seed=10), timeout_seconds=2)
+    assert "restored from a backup" in str(failure.value)

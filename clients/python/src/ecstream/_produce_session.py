@@ -30,6 +30,7 @@ class ProduceSession:
         while not opening.is_opened:
             opening = self._open_epoch(token, opening.epoch)
         self.epoch = opening.epoch
+        self.owner_token = token
         self.cursor = opening.cursor
         self.refusal_count = 0
         self.failover_count = 0
@@ -126,8 +127,8 @@ class ProduceSession:
             self._failure = ProducerFencedError(self._producer_id, response.committed_sequence)
         else:
             self._stop_with_unknown_outcome(
-                "the producer id was deleted, or opened so often that the final sequence of this "
-                "instance is no longer recorded"
+                "the producer id was deleted, restored from a backup, or opened so often that the "
+                "final sequence of this instance is no longer recorded"
             )
 
     def _order_sources(self, addresses: list[str]) -> list[int]:

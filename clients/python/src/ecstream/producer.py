@@ -153,6 +153,7 @@ class Producer:
             request = messages.ProduceRequest(
                 producer_id=self._producer_id,
                 epoch=self._session.epoch,
+                owner_token=self._session.owner_token,
                 job_epoch=job.job_epoch,
                 first_sequence=first_sequence + start,
                 cursor=request_cursor,

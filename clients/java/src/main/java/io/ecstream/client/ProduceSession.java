@@ -189,7 +189,7 @@ final class ProduceSession
           new ProducerFencedException(owner.getProducerId(), response.getCommittedSequence()));
     } else {
       stopWithUnknownOutcome(
-          "the producer id was deleted, or opened so often that the final sequence of this instance is no longer recorded");
+          "the producer id was deleted, restored from a backup, or opened so often that the final sequence of this instance is no longer recorded");
     }
   }
 

@@ -29,7 +29,8 @@ final class ProducerOwner {
   }
 
   /**
-   * Fences earlier instances. Returns the id, the new epoch, and the committed sequence and cursor.
+   * Fences earlier instances. Returns the id, the new epoch, its owner token, and the committed
+   * sequence and cursor.
    */
   ProduceRequest openEpoch() throws InterruptedException {
     OpenProducerRequest.Builder request = template.toBuilder();
@@ -41,6 +42,7 @@ final class ProducerOwner {
     return ProduceRequest.newBuilder()
         .setProducerId(getProducerId())
         .setEpoch(response.getEpoch())
+        .setOwnerToken(template.getOwnerToken())
         .setFirstSequence(response.getCommittedSequence())
         .setCursor(response.getCursor())
         .build();

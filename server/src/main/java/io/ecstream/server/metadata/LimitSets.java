@@ -67,6 +67,7 @@ final class LimitSets {
         .setCountsCopiesByHost(true)
         .setMaxPermanentTokens(MAX_PERMANENT_TOKENS)
         .setVerifiesDeletionEpoch(true)
+        .setRecordsFencedOwners(true)
         .setMaxRecentTokens(MAX_RECENT_TOKENS)
         .setMaxJobBytes(MAX_JOB_BYTES)
         .setMaxHistoryBytes(MAX_HISTORY_BYTES)

@@ -11,6 +11,7 @@ import io.ecstream.server.wire.ProducerRange;
 import io.ecstream.server.wire.ProducerState;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The epoch and committed sequence of every producer: the basis of exactly-once input. */
 public final class ProducerTable {
@@ -51,12 +52,14 @@ public final class ProducerTable {
                   "producer '%s' was deleted, or opened by another instance: epoch %d replaces %d"
                       .formatted(range.getProducerId(), producer.getEpoch(), range.getEpoch()));
       List<Long> fencedSequences = producer.getFencedSequencesList();
-      if (epochAge <= fencedSequences.size()) {
+      if (epochAge <= fencedSequences.size() && isEpochOwner(producer, range)) {
         response.setCommittedSequence(fencedSequences.get(fencedSequences.size() - (int) epochAge));
       }
       return Optional.of(response.build());
     }
-    if (epochAge == 0 && getEndSequence(range) <= producer.getCommittedSequence()) {
+    if (epochAge == 0
+        && isEpochOwner(producer, range)
+        && getEndSequence(range) <= producer.getCommittedSequence()) {
       return Optional.of(createCommittedResponse(range, producer.getCommittedSequence()));
     }
     return Optional.empty();
@@ -74,6 +77,14 @@ public final class ProducerTable {
       return finalResponse;
     }
     ProducerState producer = registry.getProducer(range.getProducerId());
+    if (!isEpochOwner(producer, range)) {
+      return Optional.of(
+          createResponse(range, Status.STATUS_FENCED)
+              .setMessage(
+                  "owner_token has not opened epoch %d of producer '%s', as after the cluster was restored from a backup"
+                      .formatted(range.getEpoch(), range.getProducerId()))
+              .build());
+    }
     boolean isCurrentEpoch =
         range.getEpoch() == producer.getEpoch() && registry.containsId(range.getProducerId());
     if (isCurrentEpoch && range.getFirstSequence() == producer.getCommittedSequence()) {
@@ -123,7 +134,7 @@ public final class ProducerTable {
     }
     if (producer.getOwnerToken() != request.getOwnerToken()
         && producer.getEpoch() == request.getExpectedEpoch()) {
-      registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken()));
+      registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken(), limits));
     }
     return createOpenResponse(request);
   }
@@ -154,7 +165,7 @@ public final class ProducerTable {
               "producer id '%s' was deleted or refused after an earlier attempt with this owner_token; open it again with a new token"
                   .formatted(producerId)));
     }
-    registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken()));
+    registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken(), limits));
     return createOpenResponse(request);
   }
 
@@ -207,19 +218,47 @@ public final class ProducerTable {
         : 0;
   }
 
-  private static ProducerState createNextEpoch(ProducerState producer, long ownerToken) {
-    List<Long> fencedSequences = producer.getFencedSequencesList();
+  /**
+   * Returns whether the owner_token of {@code range} is recorded for its epoch, or is 0. The epoch
+   * alone identifies no instance, since a restore from a backup reuses epochs.
+   */
+  private static boolean isEpochOwner(ProducerState producer, ProducerRange range) {
+    if (range.getOwnerToken() == 0) {
+      return true;
+    }
+    long epochAge = producer.getEpoch() - range.getEpoch();
+    if (epochAge == 0) {
+      return range.getOwnerToken() == producer.getOwnerToken();
+    }
+    int tokenCount = producer.getFencedOwnerTokensCount();
+    return epochAge > 0
+        && epochAge <= tokenCount
+        && range.getOwnerToken() == producer.getFencedOwnerTokens(tokenCount - (int) epochAge);
+  }
+
+  private static ProducerState createNextEpoch(
+      ProducerState producer, long ownerToken, MetadataLimits limits) {
+    List<Long> fencedOwnerTokens =
+        limits.getRecordsFencedOwners()
+            ? appendFencedValue(producer.getFencedOwnerTokensList(), producer.getOwnerToken())
+            : List.of();
     return producer.toBuilder()
         .setEpoch(producer.getEpoch() + 1)
         .setOwnerToken(ownerToken)
         .clearCursorUpdateNumber()
         .clearFencedSequences()
         .addAllFencedSequences(
-            fencedSequences.subList(
-                Math.max(0, fencedSequences.size() + 1 - FENCED_EPOCH_COUNT),
-                fencedSequences.size()))
-        .addFencedSequences(producer.getCommittedSequence())
+            appendFencedValue(producer.getFencedSequencesList(), producer.getCommittedSequence()))
+        .clearFencedOwnerTokens()
+        .addAllFencedOwnerTokens(fencedOwnerTokens)
         .build();
+  }
+
+  /** Returns the last {@link #FENCED_EPOCH_COUNT} of {@code values} followed by {@code value}. */
+  private static List<Long> appendFencedValue(List<Long> values, long value) {
+    return Stream.concat(values.stream(), Stream.of(value))
+        .skip(Math.max(0, values.size() + 1 - FENCED_EPOCH_COUNT))
+        .toList();
   }
 
   private static long getEndSequence(ProducerRange range) {

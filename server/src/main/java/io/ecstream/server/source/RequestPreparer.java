@@ -106,6 +106,7 @@ public final class RequestPreparer {
     return ProducerRange.newBuilder()
         .setProducerId(request.getProducerId())
         .setEpoch(request.getEpoch())
+        .setOwnerToken(request.getOwnerToken())
         .setFirstSequence(request.getFirstSequence())
         .setCursor(UnsafeByteOperations.unsafeWrap(request.getCursor().toByteArray()));
   }

@@ -1,0 +1,16 @@
+# Producers got acknowledgements for unsaved events after a restore
+
+- **Found by:** an independent model tester (restores).
+- **Symptom:** A producer was opened after the backup, and was not stopped for the restore. A new instance then opened its id. The survivor's events below the new instance's sequence were acknowledged without results, in Python and in `produce`, also after a further opening. At an equal sequence the survivor committed, and the new instance's next events were lost in the same way.
+- **Cause:** A request named its instance only by the epoch, which a restore reuses.
+- **Fix:** `ProduceRequest` has the `owner_token` of its opening. `ProducerTable` keeps the tokens of the last 16 fenced epochs, and neither commits nor reports a sequence for another token. The survivor fails with an unknown outcome. Only the ordered commit fences an epoch that is not yet opened, since a source's replica may lag.
+- **Failed attempts:** None.
+- **Test:** `test_restore.py` and `ReusedEpochTest`.
+- **Cost:** On the event path, 9 bytes per request and per range in the log, and a comparison. 3 bytes per proposal, and up to 131 bytes per producer id, which are not charged to its limit. The throughput was not measured.
+
+Two cases stay open, with expected failures in `test_restore.py`:
+
+| Case | Proposed fix |
+| --- | --- |
+| A client that sends no `owner_token`, as those of earlier releases, still has the bug. Its request equals one of the new instance | Derive the upper bits of each epoch from the owner token. Fencing on a lagging replica and `deletion_epoch` must then compare only the lower bits |
+| A survivor that was opened before the backup is refused until its timeout, or until its id is opened again. Nothing is acknowledged. Its request equals one that has overtaken its predecessor | Send the producer's known committed sequence in each request, and fence the instance if that exceeds the recorded one |
