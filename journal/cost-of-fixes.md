@@ -75,6 +75,15 @@ In the next one, each run took slightly more CPU time than any run of the earlie
 | p99.9, ms | 31, 31, 53 | 33, 30, 32 |
 | CPU of the nodes | 4.46, 4.44, 4.11 | 4.60, 4.50, 4.50 |
 
+With the deferred runs and the growing responses, but before requests had an `owner_token`:
+
+| Figure | `b1ccc64b` | `566ef4b0` |
+| --- | --- | --- |
+| p50, ms | 18, 16, 17 | 18, 17, 17 |
+| p99.9, ms | 33, 28, 32 | 30, 29, 29 |
+| Longest gap, ms | 22, 20, 18 | 17, 17, 19 |
+| CPU of the nodes | 4.30, 4.01, 4.13 | 4.42, 4.06, 4.07 |
+
 ## 4 sources and 40 processors, 4 million events/s
 
 | Figure | `b1ccc64b` | `91e53cdc` |

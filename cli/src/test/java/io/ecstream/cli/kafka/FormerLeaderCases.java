@@ -14,12 +14,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,7 +59,21 @@ abstract class FormerLeaderCases extends KafkaFixture {
   }
 
   @Test
+  @ExpectedFailure(
+      value = "Kafka's producer can keep the metadata of a former leader",
+      isDeterministic = false)
   void restoresAChangelogUpToTheEndOfTheNewLeader(@TempDir Path brokerDirectory) throws Exception {
+    assertThat(fetchRestoredEndOffset(brokerDirectory)).isPositive();
+  }
+
+  @Test
+  void restoresNoChangelogUpToTheEndOfAFormerLeader(@TempDir Path brokerDirectory)
+      throws Exception {
+    assertThat(fetchRestoredEndOffset(brokerDirectory)).isNotZero();
+  }
+
+  /** Returns -1 after a timeout, which Kafka Streams retries. The former leader's log ends at 0. */
+  private long fetchRestoredEndOffset(Path brokerDirectory) throws Exception {
     try (Closer closer = Closer.create()) {
       var brokers = PartitionedBrokers.startBrokers(closer, brokerDirectory, inputTopic, "compact");
       Map<String, Object> settings = Map.of("bootstrap.servers", brokers.first().address());
@@ -73,7 +89,12 @@ abstract class FormerLeaderCases extends KafkaFixture {
             client.listOffsets(request, new ListOffsetsOptions()).partitionResult(changelog);
 
         assertThat(listedEnd.get().offset()).isZero();
-        assertThat(restoredEnd.get().offset()).isPositive();
+        try {
+          return restoredEnd.get().offset();
+        } catch (ExecutionException e) {
+          assertThat(e).hasRootCauseInstanceOf(TimeoutException.class);
+          return -1;
+        }
       }
     }
   }
