@@ -4,6 +4,7 @@ import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.MoreFiles;
 import io.ecstream.config.ClusterConfig;
@@ -118,14 +119,17 @@ class StoredDataCompatibilityTest {
       assertThat(runSuccessfully("job", "show", config, "--epoch=" + epoch).output())
           .endsWith(JobFile.format(JobFile.read(directory.resolve("job-" + epoch + ".yaml"))));
     }
-    String keptModel = Files.readString(directory.resolve("kept-model.json"));
-    long keptVersion = new ObjectMapper().readTree(keptModel).get("version").asLong();
+    ObjectMapper mapper = new ObjectMapper();
+    JsonNode expectedModel = mapper.readTree(directory.resolve("kept-model.json").toFile());
+    // Releases before 0.4.0 did not write earlier_jobs.
+    String firstJob = JobFile.format(JobFile.read(directory.resolve("job.yaml")));
+    expectedModel
+        .withObjectProperty("state")
+        .putIfAbsent("earlier_jobs", mapper.createObjectNode().put("0", firstJob));
+    String versionOption = "--version=" + expectedModel.get("version").asLong();
     String exportedModel =
-        runSuccessfully("model", "export", config, "--with-state", "--version=" + keptVersion)
-            .output();
-    // The stored releases did not write earlier_jobs, whose lines are indented by six spaces.
-    assertThat(exportedModel.replaceFirst(",\n {4}\"earlier_jobs\" : \\{(\n {6}.*)+\n {4}}", ""))
-        .isEqualTo(keptModel);
+        runSuccessfully("model", "export", config, "--with-state", versionOption).output();
+    assertThat(mapper.readTree(exportedModel)).isEqualTo(expectedModel);
   }
 
   private void assertSubscriptionOptionsAndDeletedProducer(String config) throws IOException {
