@@ -8,9 +8,10 @@
 - **Test:** `test_restore.py` and `ReusedEpochTest`.
 - **Cost:** On the event path, 9 bytes per request and per range in the log, and a comparison. 3 bytes per proposal, and up to 131 bytes per producer id, which are not charged to its limit. The throughput was not measured.
 
-Two cases stay open, with expected failures in `test_restore.py`:
+One case stays open, with an expected failure in `test_restore.py`:
 
 | Case | Proposed fix |
 | --- | --- |
 | A client that sends no `owner_token`, as those of earlier releases, still has the bug. Its request equals one of the new instance | Derive the upper bits of each epoch from the owner token. Fencing on a lagging replica and `deletion_epoch` must then compare only the lower bits |
-| A survivor that was opened before the backup is refused until its timeout, or until its id is opened again. Nothing is acknowledged. Its request equals one that has overtaken its predecessor | Send the producer's known committed sequence in each request, and fence the instance if that exceeds the recorded one |
+
+See also [a survivor from before the backup](bug-producer-waits-after-restore.md).

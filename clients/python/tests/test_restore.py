@@ -1,14 +1,15 @@
 """Clients whose results or producer epochs a restore from a backup discards."""
 
+import math
 import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack
 from typing import NamedTuple
 
 import pytest
-from local_cluster import LocalCluster, generate_frame, run_command, start_cluster
+from local_cluster import FEATURE_NAMES, LocalCluster, generate_frame, run_command, start_cluster
 
-from ecstream import ClientConfig, ClientError, Producer, Subscriber, UnknownOutcomeError
+from ecstream import ClientConfig, ClientError, Events, Producer, Subscriber, UnknownOutcomeError
 
 TIMEOUT_SECONDS = 120
 
@@ -19,8 +20,9 @@ class RestoredCluster(NamedTuple):
     config: ClientConfig
     subscriber: Subscriber
     backup_token: str
-    # Both were opened between the backup and the restore.
+    # These three were opened between the backup and the restore.
     producer: Producer
+    invalid_producer: Producer
     legacy_producer: Producer
     # Was opened before the backup, and has committed 50 discarded events.
     continued_producer: Producer
@@ -50,18 +52,21 @@ def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[RestoredClust
         # Clients of earlier releases send no owner_token.
         legacy_producer._session.owner_token = 0
         producer = clients.enter_context(Producer(cluster.read_config(), "reused"))
+        invalid_producer = clients.enter_context(Producer(cluster.read_config(), "invalid"))
 
         run_command("cluster", "stop", cluster.directory)
         shutil.rmtree(cluster.directory)
         (directory / "backup").rename(cluster.directory)
         run_command("cluster", "start", cluster.directory)
         send_events(cluster, 120, "reused")
-        send_events(cluster, 180, "reused")
+        send_events(cluster, 160, "reused")
+        send_events(cluster, 20, "invalid")
         yield RestoredCluster(
             cluster.read_config(),
             subscriber,
             backup_token,
             producer,
+            invalid_producer,
             legacy_producer,
             continued_producer,
         )
@@ -98,8 +103,17 @@ def test_a_reused_epoch_without_an_owner_token_is_refused(restored: RestoredClus
         restored.legacy_producer.send(generate_frame(10, seed=10), timeout_seconds=TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(reason="the request equals an overtaking one", raises=AssertionError)
+def test_an_invalid_request_does_not_adopt_the_sequence_of_a_reused_epoch(
+    restored: RestoredCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # As after a job update, only the source finds the values invalid.
+    monkeypatch.setattr(Events, "validate_values", lambda *_: None)
+    with pytest.raises(UnknownOutcomeError, match="is invalid"):
+        restored.invalid_producer.send(Events("s", [0], [[math.inf] * len(FEATURE_NAMES)]))
+    assert restored.invalid_producer.committed_sequence == 0
+
+
 def test_a_producer_above_the_restored_sequence_fails(restored: RestoredCluster) -> None:
     with pytest.raises(UnknownOutcomeError) as failure:
-        restored.continued_producer.send(generate_frame(10, seed=10), timeout_seconds=2)
-    assert "restored from a backup" in str(failure.value)
+        restored.continued_producer.send(generate_frame(10, seed=10), timeout_seconds=30)
+    assert "50 events were acknowledged, as after the cluster was restored" in str(failure.value)

@@ -128,7 +128,7 @@ class ProduceSession:
         else:
             self._stop_with_unknown_outcome(
                 "the producer id was deleted, restored from a backup, or opened so often that the "
-                "final sequence of this instance is no longer recorded"
+                f"final sequence of this instance is no longer recorded ({response.message})"
             )
 
     def _order_sources(self, addresses: list[str]) -> list[int]:
@@ -138,19 +138,24 @@ class ProduceSession:
         indexes = [known_addresses.index(address) for address in addresses]
         return random.SystemRandom().sample(indexes, len(indexes))
 
-    def _open_epoch(self, token: int, expected_epoch: int) -> OpenProducerResponse:
+    def _open_epoch(
+        self, token: int, expected_epoch: int, expected_owner_token: int = 0
+    ) -> OpenProducerResponse:
         request = OpenProducerRequest(
-            producer_id=self._producer_id, owner_token=token, expected_epoch=expected_epoch
+            producer_id=self._producer_id,
+            owner_token=token,
+            expected_epoch=expected_epoch,
+            expected_owner_token=expected_owner_token,
         )
         return self._nodes.call_method("Ingest/OpenProducer", request, OpenProducerResponse)
 
     def _report_invalid(self, reason: str) -> None:
         """Fences this instance first, since an attempt on an ended call could still commit."""
         try:
-            opening = self._open_epoch(create_token(), self.epoch)
+            opening = self._open_epoch(create_token(), self.epoch, self.owner_token)
         except ClientError:
             opening = OpenProducerResponse()
-        if not opening.is_opened:
+        if not opening.is_opened or opening.committed_sequence < self.committed_sequence:
             self._stop_with_unknown_outcome(f"{reason}. Fencing its earlier attempts failed")
             return
         self._sender.complete_requests(opening.committed_sequence)

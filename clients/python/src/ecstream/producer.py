@@ -156,6 +156,7 @@ class Producer:
                 owner_token=self._session.owner_token,
                 job_epoch=job.job_epoch,
                 first_sequence=first_sequence + start,
+                is_first_unacknowledged=first_sequence + start == self.committed_sequence,
                 cursor=request_cursor,
             )
             return encoder.encode_events(start, end, request)

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A request that is not known to be committed. Every attempt sends the same message.
+ * A request that is not known to be committed. Every attempt sends the same events.
  *
  * @param futures the futures of its last {@code futures.size()} events
  */

@@ -81,6 +81,15 @@ final class ProduceSession
     return status;
   }
 
+  long getEpoch() {
+    return epoch;
+  }
+
+  @Override
+  public long getCommittedSequence() {
+    return status.committedSequence();
+  }
+
   /** Records that {@code cursor} was committed at {@code sequence}, without events. */
   void recordCursor(long sequence, ByteString cursor) {
     if (status.committedSequence() == sequence) {
@@ -189,7 +198,8 @@ final class ProduceSession
           new ProducerFencedException(owner.getProducerId(), response.getCommittedSequence()));
     } else {
       stopWithUnknownOutcome(
-          "the producer id was deleted, restored from a backup, or opened so often that the final sequence of this instance is no longer recorded");
+          "the producer id was deleted, restored from a backup, or opened so often that the final sequence of this instance is no longer recorded (%s)"
+              .formatted(response.getMessage()));
     }
   }
 
@@ -211,7 +221,9 @@ final class ProduceSession
   }
 
   private void reportInvalid(String reason, @Nullable OpenProducerResponse opening) {
-    if (opening == null || !opening.getIsOpened()) {
+    if (opening == null
+        || !opening.getIsOpened()
+        || opening.getCommittedSequence() < getCommittedSequence()) {
       stopWithUnknownOutcome(reason + ". Fencing its earlier attempts failed");
       return;
     }

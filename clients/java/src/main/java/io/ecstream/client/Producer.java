@@ -9,6 +9,7 @@ import io.ecstream.protocol.InvalidEventException;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.IngestGrpc;
 import io.ecstream.protocol.v1.JobDescription;
+import io.ecstream.protocol.v1.OpenProducerResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -200,7 +201,16 @@ public final class Producer implements AutoCloseable {
     Cursors.validateCursor(cursor);
     long sequence = window.addWhenFree(() -> window.replaceCursor(cursor));
     flush();
-    if (!owner.updateCursor(sequence, cursor)) {
+    OpenProducerResponse response = owner.updateCursor(sequence, cursor);
+    if (!response.getIsOpened()) {
+      if (sequence > 0 && response.getEpoch() <= session.getEpoch()) {
+        // No later instance exists, and the acknowledged events may be gone.
+        channels.executeAndWait(
+            () ->
+                session.stopWithUnknownOutcome(
+                    "the cursor was not committed, and the producer id was deleted or restored from a backup"));
+        window.throwIfFailed();
+      }
       // The final sequence includes the requests that other threads have in flight.
       flush();
       throw new ProducerFencedException(owner.getProducerId(), getCommittedSequence());

@@ -58,11 +58,13 @@ final class ProducerOwner {
         template.toBuilder()
             .setOwnerToken(UnaryCaller.createToken())
             .setExpectedEpoch(epoch)
+            .setExpectedOwnerToken(template.getOwnerToken())
             .build());
   }
 
-  /** Replaces the cursor at {@code committedSequence}. Returns false if this instance is fenced. */
-  boolean updateCursor(long committedSequence, ByteString cursor) throws InterruptedException {
+  /** Replaces the cursor at {@code committedSequence}, if the response has {@code is_opened}. */
+  OpenProducerResponse updateCursor(long committedSequence, ByteString cursor)
+      throws InterruptedException {
     OpenProducerRequest request =
         template.toBuilder()
             .setCursorUpdate(
@@ -71,6 +73,6 @@ final class ProducerOwner {
                     .setUpdateNumber(cursorUpdateCount.incrementAndGet())
                     .setCursor(cursor))
             .build();
-    return caller.callMethod(IngestGrpc.getOpenProducerMethod(), request).getIsOpened();
+    return caller.callMethod(IngestGrpc.getOpenProducerMethod(), request);
   }
 }

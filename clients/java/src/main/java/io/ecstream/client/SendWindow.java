@@ -189,7 +189,7 @@ final class SendWindow {
     return usedBytes < maxBytes;
   }
 
-  private void throwIfFailed() {
+  synchronized void throwIfFailed() {
     if (failure != null) {
       throw failure;
     }

@@ -28,6 +28,8 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
 
     void onWritable();
 
+    long getCommittedSequence();
+
     void onClosed(int sourceIndex, Status status);
   }
 
@@ -64,10 +66,14 @@ final class SourceStreams implements RequestSender.Transport<PendingRequest> {
   /** Call {@link #flushBundle} after the last request for a source. */
   @Override
   public boolean trySend(int sourceIndex, PendingRequest request) {
+    ProduceRequest message =
+        request.getFirstSequence() == listener.getCommittedSequence()
+            ? request.message().toBuilder().setIsFirstUnacknowledged(true).build()
+            : request.message();
     if (bundle != null) {
-      bundle.addBundledRequests(request.message());
+      bundle.addBundledRequests(message);
     } else if (Objects.requireNonNull(calls.get(sourceIndex)).isReady()) {
-      bundle = request.message().toBuilder();
+      bundle = message.toBuilder();
       bundleSourceIndex = sourceIndex;
     } else {
       return false;

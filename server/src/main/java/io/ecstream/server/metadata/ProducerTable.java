@@ -93,6 +93,17 @@ public final class ProducerTable {
           .map(reason -> createRefusal(range, reason));
     }
     boolean isGap = isCurrentEpoch && range.getFirstSequence() > producer.getCommittedSequence();
+    if (isGap && range.getIsFirstUnacknowledged()) {
+      return Optional.of(
+          createResponse(range, Status.STATUS_FENCED)
+              .setMessage(
+                  "producer '%s' is at sequence %d, but %d events were acknowledged, as after the cluster was restored from a backup"
+                      .formatted(
+                          range.getProducerId(),
+                          producer.getCommittedSequence(),
+                          range.getFirstSequence()))
+              .build());
+    }
     String message =
         "producer '%s' is at epoch %d and sequence %d, but the request has epoch %d and first_sequence %d"
             .formatted(
@@ -133,7 +144,9 @@ public final class ProducerTable {
       return updateCursor(producer, request, limits);
     }
     if (producer.getOwnerToken() != request.getOwnerToken()
-        && producer.getEpoch() == request.getExpectedEpoch()) {
+        && producer.getEpoch() == request.getExpectedEpoch()
+        && (request.getExpectedOwnerToken() == 0
+            || request.getExpectedOwnerToken() == producer.getOwnerToken())) {
       registry.putProducer(producerId, createNextEpoch(producer, request.getOwnerToken(), limits));
     }
     return createOpenResponse(request);
@@ -194,10 +207,12 @@ public final class ProducerTable {
 
   private Outcome createOpenResponse(OpenProducerRequest request) {
     ProducerState producer = registry.getProducer(request.getProducerId());
+    boolean hasLostEvents =
+        request.getCursorUpdate().getCommittedSequence() > producer.getCommittedSequence();
     return new Outcome.Answered(
         OpenProducerResponse.newBuilder()
             .setAcceptsPackedEvents(true)
-            .setIsOpened(producer.getOwnerToken() == request.getOwnerToken())
+            .setIsOpened(producer.getOwnerToken() == request.getOwnerToken() && !hasLostEvents)
             .setEpoch(producer.getEpoch())
             .setCommittedSequence(producer.getCommittedSequence())
             .setCursor(producer.getCursor())
@@ -205,7 +220,9 @@ public final class ProducerTable {
   }
 
   private boolean mayCreateId(OpenProducerRequest request, MetadataLimits limits) {
-    return request.getExpectedEpoch() == getCreationEpoch(limits) && !request.hasCursorUpdate();
+    return request.getExpectedEpoch() == getCreationEpoch(limits)
+        && !request.hasCursorUpdate()
+        && request.getExpectedOwnerToken() == 0;
   }
 
   /**

@@ -107,6 +107,7 @@ public final class RequestPreparer {
         .setProducerId(request.getProducerId())
         .setEpoch(request.getEpoch())
         .setOwnerToken(request.getOwnerToken())
+        .setIsFirstUnacknowledged(request.getIsFirstUnacknowledged())
         .setFirstSequence(request.getFirstSequence())
         .setCursor(UnsafeByteOperations.unsafeWrap(request.getCursor().toByteArray()));
   }

@@ -2,8 +2,11 @@ package io.ecstream.server.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ecstream.protocol.v1.OpenProducerRequest;
+import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;
 import io.ecstream.protocol.v1.ProduceResponse.Status;
+import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.ProducerRange;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +64,36 @@ class ReusedEpochTest {
     commitSuccessorEvent();
 
     assertThat(driver.commitRanges(createRange(0, 1)).getCommittedSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void onlyTheOwnerFencesItsEpoch() {
+    commitSuccessorEvent();
+
+    assertThat(fenceEpoch(DISCARDED_TOKEN).getIsOpened()).isFalse();
+    assertThat(fenceEpoch(SUCCESSOR_TOKEN).getIsOpened()).isTrue();
+  }
+
+  @Test
+  void aGapFencesOnlyARequestWhosePredecessorsWereAcknowledged() {
+    commitSuccessorEvent();
+    ProducerRange range = createRange(SUCCESSOR_TOKEN, 2);
+
+    assertThat(driver.commitRanges(range).getStatus()).isEqualTo(Status.STATUS_REFUSED);
+    assertFencedWithoutSequence(range.toBuilder().setIsFirstUnacknowledged(true).build());
+  }
+
+  private OpenProducerResponse fenceEpoch(long ownerToken) {
+    Outcome outcome =
+        driver.applyCommand(
+            Command.newBuilder()
+                .setOpenProducer(
+                    OpenProducerRequest.newBuilder()
+                        .setProducerId("id")
+                        .setOwnerToken(100 + ownerToken)
+                        .setExpectedEpoch(2)
+                        .setExpectedOwnerToken(ownerToken)));
+    return (OpenProducerResponse) ((Outcome.Answered) outcome).response();
   }
 
   private void commitSuccessorEvent() {
