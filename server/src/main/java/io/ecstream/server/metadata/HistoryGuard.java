@@ -69,6 +69,20 @@ final class HistoryGuard {
     }
   }
 
+  /**
+   * Stops the node if a history that is not longer than {@code known} cannot be its prefix. A
+   * prefix with a later term than the last segment of {@code known} has that segment as its last.
+   *
+   * @param announced has the term of its last entry
+   */
+  static void verifyAnnouncement(HistoryPosition announced, HistoryPosition known) {
+    if (announced.getEntryCount() <= known.getEntryCount()
+        && announced.getTerm() > known.getTerm()
+        && announced.getSegmentToken() != known.getSegmentToken()) {
+      throw createContradiction(known.getEntryCount());
+    }
+  }
+
   static FatalNodeException createContradiction(long appliedCount) {
     return new FatalNodeException(
         "the controllers' history contradicts the %d entries that this node has seen; after restoring a backup, restore this node's data_directory too or empty it; otherwise restore the controllers' data directories"

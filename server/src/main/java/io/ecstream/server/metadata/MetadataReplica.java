@@ -167,6 +167,9 @@ public final class MetadataReplica {
   /** Reports to {@code controllerId} only; the others get the report with the next request. */
   public void handleAnnouncement(String controllerId, HistoryPosition position) {
     if (controllerIds.contains(controllerId)) {
+      if (!position.getIsFence()) {
+        HistoryGuard.verifyAnnouncement(position, getKnownPosition());
+      }
       HistoryPosition known = witness.getHighestPosition();
       if (!position.getIsFence() && Histories.POSITION_ORDER.compare(position, known) > 0) {
         // The leader applies an entry first, and announces it unasked.

@@ -15,6 +15,7 @@ import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.simulation.SimulatedNetwork;
 import io.ecstream.server.simulation.SimulatedProcess;
 import io.ecstream.server.storage.NodeStorage;
+import io.ecstream.server.wire.HistoryPosition;
 import io.ecstream.server.wire.MetadataEntries;
 import io.ecstream.server.wire.MetadataSnapshot;
 import io.ecstream.server.wire.NodeMessage;
@@ -85,6 +86,29 @@ class MetadataReplicaTest {
     assertThat(restarted.getState().getAppliedCount()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAShorterHistoryOnlyIfItCannotBeAPrefix(boolean isRestarted) {
+    ByteString segmentStart =
+        Proposal.newBuilder()
+            .setStartSegment(StartSegment.newBuilder().setToken(1).setTerm(5))
+            .build()
+            .toByteString();
+    replica.handleEntries(
+        "controller-0",
+        createPositionAfter(FIRST).toBuilder()
+            .addAllProposals(List.of(segmentStart, OTHER, OTHER))
+            .build());
+    scheduler.runFor(Duration.ofSeconds(2));
+    MetadataReplica tested = isRestarted ? startReplica(new Scheduler()) : replica;
+
+    tested.handleAnnouncement("controller-0", createAnnouncement(4, 1, 0));
+    tested.handleAnnouncement("controller-0", createAnnouncement(6, 3, 1));
+    tested.handleAnnouncement("controller-0", createAnnouncement(7, 5, 2));
+    assertThatThrownBy(() -> tested.handleAnnouncement("controller-0", createAnnouncement(7, 2, 2)))
+        .hasMessageContaining("contradicts the 4 entries");
+  }
+
   @Test
   void asksOneControllerInTurnWhileEntriesArriveAndAllOnceTheyStop() {
     List<String> controllerIds = List.of("controller-0", "controller-1", "controller-2");
@@ -127,6 +151,14 @@ class MetadataReplicaTest {
         .setStartSegment(StartSegment.newBuilder().setToken(token))
         .build()
         .toByteString();
+  }
+
+  private static HistoryPosition createAnnouncement(long term, long entryCount, long segmentToken) {
+    return HistoryPosition.newBuilder()
+        .setTerm(term)
+        .setEntryCount(entryCount)
+        .setSegmentToken(segmentToken)
+        .build();
   }
 
   private static MetadataSnapshot createSnapshot(ByteString... proposals) {
