@@ -35,14 +35,13 @@ public final class HistoryRequests {
   private record WaitingCall(
       long nextBatch, Consumer<Status> failure, Consumer<KeptModels> reader) {}
 
-  private record WaitingList(
-      long nextBatch, long startNanos, Responder<ListModelsResponse> responder) {}
+  private record TimedCall(long nextBatch, long startNanos, Consumer<KeptModels> reader) {}
 
   private final Environment environment;
   private final MetadataReplica replica;
   private final JobCatalog jobs;
   private final Deque<WaitingCall> waitingCalls = new ArrayDeque<>();
-  private final Deque<WaitingList> waitingLists = new ArrayDeque<>();
+  private final Deque<TimedCall> timedCalls = new ArrayDeque<>();
 
   public HistoryRequests(Environment environment, MetadataReplica replica) {
     this.environment = environment;
@@ -75,10 +74,13 @@ public final class HistoryRequests {
   public void listModels(Responder<ListModelsResponse> responder) {
     replica.readCurrentState(
         responder::fail,
-        state ->
-            waitingLists.addLast(
-                new WaitingList(
-                    state.getOrder().getNextBatch(), environment.getNanoTime(), responder)));
+        _ ->
+            awaitScoringOrTimeout(
+                models ->
+                    responder.respond(
+                        ListModelsResponse.newBuilder()
+                            .addAllModels(models.listSummaries())
+                            .build())));
   }
 
   /** Answers only when the exported version is saved in the history. */
@@ -98,17 +100,11 @@ public final class HistoryRequests {
         && waitingCalls.getFirst().nextBatch() <= latest.getNextBatch()) {
       waitingCalls.removeFirst().reader().accept(collectModels(latest));
     }
-    while (!waitingLists.isEmpty()
-        && (waitingLists.getFirst().nextBatch() <= latest.getNextBatch()
-            || environment.getNanoTime() - waitingLists.getFirst().startNanos()
+    while (!timedCalls.isEmpty()
+        && (timedCalls.getFirst().nextBatch() <= latest.getNextBatch()
+            || environment.getNanoTime() - timedCalls.getFirst().startNanos()
                 > Timeouts.MODEL_LIST_TIMEOUT_NANOS)) {
-      waitingLists
-          .removeFirst()
-          .responder()
-          .respond(
-              ListModelsResponse.newBuilder()
-                  .addAllModels(collectModels(latest).listSummaries())
-                  .build());
+      timedCalls.removeFirst().reader().accept(collectModels(latest));
     }
   }
 
@@ -124,8 +120,7 @@ public final class HistoryRequests {
       reader.accept(saved.get());
       return;
     }
-    awaitScoring(
-        failure,
+    Consumer<KeptModels> selector =
         models -> {
           Optional<Checkpoint> selected = models.findModel(request);
           if (selected.isEmpty()) {
@@ -134,7 +129,19 @@ public final class HistoryRequests {
           }
           findClockError(models, selected.get(), request)
               .ifPresentOrElse(failure, () -> reader.accept(selected.get()));
-        });
+        };
+    // The versions that scoring has yet to compute get later times than a past time_millis.
+    if (request.hasTimeMillis() && request.getTimeMillis() <= environment.getUnixTimeMillis()) {
+      awaitScoringOrTimeout(selector);
+    } else {
+      awaitScoring(failure, selector);
+    }
+  }
+
+  private void awaitScoringOrTimeout(Consumer<KeptModels> reader) {
+    timedCalls.addLast(
+        new TimedCall(
+            replica.getState().getOrder().getNextBatch(), environment.getNanoTime(), reader));
   }
 
   private void awaitScoring(Consumer<Status> failure, Consumer<KeptModels> reader) {

@@ -159,7 +159,7 @@ public final class Timeouts {
   /** Without a report of a sink, until its last one no longer counts. */
   public static final long SINK_PROGRESS_TIMEOUT_NANOS = 5 * SINK_PROGRESS_INTERVAL_NANOS;
 
-  /** Until ListModels answers without the versions that scoring has not reached. */
+  /** Until ListModels, or an export at a past time, answers without the unscored versions. */
   public static final long MODEL_LIST_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
   /** Without a result for a committed micro-batch, until a sink reports itself unhealthy. */

@@ -114,6 +114,21 @@ final class WallClockTest {
     assertThat(exportModel(idleMillis).toString()).contains("a sink's clock was wrong");
   }
 
+  @Test
+  void aPastTimeSelectsAVersionWhileScoringIsStopped() {
+    run.runForMillis(2 * INTERVAL_MILLIS);
+    Checkpoint first = listPeriodicVersions().getFirst();
+    run.cluster.getAllNodes().stream()
+        .filter(node -> node.config.role() == NodeRole.PROCESSOR)
+        .forEach(SimulatedNode::crash);
+    run.runForMillis(3_000);
+    Checkpoint last = run.getOrder().getCheckpoint();
+    assertThat(run.getOrder().getNextBatch()).isGreaterThan(last.getNextBatch());
+
+    assertThat(exportModel(first.getTimeMillis())).isEqualTo(first.getNextBatch());
+    assertThat(exportModel(last.getTimeMillis() + 1_000)).isEqualTo(last.getNextBatch());
+  }
+
   private Stream<SimulatedNode> streamSinks() {
     return run.cluster.getAllNodes().stream().filter(node -> node.config.role() == NodeRole.SINK);
   }
