@@ -2,14 +2,22 @@
 
 - **Found by** an independent model tester (consensus).
 - **Symptom:** with 12 MB of metadata and 9 MiB free, an empty controller stayed unhealthy, and logged only `No space left on device`.
-- **Cause:** each log file starts with a whole snapshot, so no fixed amount suffices. The documented figure cannot be met.
-- **Fix:** the warning names the size that the file needs, and the manual says how the files grow.
-- **Test:** `RaftConsensusTest.namesTheRequiredSpaceWhenAWriteFails`.
+- **Cause:** each of the two log files starts with a whole snapshot.
+- **Fix:** a first record that would not fit into both files is compressed. If it still does not fit, the warning names the space that both files lack.
+- **Failed attempt:** the warning named the size of one file, so a controller could stop again at its next snapshot.
+- **Tests:** `LogFilesTest.storesALargeSnapshotOnce8MebibytesAreFree` and `theSpaceThatAFailedWriteNamesSufficesForBothFiles`.
+- **Cost:** format version 4 for such a record, and a compression per snapshot or retry while the disk is that full.
 
-## Why no controller can resume with 8 MiB
+## What 8 MiB cannot hold
 
-A controller that votes must have synced the committed metadata, or an acknowledged commit would be on one disk. Cursors are arbitrary bytes, so 3,000 cursors of
-4,096 bytes need 11.7 MiB in any encoding, and the limits admit 20 MiB of them. An empty directory has no file to reuse, and could not reserve space earlier.
+The tester's cursors are zeros, so they compress almost completely. Hashes, which fill the cursors of `produce`, do not.
 
-Compressing the snapshot would pass the tester's script, whose cursors are zeros, and fail for random ones. Lowering the limits to 8 MiB would refuse metadata that released clusters hold.
-So the controller stays out of the quorum until its snapshot fits, and then resumes by itself.
+| Compressed metadata | An empty controller with 8 MiB free |
+| --- | --- |
+| Up to 3.5 MiB | Resumes |
+| Up to 8 MiB | Waits. One copy fits, but the next snapshot must not overwrite the only one, or a power loss on every machine would lose all three logs. Only a store that updates parts of the metadata would fit, and none was tried |
+| More | Waits, as it would with any design |
+
+A controller that votes must have synced the committed metadata, or an acknowledged commit would be on one disk. Cursors are arbitrary bytes, and the limits admit 20 MiB of them.
+There are more such states than contents of 8 MiB, so no encoding holds them all. An empty directory has no file to reuse, and could not reserve space earlier.
+Lowering the limits would refuse metadata that released clusters hold. `storesALargeRandomSnapshotOnce8MebibytesAreFree` is the expected failure.

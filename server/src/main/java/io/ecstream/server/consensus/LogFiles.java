@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,13 +30,16 @@ import org.slf4j.LoggerFactory;
  *   8 int64  generation; its parity selects the file
  *  16 int64  a random token, which tells the generation's records from overwritten ones
  *  24 int32  length
- *  28        a RaftLogRecord
+ *  28        a RaftLogRecord; with format version 4, compressed in the zlib format
  * </pre>
  */
 final class LogFiles {
   static final List<String> FILE_NAMES = List.of("log-0", "log-1");
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
   private static final int FORMAT_VERSION = 3;
+
+  /** Of a first record whose plain form would not fit into both files. */
+  private static final int COMPRESSED_FORMAT_VERSION = 4;
 
   /** Its checksum omits the position. At position 0, every version has the same checksum. */
   private static final int EARLIER_FORMAT_VERSION = 2;
@@ -164,18 +169,29 @@ final class LogFiles {
       openFileNames.add(fileName);
       disk.syncDirectory();
     }
-    ByteString bytes = encodeRecord(record.build().toByteString(), nextGeneration);
+    ByteString body = record.build().toByteString();
+    ByteString bytes =
+        isFirst && computeMissingBytes(body.size()) > 0
+            ? encodeRecord(compressBody(body), COMPRESSED_FORMAT_VERSION, nextGeneration)
+            : encodeRecord(body, FORMAT_VERSION, nextGeneration);
     long nextPosition = endPosition + Disk.roundUpToBlock(bytes.size());
     long paddingBytes =
         nextPosition > disk.getFileBytes(fileName) ? Math.min(nextPosition, PADDING.size()) : 0;
+    if (isFirst) {
+      // More would take the space that the other file needs.
+      paddingBytes = Math.min(paddingBytes, computeFileBytes(bytes.size()) - nextPosition);
+    }
     try {
       disk.write(fileName, endPosition, List.of(bytes, PADDING.substring(0, (int) paddingBytes)));
     } catch (FileLostException e) {
       throw e;
     } catch (IOException e) {
+      long missingBytes = computeMissingBytes(contentBytes + bytes.size());
       throw new IOException(
-          "%s; %s needs %d MiB"
-              .formatted(e, fileName, Math.ceilDiv(nextPosition + paddingBytes, 1 << 20)),
+          missingBytes > 0
+              ? "%s; the log files need %d MiB more free space"
+                  .formatted(e, Math.ceilDiv(missingBytes, 1 << 20))
+              : e.toString(),
           e);
     }
     disk.syncFile(fileName);
@@ -188,8 +204,7 @@ final class LogFiles {
   /** Keeps the other file at least half of {@link #MIN_FILE_BYTES} larger than the content. */
   private void reserveNextGeneration() throws FileLostException {
     String fileName = FILE_NAMES.get((int) ((generation + 1) % 2));
-    long minBytes =
-        Math.ceilDiv(contentBytes + MIN_FILE_BYTES / 2, MIN_FILE_BYTES) * MIN_FILE_BYTES;
+    long minBytes = computeFileBytes(contentBytes);
     if (minBytes <= reservedBytes || !openFileNames.contains(fileName)) {
       return;
     }
@@ -206,6 +221,38 @@ final class LogFiles {
     }
   }
 
+  private static long computeFileBytes(long recordBytes) {
+    return Math.ceilDiv(recordBytes + MIN_FILE_BYTES / 2, MIN_FILE_BYTES) * MIN_FILE_BYTES;
+  }
+
+  /** Returns the further free space that both files need for records of {@code recordBytes}. */
+  private long computeMissingBytes(long recordBytes) throws IOException {
+    long growthBytes = 0;
+    for (String fileName : FILE_NAMES) {
+      long fileBytes = openFileNames.contains(fileName) ? disk.getFileBytes(fileName) : 0;
+      growthBytes += Math.max(0, computeFileBytes(recordBytes) - fileBytes);
+    }
+    return growthBytes == 0 ? 0 : Math.max(0, growthBytes - disk.getUsableBytes());
+  }
+
+  private static ByteString compressBody(ByteString body) throws IOException {
+    ByteString.Output compressed = ByteString.newOutput();
+    try (DeflaterOutputStream output = new DeflaterOutputStream(compressed)) {
+      body.writeTo(output);
+    }
+    return compressed.toByteString();
+  }
+
+  /** Returns a copy, so that the entries do not retain the whole file. */
+  private static ByteString decodeBody(ByteString body, int version) throws IOException {
+    if (version != COMPRESSED_FORMAT_VERSION) {
+      return ByteString.copyFrom(body.toByteArray());
+    }
+    try (InflaterInputStream input = new InflaterInputStream(body.newInput())) {
+      return ByteString.copyFrom(input.readAllBytes());
+    }
+  }
+
   private List<String> listDeletedFiles() throws IOException {
     List<String> existingNames = disk.listFiles();
     return openFileNames.stream().filter(name -> !existingNames.contains(name)).toList();
@@ -219,10 +266,10 @@ final class LogFiles {
     }
   }
 
-  private ByteString encodeRecord(ByteString body, long recordGeneration) {
+  private ByteString encodeRecord(ByteString body, int version, long recordGeneration) {
     ByteBuffer header =
         ByteBuffer.allocate(HEADER_BYTES)
-            .putInt(VERSION_OFFSET, FORMAT_VERSION)
+            .putInt(VERSION_OFFSET, version)
             .putLong(GENERATION_OFFSET, recordGeneration)
             .putLong(TOKEN_OFFSET, token)
             .putInt(LENGTH_OFFSET, body.size());
@@ -247,8 +294,7 @@ final class LogFiles {
         break;
       }
       verifyVersion(fileName, version);
-      // A copy, so that the entries do not retain the whole file.
-      ByteString body = ByteString.copyFrom(bytes.substring(end - length, end).toByteArray());
+      ByteString body = decodeBody(bytes.substring(end - length, end), version);
       RaftLogRecord record = Protobufs.parseMessage(RaftLogRecord.parser(), body);
       if (!continuesRecords(records, record)) {
         break;
@@ -286,10 +332,10 @@ final class LogFiles {
   }
 
   private void verifyVersion(String fileName, int version) {
-    if (version != FORMAT_VERSION && version != EARLIER_FORMAT_VERSION) {
+    if (version < EARLIER_FORMAT_VERSION || version > COMPRESSED_FORMAT_VERSION) {
       throw new FatalNodeException(
           "%s/%s has format version %d, but this release reads %d; upgrade it"
-              .formatted(disk, fileName, version, FORMAT_VERSION));
+              .formatted(disk, fileName, version, COMPRESSED_FORMAT_VERSION));
     }
   }
 }

@@ -146,11 +146,11 @@ class ControllerDirectoryTest {
   void refusesALaterFormatVersion() throws IOException {
     openLog(CLUSTER_ID);
     Path file = raftDirectory.resolve("log-1");
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 4);
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 5);
     ByteString checked = ByteString.copyFrom(content.array(), 4, 24 + content.getInt(24));
     Files.write(file, content.putInt(0, Checksums.computeCrc32c(checked)).array());
 
-    assertThatThrownBy(() -> openLog(CLUSTER_ID)).hasMessageContaining("format version 4");
+    assertThatThrownBy(() -> openLog(CLUSTER_ID)).hasMessageContaining("format version 5");
   }
 
   @Test

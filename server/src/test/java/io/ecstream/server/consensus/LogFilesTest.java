@@ -28,6 +28,7 @@ final class LogFilesTest {
   private static final int RECORD_COUNT = 3;
 
   private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1), 1 << 30);
+  private long foreignBytes;
 
   @BeforeEach
   void writeRecords() throws IOException {
@@ -108,17 +109,43 @@ final class LogFilesTest {
   }
 
   @Test
-  @ExpectedFailure("a snapshot that exceeds its log file needs as much free space")
   void storesALargeSnapshotOnce8MebibytesAreFree() throws IOException {
-    LogFiles.reserveSpace(disk);
-    disk.setForeignBytes(disk.getUsableBytes() - (8 << 20));
-    LogFiles files = new LogFiles(disk, "cluster");
-    files.recoverLog();
-    RaftSnapshot.Builder snapshot =
-        RaftSnapshot.newBuilder().setState(ByteString.copyFrom(new byte[12 << 20]));
+    LogFiles files = openWithFreeBytes(8 << 20);
+    RaftSnapshot snapshot = createSnapshot(2 << 20, 10 << 20);
 
-    assertThatCode(() -> files.writeRecord(createRecord(3, 1).setSnapshot(snapshot), 3))
+    for (long term : List.of(3L, 4L, 5L)) {
+      files.writeRecord(createRecord(term, 1).setSnapshot(snapshot), term);
+      files.writeRecord(createRecord(term, 2), term);
+
+      assertThat(recoverEntryTerms()).containsExactly(term, term);
+      assertThat(new LogFiles(disk, "cluster").recoverLog().getSnapshot().equals(snapshot))
+          .isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("no encoding stores 12 MiB of random bytes in 8 MiB")
+  void storesALargeRandomSnapshotOnce8MebibytesAreFree() throws IOException {
+    LogFiles files = openWithFreeBytes(8 << 20);
+
+    assertThatCode(
+            () -> files.writeRecord(createRecord(3, 1).setSnapshot(createSnapshot(12 << 20, 0)), 3))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void theSpaceThatAFailedWriteNamesSufficesForBothFiles() throws IOException {
+    LogFiles files = openWithFreeBytes(8 << 20);
+    RaftSnapshot snapshot = createSnapshot(12 << 20, 0);
+    assertThatThrownBy(() -> files.writeRecord(createRecord(3, 1).setSnapshot(snapshot), 3))
+        .hasMessageContaining("need 16 MiB more");
+
+    disk.setForeignBytes(foreignBytes - (16 << 20));
+
+    for (long term : List.of(4L, 5L, 6L)) {
+      files.writeRecord(createRecord(term, 1).setSnapshot(snapshot), term);
+    }
+    assertThat(recoverEntryTerms()).containsExactly(6L);
   }
 
   @Test
@@ -140,6 +167,24 @@ final class LogFilesTest {
     }
 
     assertThat(recoverEntryTerms()).containsExactly(3L, 3L, 3L, 3L);
+  }
+
+  private LogFiles openWithFreeBytes(long freeBytes) throws IOException {
+    LogFiles.reserveSpace(disk);
+    foreignBytes = disk.getUsableBytes() - freeBytes;
+    disk.setForeignBytes(foreignBytes);
+    LogFiles files = new LogFiles(disk, "cluster");
+    files.recoverLog();
+    return files;
+  }
+
+  private static RaftSnapshot createSnapshot(int randomByteCount, int zeroByteCount) {
+    byte[] randomBytes = new byte[randomByteCount];
+    new SplittableRandom(1).nextBytes(randomBytes);
+    return RaftSnapshot.newBuilder()
+        .setState(
+            ByteString.copyFrom(randomBytes).concat(ByteString.copyFrom(new byte[zeroByteCount])))
+        .build();
   }
 
   private ByteString readBlock(int index) throws IOException {

@@ -6,13 +6,10 @@ import static io.ecstream.server.consensus.ControllerGroup.listFollowerIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.ecstream.server.consensus.ControllerNetwork.Link;
 import io.ecstream.server.runtime.FatalNodeException;
 import io.ecstream.server.simulation.SimulatedDisk;
 import io.ecstream.server.storage.Disk;
-import io.ecstream.server.wire.RaftLogRecord;
-import io.ecstream.server.wire.RaftSnapshot;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -142,19 +139,6 @@ class RaftConsensusTest {
     group.startAll();
 
     group.waitForConvergence();
-  }
-
-  @Test
-  void namesTheRequiredSpaceWhenAWriteFails() {
-    SimulatedDisk disk = new SimulatedDisk(group.random, 1 << 20);
-    RaftLogRecord.Builder record =
-        RaftLogRecord.newBuilder()
-            .setSnapshot(
-                RaftSnapshot.newBuilder().setState(ByteString.copyFrom(new byte[12 << 20])));
-
-    assertThatThrownBy(() -> new LogFiles(disk, "cluster").writeRecord(record, 1))
-        .isInstanceOf(IOException.class)
-        .hasMessageContaining("needs 14 MiB");
   }
 
   @Test
