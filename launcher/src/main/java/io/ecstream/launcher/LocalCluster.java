@@ -171,13 +171,13 @@ public final class LocalCluster {
     waitForNodes(timeout, progress, null);
   }
 
-  /** Like {@link #waitUntilServing}, but does not wait for the disks of the sources. */
+  /** Like {@link #waitUntilServing}, but does not wait for full or failing disks. */
   public void waitUntilStarted(Consumer<String> progress) throws IOException, InterruptedException {
-    waitForNodes(SERVING_TIMEOUT, progress, new SourceDiskCheck(config));
+    waitForNodes(SERVING_TIMEOUT, progress, new DiskCheck(config));
   }
 
   private void waitForNodes(
-      Duration timeout, Consumer<String> progress, @Nullable SourceDiskCheck diskCheck)
+      Duration timeout, Consumer<String> progress, @Nullable DiskCheck diskCheck)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     StartProgress startProgress = new StartProgress(progress);
@@ -209,7 +209,7 @@ public final class LocalCluster {
       }
       requireMembership(statuses, pendingNodes);
       if (diskCheck != null) {
-        diskCheck.checkNodes(pendingNodes.stream().map(LocalNode::getId).toList());
+        diskCheck.checkNodes(pendingNodes.stream().map(LocalNode::config).toList());
       }
       startProgress.reportPendingNodes(
           statuses.stream().filter(status -> status.state() != NodeState.RUNNING).toList());

@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -80,6 +81,24 @@ public final class MonitoringClient {
       }
     } catch (IOException e) {
       return NodeState.UNREACHABLE;
+    }
+  }
+
+  /** Returns the body of a failed {@code /health}; "" if the node is healthy or unreachable. */
+  String fetchFailure(NodeConfig node) {
+    try {
+      HttpURLConnection connection = openConnection(node, "/health");
+      try {
+        InputStream body =
+            connection.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE
+                ? connection.getErrorStream()
+                : null;
+        return body == null ? "" : new String(body.readAllBytes(), StandardCharsets.UTF_8);
+      } finally {
+        connection.disconnect();
+      }
+    } catch (IOException e) {
+      return "";
     }
   }
 

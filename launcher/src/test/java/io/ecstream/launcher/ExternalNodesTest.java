@@ -32,6 +32,7 @@ class ExternalNodesTest {
   @TempDir Path path;
   private LocalCluster cluster;
   private volatile int processorStatusCode = 503;
+  private volatile String diskFailureId = "";
 
   @BeforeEach
   void createCluster() throws IOException {
@@ -95,13 +96,21 @@ class ExternalNodesTest {
     for (NodeConfig node : cluster.getConfig().nodes()) {
       startHealthServer(node, () -> node.id().equals("source-1") ? 503 : 200);
     }
-    serveSinkStatus(
-        """
-        {"sources": [{"id": "source-1", "failure": "its disk is full or failing"}]}
-        """);
+    diskFailureId = "source-1";
 
     assertThatThrownBy(() -> cluster.waitUntilStarted(_ -> {}))
         .hasMessageStartingWith("the disks of the sources [source-1] are full");
+  }
+
+  @Test
+  void theStartFailsIfARunningControllerCannotWrite() throws IOException {
+    for (NodeConfig node : cluster.getConfig().nodes()) {
+      startHealthServer(node, () -> 503);
+    }
+    diskFailureId = "controller-1";
+
+    assertThatThrownBy(() -> cluster.waitUntilStarted(_ -> {}))
+        .hasMessageContainingAll("the controllers [controller-1] cannot write", "disks are full");
   }
 
   /** procfs reports no usable space. */
@@ -136,7 +145,10 @@ class ExternalNodesTest {
     server.createContext(
         "/health",
         exchange -> {
-          exchange.sendResponseHeaders(statusCode.getAsInt(), -1);
+          String body =
+              node.id().equals(diskFailureId) ? "unhealthy: its disk is full or failing" : "-";
+          exchange.sendResponseHeaders(statusCode.getAsInt(), body.length());
+          exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
           exchange.close();
         });
     server.start();

@@ -55,6 +55,9 @@ public interface Consensus {
   /** Returns whether the log's syncs stall. */
   boolean isDiskSlow();
 
+  /** Returns whether the last write of the log has failed, so this controller does not vote. */
+  boolean hasWriteFailed();
+
   /** Returns the Raft term of the last log entry that the state machine includes. */
   long getAppliedTerm();
 

@@ -103,6 +103,11 @@ public class RaftConsensus implements Consensus {
   }
 
   @Override
+  public boolean hasWriteFailed() {
+    return writer.hasFailed();
+  }
+
+  @Override
   public long getAppliedTerm() {
     return getApplier().getAppliedTerm();
   }

@@ -125,6 +125,11 @@ public final class ControllerRole implements Role {
     return (consensus.isInQuorum() || consensus.isWaitingForWitnesses()) && !consensus.isDiskSlow();
   }
 
+  @Override
+  public Optional<String> findFailure() {
+    return consensus.hasWriteFailed() ? Optional.of(DISK_FAILURE) : Optional.empty();
+  }
+
   /** Returns the ids of the sources and sinks that the applied log has removed. */
   public List<String> listRemovedIds() {
     return state.getMembers().getMembership().getRemovedIdsList();

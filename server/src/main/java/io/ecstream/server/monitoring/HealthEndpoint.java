@@ -46,6 +46,7 @@ public final class HealthEndpoint implements Endpoint {
   private Response checkHealth() {
     return failureCheck
         .get()
+        .or(role::findFailure)
         .map(
             cause -> Response.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, "unhealthy: " + cause))
         .orElseGet(() -> role.isHealthy() ? HEALTHY : UNHEALTHY);

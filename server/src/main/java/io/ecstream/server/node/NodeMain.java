@@ -8,7 +8,7 @@ import io.ecstream.config.certificates.Credential;
 import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.consensus.ControllerDirectory;
 import io.ecstream.server.runtime.NodeRemovedException;
-import io.ecstream.server.source.SourceRole;
+import io.ecstream.server.runtime.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +24,8 @@ public final class NodeMain {
   /** Starts the line on standard error that reports why a node has stopped. */
   public static final String FATAL_ERROR_PREFIX = "ecstream: ";
 
-  /** The {@code failure} of a source in a sink's status, while its disk is full or failing. */
-  public static final String SOURCE_DISK_FAILURE = SourceRole.DISK_FAILURE;
+  /** Is in the {@code /health} response of a source or controller that cannot write its log. */
+  public static final String DISK_FAILURE = Role.DISK_FAILURE;
 
   /** deploy/ecstream@.service does not restart a node after it. */
   public static final int REMOVED_EXIT_CODE = 3;

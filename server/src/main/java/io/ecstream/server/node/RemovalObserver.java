@@ -3,6 +3,7 @@ package io.ecstream.server.node;
 import io.ecstream.server.runtime.Role;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Runs a role, and publishes the ids of the removed members for other threads. */
@@ -37,5 +38,10 @@ final class RemovalObserver implements Role {
   @Override
   public boolean isHealthy() {
     return role.isHealthy();
+  }
+
+  @Override
+  public Optional<String> findFailure() {
+    return role.findFailure();
   }
 }

@@ -1,12 +1,16 @@
 package io.ecstream.server.runtime;
 
 import io.ecstream.server.wire.NodeMessage;
+import java.util.Optional;
 
 /**
  * The state machine of one node. All calls come from one thread, the role thread, and none may
  * block. An exception from any of them stops the process, because the state is then unknown.
  */
 public interface Role {
+  /** The result of {@link #findFailure} while the node's log is not writable. */
+  String DISK_FAILURE = "its disk is full or failing";
+
   /** Handles a message from node {@code senderId}. */
   void handleMessage(String senderId, NodeMessage message);
 
@@ -20,4 +24,9 @@ public interface Role {
 
   /** Returns whether the node can do its work now. */
   boolean isHealthy();
+
+  /** Returns why the node is not healthy, if the role can name the cause. */
+  default Optional<String> findFailure() {
+    return Optional.empty();
+  }
 }

@@ -32,9 +32,6 @@ import java.util.Optional;
  * acknowledged.
  */
 public final class SourceRole implements Role {
-  /** The result of {@link #findFailure} while the payload log is not writable. */
-  public static final String DISK_FAILURE = "its disk is full or failing";
-
   private final Environment environment;
   private final NodeServices services;
   private final MetadataReplica replica;
@@ -189,6 +186,7 @@ public final class SourceRole implements Role {
   }
 
   /** Returns why this source cannot commit, if it cannot. */
+  @Override
   public Optional<String> findFailure() {
     if (!replica.isConnected()) {
       return Optional.of("no controller with a quorum answers");

@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.TimeWindowMax;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,11 @@ public final class ObservedSource implements Role, SourceListener {
   @Override
   public boolean isHealthy() {
     return source.isHealthy();
+  }
+
+  @Override
+  public Optional<String> findFailure() {
+    return source.findFailure();
   }
 
   @Override

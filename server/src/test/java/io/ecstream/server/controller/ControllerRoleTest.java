@@ -193,6 +193,13 @@ class ControllerRoleTest {
   }
 
   @Test
+  void namesAFailedWriteAsItsFailure() {
+    assertThat(role.findFailure()).isEmpty();
+    consensus.hasWriteFailed = true;
+    assertThat(role.findFailure()).hasValue("its disk is full or failing");
+  }
+
+  @Test
   void isUnhealthyWithASlowDisk() {
     assertThat(role.isHealthy()).isTrue();
     consensus.isDiskSlow = true;

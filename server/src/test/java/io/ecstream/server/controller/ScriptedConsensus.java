@@ -18,6 +18,7 @@ final class ScriptedConsensus implements Consensus {
   boolean isLeader;
   boolean isCommitStalled;
   boolean isDiskSlow;
+  boolean hasWriteFailed;
   boolean isInQuorum = true;
   private @Nullable StateMachine stateMachine;
 
@@ -53,6 +54,11 @@ final class ScriptedConsensus implements Consensus {
   @Override
   public boolean isDiskSlow() {
     return isDiskSlow;
+  }
+
+  @Override
+  public boolean hasWriteFailed() {
+    return hasWriteFailed;
   }
 
   @Override

@@ -1,0 +1,55 @@
+package io.ecstream.launcher;
+
+import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.NodeConfig;
+import io.ecstream.config.NodeRole;
+import io.ecstream.server.node.NodeMain;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Ends a wait that the full or failing disks of controllers or sources prolong. */
+final class DiskCheck {
+  /** A started cluster can free space by itself, by releasing the records that it has recovered. */
+  private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final MonitoringClient monitoring;
+  private long failureStartNanos = System.nanoTime();
+
+  DiskCheck(ClusterConfig config) {
+    monitoring = new MonitoringClient(config);
+  }
+
+  /** {@code pendingNodes} are all nodes that are not healthy, and at least one. */
+  void checkNodes(List<NodeConfig> pendingNodes) throws IOException {
+    // Every other node may be waiting for such a controller.
+    List<NodeConfig> controllers =
+        pendingNodes.stream()
+            .filter(node -> node.role() == NodeRole.CONTROLLER && hasDiskFailure(node))
+            .toList();
+    if (!controllers.isEmpty()) {
+      throwAfterTimeout(
+          "the controllers %s cannot write to %s, because the disks are full or failing; free space, and repeat the command"
+              .formatted(
+                  controllers.stream().map(NodeConfig::id).toList(),
+                  controllers.stream().map(NodeConfig::dataDirectory).toList()));
+    } else if (pendingNodes.stream()
+        .allMatch(node -> node.role() == NodeRole.SOURCE && hasDiskFailure(node))) {
+      throwAfterTimeout(
+          "the disks of the sources %s are full or failing; free space or consume the retained results, and repeat the command"
+              .formatted(pendingNodes.stream().map(NodeConfig::id).toList()));
+    } else {
+      failureStartNanos = System.nanoTime();
+    }
+  }
+
+  private boolean hasDiskFailure(NodeConfig node) {
+    return monitoring.fetchFailure(node).contains(NodeMain.DISK_FAILURE);
+  }
+
+  private void throwAfterTimeout(String message) throws IOException {
+    if (System.nanoTime() - failureStartNanos > FAILURE_TIMEOUT.toNanos()) {
+      throw new IOException(message);
+    }
+  }
+}
