@@ -56,3 +56,13 @@ def test_an_idle_subscriber_follows_two_replacements_of_the_pair(tmp_path: Path)
             producer.send(generate_frame(10, seed=1))
 
         assert len(subscriber.poll(timeout_seconds=60, min_count=10)) == 10
+
+
+def test_commits_without_a_poll_after_a_replacement_of_the_pair(tmp_path: Path) -> None:
+    with start_cluster(tmp_path) as cluster, Subscriber(cluster.read_config()) as subscriber:
+        run_command("cluster", "resize", cluster.directory, "--remove=sink-0,sink-1", "--sinks=2")
+        subscriber.commit(subscriber.next_offset)
+
+        with Producer(cluster.read_config(), "producer") as producer:
+            producer.send(generate_frame(10, seed=1))
+        assert len(subscriber.poll(timeout_seconds=60, min_count=10)) == 10

@@ -27,6 +27,7 @@ class SubscribeSession:
         self.problem = "no response"
         self._nodes = nodes
         self._watcher = watcher
+        self._configured_sinks = self._receiver_sinks = nodes.addresses
         self._subscription = request.subscription
         self._clock = Clock()
         self._activity = Notification()
@@ -56,7 +57,15 @@ class SubscribeSession:
             self.cancel_call(endpoint)
 
     def set_sinks(self, addresses: list[str]) -> None:
+        self._receiver_sinks = addresses
         self._nodes.set_nodes(addresses)
+
+    def add_learned_sinks(self) -> None:
+        """Lets unary calls reach the sinks that have joined since the receiver was last polled."""
+        learned = [item for item in self._watcher.addresses if item not in self._configured_sinks]
+        addresses = list(dict.fromkeys([*self._receiver_sinks, *learned]))
+        if addresses != self._nodes.addresses:
+            self._nodes.set_nodes(addresses)
 
     def open_call(self, endpoint: Endpoint, request: SubscribeRequest) -> None:
         channel = self._nodes.get_channel(self._get_index(endpoint.address), endpoint.stripe_index)

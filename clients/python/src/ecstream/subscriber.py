@@ -126,6 +126,7 @@ class Subscriber:
             expected_creation_token=self._request.expected_creation_token,
             history_token=parse_token(self._history_token),
         )
+        self._session.add_learned_sinks()
         try:
             self._nodes.call_method(
                 "Results/CommitPosition",
