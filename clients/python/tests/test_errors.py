@@ -1,4 +1,5 @@
 import pickle
+import socket
 
 import grpc
 import pytest
@@ -28,3 +29,11 @@ def test_pickling_keeps_the_type_message_and_attributes(error: Exception) -> Non
 
 def test_every_client_error_is_covered() -> None:
     assert set(ecstream.ClientError.__subclasses__()) <= set(map(type, ERRORS))
+
+
+def test_a_timeout_while_opening_a_subscriber_is_an_unknown_outcome() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent_sink:
+        address = f"127.0.0.1:{silent_sink.getsockname()[1]}"
+
+        with pytest.raises(ecstream.UnknownOutcomeError, match="no sink accepted"):
+            ecstream.Subscriber(ecstream.ClientConfig([], [address], timeout_seconds=0.1))

@@ -14,7 +14,12 @@ from ecstream._nodes import Nodes, RejectionError
 from ecstream._streaming import TICK_SECONDS
 from ecstream._subscribe_session import SubscribeSession
 from ecstream.config import ClientConfig
-from ecstream.errors import ClientError, OffsetReleasedError, UnknownSubscriptionError
+from ecstream.errors import (
+    ClientError,
+    OffsetReleasedError,
+    UnknownOutcomeError,
+    UnknownSubscriptionError,
+)
 from ecstream.results import ResultPart, Results
 from ecstream.v1 import ecstream_pb2 as messages
 
@@ -176,7 +181,7 @@ class Subscriber:
         deadline = time.monotonic() + timeout_seconds
         while not self._session.receiver.is_accepted:
             if time.monotonic() >= deadline:
-                raise ClientError(
+                raise UnknownOutcomeError(
                     f"no sink accepted subscription {self._request.subscription!r} within "
                     f"{timeout_seconds} s; check that the cluster is running. "
                     f"{self._session.problem}"

@@ -9,6 +9,7 @@ import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
 import io.ecstream.client.Subscriber;
+import io.ecstream.client.UnknownOutcomeException;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -53,9 +55,23 @@ public final class ConsumeCommand implements Callable<Integer> {
       description = "Add the column served_prediction, which repeats that of each event.")
   private boolean writesServedPredictions;
 
+  private final Duration callTimeout;
+
+  private interface ClusterCall<T> {
+    T callCluster() throws InterruptedException;
+  }
+
+  public ConsumeCommand() {
+    this(ClientConfig.DEFAULT_TIMEOUT);
+  }
+
+  ConsumeCommand(Duration callTimeout) {
+    this.callTimeout = callTimeout;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    ClientConfig config = ClientConfigs.create(configOption.readConfig());
+    ClientConfig config = ClientConfigs.create(configOption.readConfig()).withTimeout(callTimeout);
     try (ProgressReporter progress = new ProgressReporter(getErrors(), "results written")) {
       WaitReasons waits = new WaitReasons(config);
       progress.setWaitReasonSupplier(waits::findReason);
@@ -115,10 +131,11 @@ public final class ConsumeCommand implements Callable<Integer> {
       WaitReasons waits)
       throws IOException, InterruptedException, ExecutionException {
     ResultOutput output = pipe == null ? new StreamOutput(stream) : new PipeOutput(stream, pipe);
-    output.tryWriteRows(
-        getFormat().getHeaderLine().getBytes(StandardCharsets.UTF_8), subscription.getPosition());
-    try (Subscriber subscriber = openSubscriber(config, subscription);
+    try (Subscriber subscriber =
+            retryAfterTimeouts(() -> Subscriber.open(config, subscription.getName()));
         StopSignal stopSignal = new StopSignal()) {
+      output.tryWriteRows(
+          getFormat().getHeaderLine().getBytes(StandardCharsets.UTF_8), subscriber.getNextOffset());
       new ResultCopier(subscriber, output, getFormat())
           .copyResults(getEndOffset(subscription), stopSignal, progress, waits);
     }
@@ -156,8 +173,12 @@ public final class ConsumeCommand implements Callable<Integer> {
             }
           }
         }
+      } catch (UnknownOutcomeException _) {
+        // A restore can end the outage, so the file is compared with the position after it.
+        subscription = retryAfterTimeouts(() -> fetchSubscription(config));
+        continue;
       }
-      subscription = fetchSubscription(config);
+      subscription = retryAfterTimeouts(() -> fetchSubscription(config));
       getErrors()
           .printf(
               "%s was renamed, removed or modified; reopening it at offset %s.%n",
@@ -186,6 +207,8 @@ public final class ConsumeCommand implements Callable<Integer> {
       try (Subscriber subscriber =
           Subscriber.open(config, subscription.getName(), offset, state.getHistoryToken())) {
         subscriber.commit(offset);
+      } catch (UnknownOutcomeException e) {
+        throw e;
       } catch (ClientException e) {
         throw new IOException(
             "cannot continue after the rotated file's rows from offset %d on: %s. If the cluster was restored, discard those rows and delete %s"
@@ -201,6 +224,17 @@ public final class ConsumeCommand implements Callable<Integer> {
   private static Subscriber openSubscriber(ClientConfig config, Subscription subscription)
       throws InterruptedException {
     return Subscriber.open(config, subscription.getName(), subscription.getPosition());
+  }
+
+  /** Once the cluster has answered a call, a timeout means an outage and not a wrong address. */
+  private static <T> T retryAfterTimeouts(ClusterCall<T> call) throws InterruptedException {
+    while (true) {
+      try {
+        return call.callCluster();
+      } catch (UnknownOutcomeException _) {
+        // WaitReasons reports the outage.
+      }
+    }
   }
 
   private long getEndOffset(Subscription subscription) {

@@ -14,6 +14,8 @@ import io.ecstream.cli.SmallCluster;
 import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
+import io.ecstream.client.Event;
+import io.ecstream.client.Producer;
 import io.ecstream.client.Subscriber;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClientConfigs;
@@ -31,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** Rotates or closes the output of a running consume, against one real cluster. */
 @Timeout(300)
@@ -237,6 +241,44 @@ class ConsumeCommandTest {
       nodes.resumeNodes(sinkIds);
     }
     assertThat(cluster.getPosition("default")).isEqualTo(firstOffset + 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SINK", "PROCESSOR"})
+  void continuesAfterARotationDuringALongOutage(NodeRole pausedRole) throws Exception {
+    Path file = directory.resolve("results.csv");
+    Path archive = directory.resolve("results.csv.1");
+    LocalCluster nodes = cluster.getCluster();
+    List<String> pausedIds =
+        nodes.getConfig().getNodes(pausedRole).stream().map(node -> node.id()).toList();
+    Duration callTimeout = Duration.ofSeconds(5);
+    String count = "--count=" + (firstOffset + ROW_COUNT + 1);
+    FutureTask<Integer> consume =
+        new FutureTask<>(
+            () ->
+                new CommandLine(new ConsumeCommand(callTimeout))
+                    .execute(config, "--output=" + file, count));
+    Thread.ofPlatform().daemon().start(consume);
+    try (Producer producer = cluster.openProducer("outage")) {
+      produceEvents();
+      awaitCommit();
+      nodes.pauseNodes(pausedIds);
+      try {
+        var _ = producer.send(Event.createUnlabelled("a", 0, 1, 5));
+        // The sinks must first report that scoring has stopped.
+        Thread.sleep(Duration.ofSeconds(3));
+        Files.move(file, archive);
+        Thread.sleep(callTimeout.plusSeconds(2));
+      } finally {
+        nodes.resumeNodes(pausedIds);
+      }
+      assertThat(consume.get()).isZero();
+    } finally {
+      consume.cancel(true);
+    }
+
+    assertRows(Files.readString(archive), firstOffset);
+    assertRows(Files.readString(file), firstOffset + ROW_COUNT, firstOffset + ROW_COUNT + 1);
   }
 
   @Test

@@ -186,7 +186,7 @@ public final class Subscriber implements AutoCloseable {
     subscriber.channels.schedule(
         () ->
             acceptance.completeExceptionally(
-                new ClientException(
+                new UnknownOutcomeException(
                     "no sink accepted subscription '%s' within %d ms; check that the cluster is running. %s"
                         .formatted(
                             request.getSubscription(),
