@@ -25,13 +25,15 @@ groups:
       - alert: EcstreamSourcesDown
         expr: >-
           (group by (job) (up{job=~"ecstream.*"}) unless on (job)
-          (ecstream_source_committed_events_total unless on (job, instance) ecstream_controllers_reachable == 0))
+          (ecstream_source_committed_events_total unless on (job, instance)
+          (ecstream_controllers_reachable == 0 or ecstream_healthy == 0)))
           or on () absent(ecstream_source_committed_events_total)
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: >-
-            No source answers and reaches the controllers, so no events are accepted. Start a source, or check its network.
+            No source is healthy, so no events are accepted. Start the sources and sinks that are down, and check the
+            sources' disks and network.
       - alert: EcstreamNoControllerLeader
         expr: >-
           (group by (job) (up{job=~"ecstream.*"}) unless on (job) ecstream_controller_leader == 1)

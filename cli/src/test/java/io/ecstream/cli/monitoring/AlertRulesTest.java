@@ -68,7 +68,7 @@ class AlertRulesTest {
             "kafka_join_labelled_events",
             "5x70"),
         new Failure("NodeFailed", "sink_nodes role='source',state='down'", "1x70"),
-        new Failure("NodeUnhealthy", "healthy", "0+0x70"),
+        new Failure("NodeUnhealthy", "healthy instance='controller'", "0+0x70"),
         new Failure(
             "ParityExhausted",
             "sink_group_max_failed_processors",
@@ -130,6 +130,17 @@ class AlertRulesTest {
     Map<String, String> series = new HashMap<>(HEALTHY_SERIES);
     series.put("ecstream_controllers_reachable{job='ecstream'}", "0+0x70");
     AlertRules.assertFiring(directory, series, List.of("SinksDown", "SourcesDown"));
+  }
+
+  @Test
+  void sourcesCountAsDownOnlyIfNoneIsHealthy() throws Exception {
+    Map<String, String> series = new HashMap<>(HEALTHY_SERIES);
+    series.put("ecstream_healthy{job='ecstream'}", "0+0x70");
+    AlertRules.assertFiring(directory, series, List.of("SourcesDown", "NodeUnhealthy"));
+
+    series.put("ecstream_source_committed_events_total{job='ecstream',instance='b'}", "0+100x70");
+    series.put("ecstream_healthy{job='ecstream',instance='b'}", "1x70");
+    AlertRules.assertFiring(directory, series, List.of("NodeUnhealthy"));
   }
 
   @Test
