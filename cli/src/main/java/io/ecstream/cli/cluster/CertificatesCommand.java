@@ -7,7 +7,8 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "certificates",
-    description = "Write the certificates that are missing, as after nodes were added to the file.")
+    description =
+        "Write the certificates that are missing or lack a node's host, as after an edit of the file.")
 final class CertificatesCommand implements Runnable {
   @Mixin private ConfigOption configOption;
 

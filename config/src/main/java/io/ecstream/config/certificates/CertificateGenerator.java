@@ -20,8 +20,8 @@ public final class CertificateGenerator {
 
   /**
    * Creates the certificate authority if the directory has no key or certificate, and a certificate
-   * and key for each node, {@code client} and {@code admin} that has no certificate. Existing
-   * certificates are kept.
+   * and key for each node, {@code client} and {@code admin} that has no certificate. An existing
+   * certificate is kept unless it lacks a host of its node.
    *
    * @throws ConfigException if a certificate is missing and so is a file of the authority
    */
@@ -37,11 +37,15 @@ public final class CertificateGenerator {
     }
     Map<Identity, List<String>> missingIdentities = listIdentitiesWithHosts(config);
     missingIdentities
-        .keySet()
+        .entrySet()
         .removeIf(
-            identity ->
-                !reissuedIds.contains(identity.name())
-                    && Files.exists(TlsFiles.locate(directory, identity.name()).certificateFile()));
+            entry -> {
+              String name = entry.getKey().name();
+              Path file = TlsFiles.locate(directory, name).certificateFile();
+              return !reissuedIds.contains(name)
+                  && Files.exists(file)
+                  && CertificateHosts.coversHosts(file, entry.getValue());
+            });
     if (missingIdentities.isEmpty()) {
       return;
     }

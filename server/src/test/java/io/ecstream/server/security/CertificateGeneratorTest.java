@@ -19,6 +19,8 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CertificateGeneratorTest {
   private static final NodeConfig SOURCE = createNode("source-0", "source.example:7000");
@@ -59,6 +61,36 @@ class CertificateGeneratorTest {
     assertThat(readCertificate("ca")).isEqualTo(authority);
     assertThat(readCertificate("source-0")).isEqualTo(source);
     readCertificate("sink-0").verify(authority.getPublicKey());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "old.example, new.example, true",
+    "192.0.2.7, 192.0.2.8, true",
+    "192.0.2.7, new.example, true",
+    "*.example, a.b.example, true",
+    "*.example, a.example, false",
+    "Old.example, old.example, false",
+    "192.0.2.7, 192.0.2.7, false",
+    "[2001:db8::1], [2001:db8:0::1], false"
+  })
+  void replacesOnlyACertificateThatLacksTheHostOfItsNode(
+      String certificateHost, String nodeHost, boolean isReplaced) throws Exception {
+    CertificateGenerator.writeCertificates(
+        createConfig(directory, createNode("processor-0", certificateHost + ":7000")));
+    X509Certificate previous = readCertificate("processor-0");
+
+    CertificateGenerator.writeCertificates(
+        createConfig(directory, createNode("processor-0", nodeHost + ":7000")));
+
+    X509Certificate current = readCertificate("processor-0");
+    if (isReplaced) {
+      assertThat(current.getSubjectAlternativeNames())
+          .singleElement()
+          .satisfies(name -> assertThat(name.getLast()).isEqualTo(nodeHost));
+    } else {
+      assertThat(current).isEqualTo(previous);
+    }
   }
 
   @Test
