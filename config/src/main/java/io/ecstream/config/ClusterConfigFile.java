@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,7 @@ public final class ClusterConfigFile {
                 .map(ClusterConfigFile::parseSettings)
                 .orElse(Settings.DEFAULTS),
             root.getOptional("tls_directory").map(YamlValue::asPath).orElse(null),
-            root.getRequired("nodes").asList().stream().map(ClusterConfigFile::parseNode).toList(),
+            parseNodes(root, YamlValue::asPath),
             subscriptionOptions);
     try {
       ClusterConfigValidator.validate(config);
@@ -103,11 +104,31 @@ public final class ClusterConfigFile {
    * configuration with non-loopback addresses and no TLS is written with {@code allow_plaintext}.
    */
   public static void write(ClusterConfig config, Path file) {
+    writeDocument(config, new PathFormatter(file, null, List.of()));
+  }
+
+  /** Like {@link #write}, but each absolute data directory of {@code config} stays absolute. */
+  public static void writeWithAbsoluteDataDirectories(ClusterConfig config, Path file) {
+    writeDocument(config, new PathFormatter(file, null, config.nodes()));
+  }
+
+  /** Like {@link #write}, but each path of the existing {@code file} stays relative or absolute. */
+  public static void rewriteFile(ClusterConfig config, Path file) {
+    YamlMapping root = YamlValue.read(file).asMapping(KEYS);
+    Function<YamlValue, Path> parsePath = value -> Path.of(value.asText());
+    writeDocument(
+        config,
+        new PathFormatter(
+            file,
+            root.getOptional("tls_directory").map(parsePath).orElse(null),
+            parseNodes(root, parsePath)));
+  }
+
+  private static void writeDocument(ClusterConfig config, PathFormatter paths) {
     ClusterConfigValidator.validate(config);
-    Path directory = Objects.requireNonNull(file.toAbsolutePath().normalize().getParent());
-    String text = YamlFormatter.format(toDocument(config, directory));
+    String text = YamlFormatter.format(toDocument(config, paths));
     try {
-      FileReplacement.replaceText(file, text);
+      FileReplacement.replaceText(paths.file(), text);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -136,7 +157,14 @@ public final class ClusterConfigFile {
     return settings;
   }
 
-  private static NodeConfig parseNode(YamlValue value) {
+  private static List<NodeConfig> parseNodes(
+      YamlMapping root, Function<YamlValue, Path> parsePath) {
+    return root.getRequired("nodes").asList().stream()
+        .map(node -> parseNode(node, parsePath))
+        .toList();
+  }
+
+  private static NodeConfig parseNode(YamlValue value, Function<YamlValue, Path> parsePath) {
     YamlMapping node = value.asMapping(NODE_KEYS);
     return new NodeConfig(
         node.getRequired("id").asText(),
@@ -144,7 +172,7 @@ public final class ClusterConfigFile {
         parseAddress(node.getRequired("address")),
         parseOptionalAddress(node, "api_address"),
         parseOptionalAddress(node, "http_address"),
-        node.getRequired("data_directory").asPath(),
+        parsePath.apply(node.getRequired("data_directory")),
         node.getOptional("group").map(YamlValue::asInt).orElse(null),
         node.getOptional("listen_host").map(YamlValue::asText).orElse(null));
   }
@@ -157,7 +185,7 @@ public final class ClusterConfigFile {
     return value.callWithLocation(() -> HostPort.parse(value.asText()).toString());
   }
 
-  private static Map<String, Object> toDocument(ClusterConfig config, Path directory) {
+  private static Map<String, Object> toDocument(ClusterConfig config, PathFormatter paths) {
     Map<String, Object> code = new LinkedHashMap<>();
     code.put("data_pieces", config.dataPieceCount());
     code.put("parity_pieces", config.parityPieceCount());
@@ -170,13 +198,13 @@ public final class ClusterConfigFile {
         config.subscriptions().stream().map(name -> toSubscriptionEntry(config, name)).toList());
     document.put("settings", SettingsFormat.toDocument(config.settings()));
     if (config.tlsDirectory() != null) {
-      document.put("tls_directory", formatPath(config.tlsDirectory(), directory));
+      document.put("tls_directory", paths.formatTlsDirectory(config.tlsDirectory()));
     }
     if (findExposedPlaintextAddress(config).isPresent()) {
       document.put("allow_plaintext", true);
     }
     document.put("job", JobFile.toDocument(config.job()));
-    document.put("nodes", config.nodes().stream().map(node -> toEntry(node, directory)).toList());
+    document.put("nodes", config.nodes().stream().map(node -> toEntry(node, paths)).toList());
     return document;
   }
 
@@ -185,7 +213,7 @@ public final class ClusterConfigFile {
     return options == null ? name : SubscriptionRequests.toEntry(options);
   }
 
-  private static Map<String, @Nullable Object> toEntry(NodeConfig node, Path directory) {
+  private static Map<String, @Nullable Object> toEntry(NodeConfig node, PathFormatter paths) {
     Map<String, @Nullable Object> entry = new LinkedHashMap<>();
     entry.put("id", node.id());
     entry.put("role", EnumNames.format(node.role()));
@@ -194,16 +222,8 @@ public final class ClusterConfigFile {
     entry.put("api_address", node.apiAddress());
     entry.put("http_address", node.httpAddress());
     entry.put("listen_host", node.listenHost());
-    entry.put("data_directory", formatPath(node.dataDirectory(), directory));
+    entry.put("data_directory", paths.formatDataDirectory(node));
     entry.values().removeIf(Objects::isNull);
     return entry;
-  }
-
-  private static String formatPath(Path path, Path directory) {
-    Path absolutePath = path.toAbsolutePath().normalize();
-    if (!absolutePath.startsWith(directory)) {
-      return absolutePath.toString();
-    }
-    return absolutePath.equals(directory) ? "." : directory.relativize(absolutePath).toString();
   }
 }

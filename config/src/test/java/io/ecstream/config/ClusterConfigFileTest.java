@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,6 +88,23 @@ class ClusterConfigFileTest {
     assertThat(moved.tlsDirectory()).isEqualTo(otherDirectory.resolve("tls"));
     assertThat(moved.getNode("s0").dataDirectory()).isEqualTo(otherDirectory.resolve("data/s0"));
     assertThat(moved.getNode("s1").dataDirectory()).isEqualTo(Path.of("/var/s1"));
+  }
+
+  @Test
+  void writesAnAddedNodeWithThePathFormOfItsRole() throws IOException {
+    Path file = directory.resolve("rewritten.yaml");
+    Files.writeString(file, VALID_TEXT.replace("/var/s1", "../volume/s1"));
+    ClusterConfig config = ClusterConfigFile.read(file);
+    List<NodeConfig> nodes = new ArrayList<>(config.nodes());
+    Path dataDirectory = config.getNode("s1").dataDirectory().resolveSibling("s2");
+    nodes.add(
+        new NodeConfig(
+            "s2", NodeRole.SOURCE, "localhost:17", "localhost:18", null, dataDirectory, null));
+
+    ClusterConfigFile.rewriteFile(config.withNodes(nodes), file);
+
+    assertThat(ClusterConfigFile.read(file)).isEqualTo(config.withNodes(nodes));
+    assertThat(Files.readString(file)).contains(" data/s0", " ../volume/s1", " ../volume/s2");
   }
 
   @Test

@@ -217,7 +217,7 @@ public final class ClusterResizer {
       CertificateGenerator.writeCertificates(config);
     }
     pending.saveSteps(steps);
-    ClusterConfigFile.write(config, directory.getConfigFile());
+    ClusterConfigFile.rewriteFile(config, directory.getConfigFile());
   }
 
   /** Waits until no sink uses them. {@code leavingIds} must run until their removal. */

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,19 @@ public final class ConfigGenerator {
   /** Writes a configuration whose nodes all listen on free loopback ports. */
   static void writeLoopbackConfig(ClusterDirectory directory, ClusterSpec spec) throws IOException {
     try (LoopbackPlacement placement = new LoopbackPlacement(directory.getConfigFile())) {
-      writeConfig(directory, spec, placement, directory.getDataRoot());
+      writeConfig(directory, spec, placement, null);
     }
   }
 
-  /** Writes a configuration whose nodes keep their data below {@code dataRoot}. */
+  /**
+   * Writes a configuration whose nodes keep their data below {@code dataRoot}. If that is null,
+   * they use {@code data} beside their own copy of the file.
+   */
   public static ClusterConfig writeConfig(
-      ClusterDirectory directory, ClusterSpec spec, NodePlacement placement, Path dataRoot)
+      ClusterDirectory directory,
+      ClusterSpec spec,
+      NodePlacement placement,
+      @Nullable Path dataRoot)
       throws IOException {
     if (directory.hasConfigFile()) {
       throw new ConfigException(
@@ -49,13 +56,18 @@ public final class ConfigGenerator {
             ClusterConfigFile.DEFAULT_SUBSCRIPTIONS,
             SettingsFormat.applyAssignments(Settings.DEFAULTS, spec.settings()),
             spec.usesTls() ? directory.getTlsDirectory() : null,
-            createNodes(spec, placement, dataRoot));
+            createNodes(
+                spec, placement, Objects.requireNonNullElse(dataRoot, directory.getDataRoot())));
     ClusterConfigValidator.validate(config);
     Files.createDirectories(directory.path());
     if (spec.usesTls()) {
       CertificateGenerator.writeCertificates(config);
     }
-    ClusterConfigFile.write(config, directory.getConfigFile());
+    if (dataRoot != null && dataRoot.isAbsolute()) {
+      ClusterConfigFile.writeWithAbsoluteDataDirectories(config, directory.getConfigFile());
+    } else {
+      ClusterConfigFile.write(config, directory.getConfigFile());
+    }
     return config;
   }
 

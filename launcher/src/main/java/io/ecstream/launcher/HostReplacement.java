@@ -33,7 +33,7 @@ public record HostReplacement(ClusterConfig config, String newHost) {
     ClusterConfigValidator.validate(replacement.config());
     // The configuration is written last, so that a failed command can be repeated.
     replacement.reissueCertificates();
-    ClusterConfigFile.write(replacement.config(), cluster.getConfigFile());
+    ClusterConfigFile.rewriteFile(replacement.config(), cluster.getConfigFile());
     return replacement;
   }
 

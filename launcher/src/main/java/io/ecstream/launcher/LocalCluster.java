@@ -119,7 +119,7 @@ public final class LocalCluster {
               + directory.path()
               + "'");
     }
-    ClusterConfigFile.write(
+    ClusterConfigFile.rewriteFile(
         new ClusterConfig(
             config.clusterId(),
             config.job(),

@@ -171,7 +171,7 @@ final class MemberResizer {
     waitForMembers(admin, member -> removedIds.contains(member.getId()), false);
     // Read again, because the wait can be long, and the processors may have been edited meanwhile.
     ClusterConfig current = ClusterConfigFile.read(directory.getConfigFile());
-    ClusterConfigFile.write(
+    ClusterConfigFile.rewriteFile(
         current.withNodes(
             current.nodes().stream().filter(node -> !removedIds.contains(node.id())).toList()),
         directory.getConfigFile());

@@ -146,6 +146,21 @@ class ConfigGeneratorTest {
   }
 
   @Test
+  void keepsAnAbsoluteDataRootBelowTheClusterDirectory() throws IOException {
+    Path dataRoot = directory.resolve("volume");
+    ConfigGenerator.writeConfig(
+        new ClusterDirectory(directory),
+        SPEC,
+        new HostPlacement(List.of("h0", "h1", "h2"), Map.of(), 9000, null),
+        dataRoot);
+
+    Path hostFile = Files.createDirectory(directory.resolve("etc")).resolve("cluster.yaml");
+    Files.copy(directory.resolve("cluster.yaml"), hostFile);
+    assertThat(ClusterConfigFile.read(hostFile).getNode("sink-0").dataDirectory())
+        .isEqualTo(dataRoot.resolve("sink-0"));
+  }
+
+  @Test
   void refusesAnOddSinkCount() {
     assertThatThrownBy(
             () -> new ClusterSpec(JOB, 10, CodeParameters.DEFAULT, 2, 3, List.of(), false))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.core.model.Feature;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HostReplacementTest {
   private static final Job JOB = Job.withDefaults(List.of(new Feature("a", 0, 1)));
@@ -59,6 +62,29 @@ class HostReplacementTest {
 
     assertThat(String.join(" ", nodes.stream().map(NodeConfig::id).toList()))
         .isEqualTo(expectedIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"../data", "DIRECTORY/data", "data", "/srv/data"})
+  void keepsEachPathRelativeOrAbsolute(String parent) throws IOException {
+    writeHostConfig();
+    String prefix = parent.replace("DIRECTORY", directory.toString());
+    Path file = directory.resolve("cluster.yaml");
+    String text =
+        Files.readString(file)
+            .replace("/srv/data", prefix)
+            .replace("tls_directory: tls", "tls_directory: " + directory.resolve("tls"));
+    Files.writeString(file, text);
+    Path hostFile = Files.createDirectories(directory.resolve("host/etc")).resolve("cluster.yaml");
+    ClusterConfig expected = ClusterConfigFile.read(Files.copy(file, hostFile));
+
+    HostReplacement.replaceHost(directory, "in0", "new");
+
+    ClusterConfig actual =
+        ClusterConfigFile.read(Files.copy(file, hostFile, StandardCopyOption.REPLACE_EXISTING));
+    assertThat(actual.nodes().stream().map(NodeConfig::dataDirectory).toList())
+        .isEqualTo(expected.nodes().stream().map(NodeConfig::dataDirectory).toList());
+    assertThat(actual.tlsDirectory()).isEqualTo(expected.tlsDirectory());
   }
 
   @Test

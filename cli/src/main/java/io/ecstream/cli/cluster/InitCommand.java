@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -109,7 +108,7 @@ final class InitCommand implements Callable<Integer> {
             directory,
             specOptions.createSpec(!disablesTls),
             new HostPlacement(sharedHosts, roleHosts, firstPort, listenHost),
-            Objects.requireNonNullElse(dataRoot, directory.getDataRoot()));
+            dataRoot);
     PrintWriter errors = spec.commandLine().getErr();
     HostPlacement.findRisks(config).forEach(risk -> errors.println("warning: " + risk));
     errors.printf(
