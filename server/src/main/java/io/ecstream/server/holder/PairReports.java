@@ -37,6 +37,20 @@ final class PairReports {
     return fastest;
   }
 
+  /**
+   * Returns the credit of the sink that is ahead. A sink also lifts its limit after its own pause,
+   * so the limit of another sink that keeps up then applies.
+   */
+  long getCreditEndOffset(long nowNanos) {
+    long endOffset = fastest.getCreditEndOffset();
+    for (Report report : reports.values()) {
+      if (endOffset == Long.MAX_VALUE && isKeepingUp(report, nowNanos)) {
+        endOffset = report.progress().getCreditEndOffset();
+      }
+    }
+    return endOffset;
+  }
+
   /** Returns whether either sink is reporting. */
   boolean isReporting(long nowNanos) {
     return latest != null && isCurrent(latest, nowNanos);
@@ -74,10 +88,8 @@ final class PairReports {
   private void updateSuspectedIds(long nowNanos) {
     List<List<String>> lists = new ArrayList<>();
     for (Report report : reports.values()) {
-      SinkProgress progress = report.progress();
-      if (isCurrent(report, nowNanos)
-          && progress.getNextBatch() + progress.getWindowBatches() >= fastest.getNextBatch()) {
-        lists.add(progress.getSuspectedIdsList());
+      if (isKeepingUp(report, nowNanos)) {
+        lists.add(report.progress().getSuspectedIdsList());
       }
     }
     if (!lists.equals(suspectedLists)) {
@@ -86,6 +98,12 @@ final class PairReports {
       suspectedIds.addAll(fastest.getSuspectedIdsList());
       lists.forEach(ids -> suspectedIds.retainAll(Set.copyOf(ids)));
     }
+  }
+
+  private boolean isKeepingUp(Report report, long nowNanos) {
+    SinkProgress progress = report.progress();
+    return isCurrent(report, nowNanos)
+        && progress.getNextBatch() + progress.getWindowBatches() >= fastest.getNextBatch();
   }
 
   private static boolean isCurrent(Report report, long nowNanos) {

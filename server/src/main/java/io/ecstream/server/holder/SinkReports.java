@@ -52,7 +52,7 @@ public final class SinkReports {
       if (reports.isReporting(nowNanos)) {
         Trainer chosen = reports.getFastest().getTrainer();
         trainer = chosen == Trainer.TRAINER_NONE ? trainer : chosen;
-        creditEndOffset = Math.min(creditEndOffset, reports.getFastest().getCreditEndOffset());
+        creditEndOffset = Math.min(creditEndOffset, reports.getCreditEndOffset(nowNanos));
       }
     }
   }

@@ -78,6 +78,10 @@ final class CreditWindow {
   private int pairCount = 1;
   private long scoredOffset;
   private long endOffset;
+
+  /** The end of the commits that this sink has missed, before its start or with a stale order. */
+  private long missedEndOffset;
+
   private long progressNanos;
   private long replyNanos;
   private long periodStartNanos;
@@ -104,6 +108,7 @@ final class CreditWindow {
   private boolean isSuspended;
   private boolean followsOutage;
   private boolean isOrderStale;
+  private boolean wasOrderStale;
   private boolean hasPolled;
 
   CreditWindow(int batchEventLimit, long nowNanos) {
@@ -154,8 +159,13 @@ final class CreditWindow {
     if (scoredCount > 0 || scoredOffset >= endOffset) {
       progressNanos = nowNanos;
     }
-    // The first offset after a start covers the cluster's whole history.
-    updateRates(commits.isEmpty() ? 0 : scoredCount, nowNanos);
+    if (!hasPolled || isOrderStale || wasOrderStale) {
+      missedEndOffset = newEndOffset;
+    }
+    wasOrderStale = isOrderStale;
+    // The results of missed commits arrive at once from the other sink, and so give no rate.
+    long ratedCount = Math.clamp(newScoredOffset - missedEndOffset, 0, scoredCount);
+    updateRates(commits.isEmpty() ? 0 : ratedCount, nowNanos);
     scoredOffset += scoredCount;
     long unscoredCount = Math.max(0, newEndOffset - scoredOffset);
     if (newEndOffset > endOffset) {

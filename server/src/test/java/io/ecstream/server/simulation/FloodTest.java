@@ -119,6 +119,24 @@ final class FloodTest {
     assertThat(run.maxResultNanos).isBetween(1L, 200_000_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void quietProducerKeepsItsLatencyThroughAPauseOfOneSink(long seed) {
+    FloodedCluster run = startFloodOfTheReplyLink(seed);
+    run.cluster.scheduler.runFor(INTERVAL);
+    run.maxResultNanos = 0;
+
+    for (SimulatedNode sink : run.cluster.getNodes(NodeRole.SINK)) {
+      SimulatedProcess process = sink.findInstance().orElseThrow().process();
+      process.setPaused(true);
+      run.cluster.scheduler.runFor(INTERVAL);
+      process.setPaused(false);
+      run.cluster.scheduler.runFor(INTERVAL);
+    }
+
+    assertThat(run.maxResultNanos).isBetween(1L, 200_000_000L);
+  }
+
   @Test
   void floodKeepsItsRateWhereSlowDisksCauseTheLatency() {
     FloodedCluster run = new FloodedCluster(1, UNREACHED_BACKLOG_BYTES);

@@ -93,6 +93,21 @@ final class CreditWindowTest {
   }
 
   @Test
+  void resultsOfMissedCommitsDoNotRaiseTheRate() {
+    runFor(10_000);
+    long missedEndOffset = endOffset + 3000 * capacityPerMilli;
+    long resumeNanos = (nowMillis + 3000) * 1_000_000;
+
+    window.setOrderStale(true);
+    window.poll(scoredOffset, endOffset, resumeNanos);
+    window.setOrderStale(false);
+    window.poll(scoredOffset, missedEndOffset, resumeNanos + 1_000_000);
+    window.poll(missedEndOffset, missedEndOffset, resumeNanos + 2_000_000);
+
+    assertThat(window.getCreditEndOffset() - missedEndOffset).isLessThan(110 * capacityPerMilli);
+  }
+
+  @Test
   void aDelayAboveTheTargetDoesNotLowerASteadyRate() {
     offeredPerMilli = 500;
     runFor(3000);
