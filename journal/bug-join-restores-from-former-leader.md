@@ -5,5 +5,5 @@
 - **Cause:** Kafka Streams restores a store up to the end offset that its administrative client lists. The former leader listed its old one, so the store lacked the events since the cut, although their input offsets were committed.
 - **Fix:** `ChangelogAdmin` takes each end offset from the acknowledgement of a tombstone, which only the current leader can give. A consumer that reads from the former leader then waits.
 - **Test:** `FormerLeaderCases.restoresAChangelogUpToTheEndOfTheNewLeader` and `JoinStateCases.writesATombstoneBeforeItRestoresAStore`.
-- **Cost:** One more producer per process, and one tombstone per store and restoration. The event path is unchanged. With or without the fix, the join can stall until that broker is stopped or reconnected, as an import does.
-- **Open stall:** `restoresAChangelogUpToTheEndOfTheNewLeader` failed in one of two full runs, because the tombstone expired after 120 s, presumably at the former leader. It is now an expected failure, and `restoresNoChangelogUpToTheEndOfAFormerLeader` guards against the loss.
+- **Cost:** One producer per restoration, and one tombstone per store. The event path is unchanged.
+- **Later fix:** A producer that was kept between restorations could have the former leader's metadata, so its tombstone expired after 120 s. Each restoration now creates one, and the join [restarts without that broker](bug-former-leader-stalls-import.md).

@@ -3,14 +3,9 @@ package io.ecstream.kafka;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
-import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.DefaultHostResolver;
-import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
-import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.DisconnectException;
@@ -37,24 +32,7 @@ final class BatchFetcher implements AutoCloseable {
   private final NetworkClient client;
 
   BatchFetcher(KafkaClients kafka) {
-    AdminClientConfig config = new AdminClientConfig(kafka.createSettings());
-    this.client =
-        ClientUtils.createNetworkClient(
-            config,
-            config.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG),
-            config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
-            metrics,
-            "batch-fetcher",
-            new LogContext(),
-            new ApiVersions(),
-            Time.SYSTEM,
-            1,
-            config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG),
-            null,
-            new ManualMetadataUpdater(),
-            new DefaultHostResolver(),
-            null,
-            null);
+    this.client = kafka.createNetworkClient(metrics, new LogContext());
   }
 
   /**

@@ -13,8 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -39,10 +45,13 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Creates Kafka clients. The settings that exactly-once depends on override the user's. */
 public final class KafkaClients {
@@ -54,7 +63,7 @@ public final class KafkaClients {
    * request times out. Two requests with the default of 30 s would exhaust {@link
    * #DEFAULT_TIMEOUT_MILLIS}.
    */
-  private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
+  static final int REQUEST_TIMEOUT_MILLIS = 10_000;
 
   /**
    * An administrative client uses a partition's cached leader while its metadata lists that broker,
@@ -108,8 +117,41 @@ public final class KafkaClients {
     return settings;
   }
 
+  /** Returns a client that lists no end offset of a former leader. */
   public Admin createAdmin() {
-    return Admin.create(createRefreshingSettings());
+    return new LeaderVerifyingAdmin(createRefreshingSettings(), this);
+  }
+
+  /** Throws for an invalid setting, such as a bootstrap address without a port. */
+  public void checkSettings() {
+    Admin.create(createSettings()).close(Duration.ZERO);
+  }
+
+  /** Returns the network layer of Kafka's clients, which is not a public API. */
+  NetworkClient createNetworkClient(Metrics metrics, LogContext logContext) {
+    AdminClientConfig config = new AdminClientConfig(createSettings());
+    return ClientUtils.createNetworkClient(
+        config,
+        listBootstrapAddresses(),
+        config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
+        metrics,
+        "network-client",
+        logContext,
+        new ApiVersions(),
+        Time.SYSTEM,
+        1,
+        config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG),
+        null,
+        new ManualMetadataUpdater(),
+        new DefaultHostResolver(),
+        null,
+        null);
+  }
+
+  List<String> listBootstrapAddresses() {
+    String name = CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG;
+    return ((List<?>) ConfigDef.parseType(name, properties.get(name), ConfigDef.Type.LIST))
+        .stream().map(String::valueOf).toList();
   }
 
   /** Returns a client that fences transactional ids as fast as a producer does. */

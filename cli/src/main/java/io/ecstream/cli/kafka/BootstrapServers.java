@@ -1,28 +1,33 @@
 package io.ecstream.cli.kafka;
 
 import com.google.common.base.Splitter;
-import com.google.common.net.HostAndPort;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.ecstream.kafka.BrokerPoller;
 import io.ecstream.kafka.KafkaClients;
-import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeClusterOptions;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
-import org.apache.kafka.common.utils.Utils;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The addresses of the live brokers, and the configured ones other than those of fenced brokers. A
- * running connector creates further clients, as in a takeover, when the configured brokers may have
- * failed. Each client tries a random address first, and waits for a timeout at that of an
- * unresponsive broker. Thread-safe.
+ * The addresses of the live brokers, and the configured ones that answer. A running connector
+ * creates further clients, as in a takeover, when the configured brokers may have failed. Each
+ * client tries a random address first, and waits for a timeout at that of an unresponsive broker.
+ *
+ * <p>An isolated broker answers clients, but Kafka's controller has fenced it without its
+ * knowledge. A client that starts at these addresses never learns of it. Thread-safe.
  */
 final class BootstrapServers {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
@@ -30,9 +35,24 @@ final class BootstrapServers {
   private final List<String> configuredAddresses;
   private final CopyOnWriteArrayList<String> addresses;
 
+  private final Set<String> isolatedAddresses = new HashSet<>();
+
+  /**
+   * A fenced broker can answer again after a pause. Clients keep it until their requests have timed
+   * out, so it is polled for longer than that.
+   */
+  private final Cache<String, Boolean> recentAddresses =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
+
+  /** Null unless the discovery runs. */
+  private @Nullable BrokerPoller currentPoller;
+
+  private volatile CompletableFuture<String> nextIsolation = new CompletableFuture<>();
+
   /** {@code configuredAddresses} are separated by commas. */
   BootstrapServers(String configuredAddresses) {
-    this.configuredAddresses = Splitter.on(',').trimResults().splitToList(configuredAddresses);
+    this.configuredAddresses =
+        Splitter.on(',').trimResults().omitEmptyStrings().splitToList(configuredAddresses);
     this.addresses = new CopyOnWriteArrayList<>(this.configuredAddresses);
   }
 
@@ -41,64 +61,99 @@ final class BootstrapServers {
     return Collections.unmodifiableList(addresses);
   }
 
-  /** Returns a thread that refreshes the addresses until it is interrupted. */
-  Thread startDiscovery(KafkaClients kafka) {
-    return Thread.ofPlatform().daemon().name("kafka-discovery").start(() -> trackBrokers(kafka));
+  /** Completes with the address of the next isolated broker, once the view omits that. */
+  CompletableFuture<String> getNextIsolation() {
+    return nextIsolation;
   }
 
-  private void trackBrokers(KafkaClients kafka) {
-    try {
-      Admin admin = kafka.createAdmin();
-      try {
-        while (true) {
-          refreshAddresses(admin);
-          Thread.sleep(REFRESH_INTERVAL);
-        }
-      } finally {
-        admin.close(Duration.ZERO);
-      }
-    } catch (KafkaException | InterruptedException _) {
-      // The command has ended, or its own clients report the invalid settings.
+  /** Refreshes the addresses, and returns a thread that repeats that until it is interrupted. */
+  synchronized Thread startDiscovery(KafkaClients kafka) throws InterruptedException {
+    kafka.checkSettings();
+    currentPoller = new BrokerPoller(kafka);
+    refreshAddresses();
+    return Thread.ofPlatform().daemon().name("kafka-discovery").start(this::trackBrokers);
+  }
+
+  synchronized void refreshAddresses() throws InterruptedException {
+    if (currentPoller != null) {
+      refreshAddresses(currentPoller);
     }
   }
 
-  private void refreshAddresses(Admin admin) throws InterruptedException {
-    Collection<Node> brokers;
+  private void trackBrokers() {
     try {
-      brokers = fetchBrokers(admin);
-    } catch (KafkaException _) {
+      while (true) {
+        Thread.sleep(REFRESH_INTERVAL);
+        refreshAddresses();
+      }
+    } catch (InterruptedException _) {
+      // The command has ended.
+    } finally {
+      closePoller();
+    }
+  }
+
+  private synchronized void closePoller() {
+    Objects.requireNonNull(currentPoller).close();
+    currentPoller = null;
+  }
+
+  private void refreshAddresses(BrokerPoller poller) throws InterruptedException {
+    Map<String, Set<String>> listings = fetchListings(poller);
+    Set<String> liveAddresses = mergeListings(listings.values());
+    Set<String> newIsolatedAddresses = Set.of();
+    if (Set.copyOf(listings.values()).size() > 1) {
+      Set<String> connected = poller.findControllerConnections(listings.keySet());
+      // A broker that was stopping, or applying a change, no longer differs.
+      listings = fetchListings(poller);
+      var currentListings = Maps.filterKeys(listings, connected::contains).values();
+      if (currentListings.isEmpty()) {
+        return;
+      }
+      liveAddresses = mergeListings(currentListings);
+      Set<String> selfListed =
+          Maps.filterEntries(listings, entry -> entry.getValue().contains(entry.getKey())).keySet();
+      newIsolatedAddresses = Sets.difference(Sets.difference(selfListed, connected), liveAddresses);
+    }
+    if (liveAddresses.isEmpty()) {
       addresses.addAllAbsent(configuredAddresses);
       return; // The command's own clients report a failure that persists.
     }
-    List<String> currentAddresses = new ArrayList<>(configuredAddresses);
-    currentAddresses.removeIf(
-        address -> brokers.stream().anyMatch(node -> node.isFenced() && hasAddress(node, address)));
-    for (Node broker : brokers) {
-      if (!broker.isFenced()) {
-        currentAddresses.add(HostAndPort.fromParts(broker.host(), broker.port()).toString());
-      }
+    isolatedAddresses.removeAll(liveAddresses);
+    boolean hasNewIsolation = isolatedAddresses.addAll(newIsolatedAddresses);
+    Set<String> currentAddresses = new HashSet<>(liveAddresses);
+    // A configured address can be an alias or a load balancer of the isolated broker.
+    if (isolatedAddresses.isEmpty()) {
+      configuredAddresses.stream().filter(listings::containsKey).forEach(currentAddresses::add);
     }
-    // A client cannot be created without an address.
-    if (!currentAddresses.isEmpty()) {
-      addresses.addAllAbsent(currentAddresses);
-      addresses.retainAll(currentAddresses);
-    }
-  }
-
-  /** Brokers before Kafka 4.0 list no fenced ones. */
-  private static Collection<Node> fetchBrokers(Admin admin) throws InterruptedException {
-    try {
-      return KafkaClients.awaitResult(
-          admin.describeCluster(new DescribeClusterOptions().includeFencedBrokers(true)).nodes());
-    } catch (UnsupportedVersionException _) {
-      return KafkaClients.awaitResult(admin.describeCluster().nodes());
+    addresses.addAllAbsent(currentAddresses);
+    addresses.retainAll(currentAddresses);
+    if (hasNewIsolation) {
+      CompletableFuture<String> isolation = nextIsolation;
+      nextIsolation = new CompletableFuture<>();
+      isolation.complete(String.join(",", newIsolatedAddresses));
     }
   }
 
-  /** Resolves both host names, since a broker can advertise another one. */
-  private static boolean hasAddress(Node broker, String address) {
-    return Objects.equals(Utils.getPort(address), broker.port())
-        && new InetSocketAddress(Utils.getHost(address), broker.port())
-            .equals(new InetSocketAddress(broker.host(), broker.port()));
+  /** Returns the addresses that each broker lists as live, by its own address. */
+  private Map<String, Set<String>> fetchListings(BrokerPoller poller) throws InterruptedException {
+    Set<String> knownAddresses = new HashSet<>(addresses);
+    knownAddresses.addAll(configuredAddresses);
+    addresses.forEach(address -> recentAddresses.put(address, true));
+    Set<String> polledAddresses =
+        Sets.union(knownAddresses, Set.copyOf(recentAddresses.asMap().keySet()));
+    var responses = poller.fetchMetadata(polledAddresses, polledAddresses, List.of());
+    // A broker of another Kafka cluster can have taken over a former address.
+    List<String> clusterIds =
+        Maps.filterKeys(responses, knownAddresses::contains).values().stream()
+            .map(MetadataResponse::clusterId)
+            .toList();
+    return Maps.transformValues(
+        Maps.filterValues(responses, response -> clusterIds.contains(response.clusterId())),
+        BrokerPoller::listAddresses);
+  }
+
+  private static Set<String> mergeListings(Collection<Set<String>> listings) {
+    return listings.stream().flatMap(Set::stream).collect(Collectors.toSet());
   }
 }

@@ -4,12 +4,15 @@ import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.kafka.ExportOptions;
+import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.KafkaExporter;
 import io.ecstream.launcher.ClientConfigs;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,18 +76,31 @@ final class ExportCommand implements Callable<Integer> {
     PrintWriter errors = spec.commandLine().getErr();
     PrometheusMeterRegistry registry =
         MonitoringOption.createRegistry("export", kafkaOptions.topic);
+    ExportOptions options =
+        new ExportOptions(
+            kafkaOptions.topic, subscription, isUnlabelledOnly, endOffset, reconciles);
+    AtomicReference<KafkaExporter> current = new AtomicReference<>();
     try (var _ = kafkaOptions;
         ProgressReporter progress = new ProgressReporter(errors, "results exported");
-        KafkaExporter exporter =
-            new KafkaExporter(
-                kafkaOptions.createClients(),
-                ClientConfigs.create(config),
-                () -> ClientConfigs.createAdmin(config),
-                new ExportOptions(
-                    kafkaOptions.topic, subscription, isUnlabelledOnly, endOffset, reconciles),
-                new ReportingListener(progress, errors, registry));
-        var _ = monitoringOption.startMonitor(registry, exporter::fetchProgress)) {
-      exporter.exportResults();
+        var _ =
+            monitoringOption.startMonitor(
+                registry, () -> Objects.requireNonNull(current.get()).fetchProgress())) {
+      KafkaClients kafka = kafkaOptions.createClients();
+      ReportingListener listener = new ReportingListener(progress, errors, registry);
+      kafkaOptions.runConnector(
+          errors,
+          () -> {
+            try (KafkaExporter exporter =
+                new KafkaExporter(
+                    kafka,
+                    ClientConfigs.create(config),
+                    () -> ClientConfigs.createAdmin(config),
+                    options,
+                    listener)) {
+              current.set(exporter);
+              exporter.exportResults();
+            }
+          });
       progress.printSummary();
     }
     return 0;

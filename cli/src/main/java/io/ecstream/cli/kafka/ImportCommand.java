@@ -2,14 +2,18 @@ package io.ecstream.cli.kafka;
 
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.ProgressReporter;
+import io.ecstream.client.ClientConfig;
 import io.ecstream.kafka.ImportOptions;
+import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.KafkaImporter;
 import io.ecstream.kafka.StartPosition;
 import io.ecstream.launcher.ClientConfigs;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -61,17 +65,24 @@ final class ImportCommand implements Callable<Integer> {
             threadOption.getImportThreadCount());
     PrintWriter errors = spec.commandLine().getErr();
     PrometheusMeterRegistry registry = MonitoringOption.createRegistry("import", options.topic());
+    AtomicReference<KafkaImporter> current = new AtomicReference<>();
     try (var _ = kafkaOptions;
         ProgressReporter progress = new ProgressReporter(errors, "events acknowledged");
-        KafkaImporter importer =
-            new KafkaImporter(
-                kafkaOptions.createClients(),
-                ClientConfigs.create(configOption.readConfig()),
-                options,
-                new ReportingListener(progress, errors, registry));
-        var _ = monitoringOption.startMonitor(registry, importer::fetchProgress)) {
-      progress.setProblemSupplier(importer::getProblem);
-      importer.importTopic();
+        var _ =
+            monitoringOption.startMonitor(
+                registry, () -> Objects.requireNonNull(current.get()).fetchProgress())) {
+      KafkaClients kafka = kafkaOptions.createClients();
+      ClientConfig cluster = ClientConfigs.create(configOption.readConfig());
+      ReportingListener listener = new ReportingListener(progress, errors, registry);
+      kafkaOptions.runConnector(
+          errors,
+          () -> {
+            try (KafkaImporter importer = new KafkaImporter(kafka, cluster, options, listener)) {
+              current.set(importer);
+              progress.setProblemSupplier(importer::getProblem);
+              importer.importTopic();
+            }
+          });
       progress.printSummary();
     }
     return 0;

@@ -150,7 +150,8 @@ final class JoinCommand implements Callable<Integer> {
         };
     try (var _ = kafkaOptions;
         var _ = monitoringOption.startMonitor(registry, probe)) {
-      join.joinLabels(jobs, options, recordOptions.deadLetterTopic, listener);
+      kafkaOptions.runConnector(
+          errors, () -> join.joinLabels(jobs, options, recordOptions.deadLetterTopic, listener));
     }
   }
 

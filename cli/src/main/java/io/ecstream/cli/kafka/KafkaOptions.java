@@ -2,11 +2,13 @@ package io.ecstream.cli.kafka;
 
 import io.ecstream.kafka.KafkaClients;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -33,10 +35,11 @@ final class KafkaOptions implements AutoCloseable {
       description = "Properties for Kafka's clients, such as those of TLS and SASL.")
   private @Nullable Path propertiesFile;
 
+  private @Nullable BootstrapServers servers;
   private @Nullable Thread discoveryThread;
 
   /** The clients get the addresses of the live brokers until {@link #close}. */
-  KafkaClients createClients() throws IOException {
+  KafkaClients createClients() throws IOException, InterruptedException {
     // At the default level, each client logs its whole configuration.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
     // This class warns of a truncation at each check of a leader epoch. The commands report real
@@ -54,11 +57,17 @@ final class KafkaOptions implements AutoCloseable {
       }
       properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
     }
-    BootstrapServers servers = new BootstrapServers(bootstrapServers);
+    servers = new BootstrapServers(bootstrapServers);
     settings.put("bootstrap.servers", servers.getAddresses());
     KafkaClients clients = new KafkaClients(settings);
     discoveryThread = servers.startDiscovery(clients);
     return clients;
+  }
+
+  /** Follows {@link #createClients}. */
+  void runConnector(PrintWriter errors, ConnectorRunner.Connector connector)
+      throws IOException, InterruptedException {
+    new ConnectorRunner(Objects.requireNonNull(servers), errors).runConnector(connector);
   }
 
   @Override

@@ -1,32 +1,40 @@
 package io.ecstream.cli.kafka;
 
 import static io.ecstream.cli.CommandResult.runForFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.ProgressReporter;
+import io.ecstream.kafka.ExportOptions;
 import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.KafkaExporter;
 import io.ecstream.kafka.join.ChangelogAdmin;
-import io.ecstream.testing.ExpectedFailure;
+import io.ecstream.launcher.ClientConfigs;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.PrintWriter;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kafka replaces a leader that cannot reach the controller, but still answers clients. */
 abstract class FormerLeaderCases extends KafkaFixture {
+  /** Runs without the command's discovery of isolated brokers, which would restart the export. */
   @Test
   void refusesThePositionOfAFormerLeader(@TempDir Path brokerDirectory) throws Exception {
     try (Closer closer = Closer.create()) {
@@ -37,43 +45,45 @@ abstract class FormerLeaderCases extends KafkaFixture {
         client.createTopics(List.of(new NewTopic(outputTopic, Map.of(0, List.of(1))))).all().get();
       }
       // A periodic refresh of the metadata can reach either broker, and so avoid the former leader.
-      Path settings =
-          Files.writeString(
-              brokerDirectory.resolve("client.properties"), "metadata.max.age.ms=300000");
-      var export =
-          MonitoredProcess.startConnector(
-              brokers.first(), listExportArguments("--kafka-config=" + settings));
-      closer.register(export::close);
+      var kafka =
+          new KafkaClients(
+              Map.of(
+                  "bootstrap.servers", brokers.first().address(), "metadata.max.age.ms", 300_000));
+      var config = cluster.getCluster().getConfig();
+      PrintWriter errors = new PrintWriter(System.err, true, UTF_8);
+      ProgressReporter progress = new ProgressReporter(errors, "results exported");
+      closer.register(progress::close);
+      KafkaExporter exporter =
+          new KafkaExporter(
+              kafka,
+              ClientConfigs.create(config),
+              () -> ClientConfigs.createAdmin(config),
+              new ExportOptions(outputTopic, outputTopic, false, Long.MAX_VALUE, false),
+              new ReportingListener(progress, errors, new SimpleMeterRegistry()));
+      closer.register(exporter::close);
+      FutureTask<Boolean> export =
+          new FutureTask<>(
+              () -> {
+                exporter.exportResults();
+                return true;
+              });
+      Thread.ofPlatform().start(export);
+      closer.register(() -> export.cancel(true));
       produceEvents(1, ByteString.EMPTY);
-      export.waitForMetric("records_total", "1");
+      await().atMost(TIMEOUT).until(() -> progress.getCount() == 1);
       Thread.sleep(Duration.ofSeconds(3)); // The export stores its last sample of end offsets.
       brokers.replaceLeader();
 
       brokers.fenceProducer("ecstream-export:" + outputTopic + ":" + outputTopic);
       produceEvents(1, ByteString.EMPTY);
 
-      boolean hasExited = export.process().process().waitFor(TIMEOUT);
-      assertThat(export.logFile()).content().contains("stop or reconnect that broker");
-      assertThat(hasExited).isTrue();
+      assertThatThrownBy(() -> export.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+          .hasMessageContaining("stop or reconnect that broker");
     }
   }
 
   @Test
-  @ExpectedFailure(
-      value = "Kafka's producer can keep the metadata of a former leader",
-      isDeterministic = false)
   void restoresAChangelogUpToTheEndOfTheNewLeader(@TempDir Path brokerDirectory) throws Exception {
-    assertThat(fetchRestoredEndOffset(brokerDirectory)).isPositive();
-  }
-
-  @Test
-  void restoresNoChangelogUpToTheEndOfAFormerLeader(@TempDir Path brokerDirectory)
-      throws Exception {
-    assertThat(fetchRestoredEndOffset(brokerDirectory)).isNotZero();
-  }
-
-  /** Returns -1 after a timeout, which Kafka Streams retries. The former leader's log ends at 0. */
-  private long fetchRestoredEndOffset(Path brokerDirectory) throws Exception {
     try (Closer closer = Closer.create()) {
       var brokers = PartitionedBrokers.startBrokers(closer, brokerDirectory, inputTopic, "compact");
       Map<String, Object> settings = Map.of("bootstrap.servers", brokers.first().address());
@@ -89,12 +99,7 @@ abstract class FormerLeaderCases extends KafkaFixture {
             client.listOffsets(request, new ListOffsetsOptions()).partitionResult(changelog);
 
         assertThat(listedEnd.get().offset()).isZero();
-        try {
-          return restoredEnd.get().offset();
-        } catch (ExecutionException e) {
-          assertThat(e).hasRootCauseInstanceOf(TimeoutException.class);
-          return -1;
-        }
+        assertThat(restoredEnd.get().offset()).isPositive();
       }
     }
   }
@@ -114,9 +119,6 @@ abstract class FormerLeaderCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "Kafka's consumer gets no error from a former leader",
-      isDeterministic = false)
   void importsTheRecordsOfTheNewLeader(@TempDir Path brokerDirectory) throws Exception {
     try (Closer closer = Closer.create()) {
       var brokers = PartitionedBrokers.startBrokers(closer, brokerDirectory, inputTopic, "delete");

@@ -4,13 +4,20 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import io.ecstream.kafka.KafkaClients;
 import io.ecstream.server.transport.PartitionProxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
 /** Two brokers. {@code first} is also the controller, which the second reaches through a proxy. */
@@ -31,6 +38,9 @@ record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
     PartitionedBrokers brokers = new PartitionedBrokers(stopped.restart(), proxy);
     closer.register(brokers.first::close);
     brokers.fenceProducer(topic); // Creates the transaction log on the first broker.
+    try (Admin admin = brokers.createAdmin()) {
+      admin.listConsumerGroupOffsets(topic).all().get(); // Creates the offsets topic there.
+    }
     closer.register(
         new KafkaBroker(brokers.first.process(), stopped.address(), proxy.getAddress(), directory)
                 .startSecondBroker(Files.createDirectory(directory.resolve("second")))
@@ -51,6 +61,53 @@ record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
   void replaceLeader() throws Exception {
     proxy.close();
     await().atMost(KafkaFixture.TIMEOUT).until(() -> countBrokers() == 1);
+  }
+
+  /** Returns the address of the second broker, before {@link #replaceLeader}. */
+  String fetchSecondAddress() throws Exception {
+    try (Admin admin = createAdmin()) {
+      Node second =
+          admin.describeCluster().nodes().get().stream()
+              .filter(node -> node.id() == 2)
+              .findAny()
+              .orElseThrow();
+      return second.host() + ":" + second.port();
+    }
+  }
+
+  /** Creates topics with one partition. The first of {@code replicaIds} is its leader. */
+  void createTopics(List<Integer> replicaIds, String... topics) throws Exception {
+    try (Admin admin = createAdmin()) {
+      for (String topic : topics) {
+        admin.createTopics(List.of(new NewTopic(topic, Map.of(0, replicaIds)))).all().get();
+        KafkaFixture.readRecords(first, List.of(new TopicPartition(topic, 0)));
+      }
+    }
+  }
+
+  /** Reassigns partition 0 of {@code topic}, and waits until only those replicas are in sync. */
+  void reassignPartition(String topic, List<Integer> replicaIds) throws Exception {
+    try (Admin admin = createAdmin()) {
+      var reassignment = Optional.of(new NewPartitionReassignment(replicaIds));
+      admin
+          .alterPartitionReassignments(Map.of(new TopicPartition(topic, 0), reassignment))
+          .all()
+          .get();
+      await()
+          .atMost(KafkaFixture.TIMEOUT)
+          .until(
+              () ->
+                  KafkaClients.describeTopic(admin, topic).partitions().getFirst().isr().stream()
+                      .map(Node::id)
+                      .collect(Collectors.toSet())
+                      .equals(Set.copyOf(replicaIds)));
+    }
+  }
+
+  void sendRecord(ProducerRecord<String, String> record) throws Exception {
+    try (var writer = KafkaFixture.createProducer(Map.of("bootstrap.servers", first.address()))) {
+      writer.send(record).get();
+    }
   }
 
   void fenceProducer(String transactionalId) {

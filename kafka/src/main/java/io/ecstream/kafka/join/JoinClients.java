@@ -8,6 +8,7 @@ import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
 import io.ecstream.kafka.MarkerCheckingProducer;
 import io.ecstream.kafka.WrittenTopics;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -23,6 +24,7 @@ import org.apache.kafka.streams.KafkaClientSupplier;
  * The clients of Kafka Streams.
  *
  * @param onAssignment gets the partitions of a main consumer after each poll
+ * @param producers gets each created producer; thread-safe, with weak references
  */
 record JoinClients(
     KafkaClients kafka,
@@ -33,16 +35,19 @@ record JoinClients(
     GroupInputs inputs,
     JobTracker jobs,
     Function<String, LossReporter> lossesByTopic,
-    Map<String, GroupLossDetector> detectorsByTopic)
+    Map<String, GroupLossDetector> detectorsByTopic,
+    Set<Producer<byte[], byte[]>> producers)
     implements KafkaClientSupplier {
   @Override
   public Admin getAdmin(Map<String, Object> settings) {
-    return new ChangelogAdmin(settings, kafka);
+    return new ChangelogAdmin(settings, kafka, producers);
   }
 
   @Override
   public Producer<byte[], byte[]> getProducer(Map<String, Object> settings) {
-    return new MarkerCheckingProducer(settings, admin, writtenTopics, failureCounts);
+    var producer = new MarkerCheckingProducer(settings, admin, writtenTopics, failureCounts);
+    producers.add(producer);
+    return producer;
   }
 
   @Override
@@ -58,5 +63,11 @@ record JoinClients(
   @Override
   public Consumer<byte[], byte[]> getGlobalConsumer(Map<String, Object> settings) {
     return getRestoreConsumer(settings);
+  }
+
+  /** Fails the pending and later calls of {@code admin} and the producers. */
+  void abortRequests() {
+    admin.close(Duration.ZERO);
+    producers.forEach(producer -> producer.close(Duration.ZERO));
   }
 }

@@ -1,6 +1,7 @@
 package io.ecstream.kafka.join;
 
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.MapMaker;
 import io.ecstream.kafka.AbandonedTransactions;
 import io.ecstream.kafka.DeadLetters;
 import io.ecstream.kafka.GroupInputs;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ import org.rocksdb.NativeLibraryLoader;
 /** One process of the label join. Processes with the same application id share its partitions. */
 public final class LabelJoin {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration ABORT_DELAY = Duration.ofSeconds(3);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(20);
 
   /** A task that runs repeatedly, and throws {@link RetriableException} during an outage. */
@@ -52,7 +55,6 @@ public final class LabelJoin {
   private final Path stateDirectory;
   private final int threadCount;
   private final JoinCounters counters = new JoinCounters();
-  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private final AtomicBoolean hasPolledFirstPartition = new AtomicBoolean();
   private volatile @Nullable GroupInputs loadedInputs;
 
@@ -77,7 +79,8 @@ public final class LabelJoin {
   }
 
   /**
-   * Runs until the JVM shuts down or the join fails.
+   * Runs until the JVM shuts down, the join fails or the thread is interrupted. After an
+   * interruption, it can be called again.
    *
    * @param deadLetterTopic gets the skipped invalid records, unless it is null
    */
@@ -180,7 +183,8 @@ public final class LabelJoin {
         inputs,
         jobs,
         lossesByTopic,
-        detectors);
+        detectors,
+        Collections.newSetFromMap(new MapMaker().weakKeys().makeMap()));
   }
 
   private void runStreams(
@@ -190,6 +194,7 @@ public final class LabelJoin {
       AbandonedTransactions abandoned,
       JoinListener listener)
       throws IOException, InterruptedException {
+    BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     streams.setUncaughtExceptionHandler(
         failure -> {
           failures.add(failure);
@@ -205,20 +210,27 @@ public final class LabelJoin {
       background.execute(
           () -> {
             try (barriers) {
-              repeatStep(barriers::sendBarriers);
+              repeatStep(failures, barriers::sendBarriers);
             }
           });
-      background.execute(() -> repeatStep(() -> endAbandonedTransactions(abandoned)));
+      background.execute(() -> repeatStep(failures, () -> endAbandonedTransactions(abandoned)));
       for (GroupLossDetector detector : clients.detectorsByTopic().values()) {
         background.execute(
             () ->
                 repeatStep(
+                    failures,
                     () -> {
                       Thread.sleep(GroupLossDetector.REFRESH_INTERVAL);
                       detector.refreshBacklogEnds();
                     }));
       }
-      throw unwrapFailure(reportUntilFailure(listener));
+      throw unwrapFailure(reportUntilFailure(failures, listener));
+    } catch (InterruptedException e) {
+      // A write to a former leader never ends, and its thread keeps the state directory locked.
+      if (!streams.close(ABORT_DELAY)) {
+        clients.abortRequests();
+      }
+      throw e;
     } finally {
       background.shutdownNow();
       streams.close(CLOSE_TIMEOUT);
@@ -246,7 +258,7 @@ public final class LabelJoin {
     }
   }
 
-  private void repeatStep(BackgroundStep step) {
+  private static void repeatStep(BlockingQueue<Throwable> failures, BackgroundStep step) {
     while (true) {
       try {
         step.runStep();
@@ -259,7 +271,8 @@ public final class LabelJoin {
     }
   }
 
-  private Throwable reportUntilFailure(JoinListener listener) throws InterruptedException {
+  private Throwable reportUntilFailure(BlockingQueue<Throwable> failures, JoinListener listener)
+      throws InterruptedException {
     JoinCounters.Totals reported = new JoinCounters.Totals(0, Map.of());
     while (true) {
       Throwable failure = failures.poll(REPORT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
