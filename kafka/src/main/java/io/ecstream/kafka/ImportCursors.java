@@ -114,6 +114,16 @@ public final class ImportCursors implements AutoCloseable {
     }
   }
 
+  /** Throws unless {@code origin} is stored. A later import would not find its shards' cursors. */
+  void checkOrigin(ImportOrigin origin) throws InterruptedException {
+    if (!ImportOrigin.parseCursor(inspector.fetchState(producerId).cursor())
+        .equals(Optional.of(origin))) {
+      throw new IllegalArgumentException(
+          "the cluster no longer has the offsets of producer id '%s': it was restored from a backup before the import's first start, or the id was deleted; run the import again, with a --from that includes the lost events"
+              .formatted(producerId));
+    }
+  }
+
   TopicPosition loadShardPosition(ImportOrigin origin, ByteString shardCursor) {
     return loadPosition(shardCursor.isEmpty() ? origin.startCursor() : shardCursor);
   }

@@ -170,6 +170,7 @@ public final class KafkaImporter implements AutoCloseable {
 
     private boolean sendShard(int shard, Producer producer, List<JobDescription> jobs)
         throws InterruptedException {
+      cursors.checkOrigin(origin);
       TopicPosition position = cursors.loadShardPosition(origin, producer.getCursor());
       position.retainShard(shard);
       EventFormat format = options.createFormat().apply(jobs);

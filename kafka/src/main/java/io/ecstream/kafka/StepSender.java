@@ -14,6 +14,9 @@ import org.apache.kafka.common.KafkaException;
 final class StepSender {
   private static final Duration CURSOR_COMMIT_INTERVAL = Duration.ofSeconds(1);
 
+  /** An idle shard learns only from a commit that a restore has discarded its events. */
+  private static final Duration IDLE_COMMIT_INTERVAL = Duration.ofSeconds(5);
+
   private final Producer producer;
   private final TopicPosition position;
   private final ConnectorListener listener;
@@ -65,7 +68,10 @@ final class StepSender {
 
   /** Returns once the position and every event before it are committed. */
   private void commitPosition() throws InterruptedException {
-    if (position.toCursor().equals(sentCursor)) {
+    boolean isIdleCommitDue =
+        producer.getCommittedSequence() > 0
+            && System.nanoTime() - sentCursorNanos > IDLE_COMMIT_INTERVAL.toNanos();
+    if (position.toCursor().equals(sentCursor) && !isIdleCommitDue) {
       producer.flush();
     } else {
       producer.commitCursor(updateSentCursor());
