@@ -143,14 +143,17 @@ public record CsvHeader(
   /** Returns the fields of the first record of {@code text}; none if it is malformed. */
   static List<String> parseFields(char delimiter, String text) {
     try {
-      // The default limit of 16,384 fields is below the column count of the widest job.
-      CsvRecordHandler handler = CsvRecordHandler.of(limits -> limits.maxFields(text.length() + 1));
       return configureParser(delimiter, hasPadding(delimiter, text))
-          .ofSingleCsvRecord(handler, text)
+          .ofSingleCsvRecord(createRecordHandler(text.length()), text)
           .getFields();
     } catch (CsvParseException _) {
       return List.of(); // A title, or quoted names with another delimiter.
     }
+  }
+
+  /** The default limit of 16,384 fields is below the column count of the widest job. */
+  static CsvRecordHandler createRecordHandler(int charCount) {
+    return CsvRecordHandler.of(limits -> limits.maxFields(charCount + 1));
   }
 
   private static boolean hasPadding(char delimiter, String text) {

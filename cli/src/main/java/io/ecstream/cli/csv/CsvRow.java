@@ -246,7 +246,7 @@ public final class CsvRow {
     return end;
   }
 
-  private static boolean isSpace(char character) {
+  static boolean isSpace(char character) {
     return character <= ' ' || character == '\u00a0';
   }
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -20,12 +21,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads an input CSV as validated events. Background threads parse ahead of the caller. */
 public final class EventCsvReader implements Closeable {
+  /** Events that are not yet returned, the first of which has {@code startIndex}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record PendingBlock(long startIndex, EventColumns events, double[] epochSeconds) {
+    long getEndIndex() {
+      return startIndex + Columns.countEvents(events);
+    }
+  }
+
+  /** Bounds the memory for consecutive rows of empty values. */
+  private static final long MAX_PENDING_BYTES = 64 << 20;
 
   private final CsvOptions options;
   private final CsvInput input;
   private final BlockPipeline.BlockSource<RowBlock> rowBlocks;
   private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
   private final Queue<RowBlock> peekedBlocks = new ArrayDeque<>();
+  private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
   private final boolean readsEmptyRows;
   private JobSelection selection;
   private EventLayout layout;
@@ -38,6 +50,7 @@ public final class EventCsvReader implements Closeable {
 
   private @Nullable CsvException failure;
   private double[] epochSeconds = {};
+  private long pendingBytes;
   private long unterminatedLine;
   private @Nullable String unterminatedValue;
   private boolean isMinusOneLabelKnown;
@@ -189,52 +202,93 @@ public final class EventCsvReader implements Closeable {
   /**
    * Returns 1 to {@code max_request_events} events, or null at the end.
    *
-   * @throws CsvException at an invalid row, once the rows before it have been returned
+   * @throws CsvException at an invalid row, once the rows before it have been returned. Rows of
+   *     empty values directly before it are not, since they are no events if it is removed
    */
   public @Nullable EventColumns readEvents() throws InterruptedException {
     if (blocks == null) {
       blocks = new BlockPipeline<>(this::readRowBlock, parser::parseBlock);
     }
-    while (failure == null) {
-      ParsedBlock wholeBlock = blocks.takeBlock();
-      if (wholeBlock == null) {
-        reportLeadingTotalsOfPipe();
-        return null;
-      }
-      ParsedBlock block = sequencer.truncateAtInvalidRow(wholeBlock);
-      if (!isFirstRowChecked && sequencer.hasUncommittedLeadingCaption()) {
-        isFirstRowChecked = true;
-        CsvException fault =
-            isRegularFile()
-                ? findLeadingTotalsFault()
-                : new PipeLookahead(parser, getHeader().names().size())
-                    .findLeadingTotalsRow(wholeBlock, blocks)
-                    .map(row -> row.createException(getInputName()))
-                    .orElse(null);
-        block = fault == null ? block : block.truncateEvents(0, fault);
-      }
-      if (block.minusOneLine() > 0 && !isMinusOneLabelKnown) {
-        checkSignedLabels(block.minusOneLine());
-      }
-      failure = block.failure();
-      EventColumns events = sequencer.takeEvents(block);
-      if (Columns.countEvents(events) > 0) {
-        unterminatedLine = block.unterminatedLine();
-        unterminatedValue = block.unterminatedValue();
-        lastColumnProfile.addProfile(block.lastColumnProfile());
-        epochSeconds = block.epochSeconds();
-        return events;
+    while (failure == null && needsNextBlock()) {
+      try {
+        ParsedBlock block = blocks.takeBlock();
+        if (block == null) {
+          reportLeadingTotalsOfPipe();
+          break;
+        }
+        addPendingBlock(block, blocks);
+      } catch (CsvException e) {
+        failure = e;
       }
     }
-    throw failure;
+    PendingBlock next = pendingBlocks.poll();
+    if (failure != null && (next == null || next.startIndex() >= sequencer.getNonemptyEndIndex())) {
+      throw failure;
+    }
+    if (next == null) {
+      return null;
+    }
+    pendingBytes -= next.events().getSerializedSize();
+    if (failure == null || next.getEndIndex() <= sequencer.getNonemptyEndIndex()) {
+      epochSeconds = next.epochSeconds();
+      return next.events();
+    }
+    int eventCount = (int) (sequencer.getNonemptyEndIndex() - next.startIndex());
+    epochSeconds =
+        Arrays.copyOf(next.epochSeconds(), Math.min(eventCount, next.epochSeconds().length));
+    return Columns.sliceEvents(next.events(), 0, eventCount);
   }
 
   /**
-   * Returns the line of the last event that {@link #readEvents} returned, if the input ends in that
-   * row without a line break; otherwise 0.
+   * An empty row awaits the check of the next nonempty one, which the splitter has already read.
+   */
+  private boolean needsNextBlock() {
+    return pendingBlocks.isEmpty()
+        || (pendingBlocks.element().getEndIndex() > sequencer.getNonemptyEndIndex()
+            && pendingBytes < MAX_PENDING_BYTES);
+  }
+
+  private void addPendingBlock(ParsedBlock wholeBlock, BlockPipeline<ParsedBlock> laterBlocks)
+      throws InterruptedException {
+    ParsedBlock block = sequencer.truncateAtInvalidRow(wholeBlock);
+    if (!isFirstRowChecked && sequencer.hasUncommittedLeadingCaption()) {
+      isFirstRowChecked = true;
+      CsvException fault =
+          isRegularFile()
+              ? findLeadingTotalsFault()
+              : new PipeLookahead(parser, getHeader().names().size())
+                  .findLeadingTotalsRow(wholeBlock, laterBlocks)
+                  .map(row -> row.createException(getInputName()))
+                  .orElse(null);
+      block = fault == null ? block : block.truncateEvents(0, fault);
+    }
+    if (block.minusOneLine() > 0 && !isMinusOneLabelKnown) {
+      checkSignedLabels(block.minusOneLine());
+    }
+    failure = block.failure();
+    long startIndex = sequencer.getEventCount();
+    EventColumns events = sequencer.takeEvents(block);
+    if (Columns.countEvents(events) > 0) {
+      unterminatedLine = block.unterminatedLine();
+      unterminatedValue = block.unterminatedValue();
+      lastColumnProfile.addProfile(block.lastColumnProfile());
+      pendingBlocks.add(new PendingBlock(startIndex, events, block.epochSeconds()));
+      pendingBytes += events.getSerializedSize();
+    }
+  }
+
+  /**
+   * Returns the line of the last event, if the input ends in that row without a line break;
+   * otherwise 0. It is known once {@link #readEvents} has returned the event at {@link
+   * #getUnterminatedStartIndex}.
    */
   public long getUnterminatedLine() {
     return unterminatedLine;
+  }
+
+  /** Returns the index of the first empty row directly before that event, or else its own. */
+  public long getUnterminatedStartIndex() {
+    return sequencer.getLastRunStartIndex();
   }
 
   /** Returns whether that row ends in a value that is shorter than all others of its column. */

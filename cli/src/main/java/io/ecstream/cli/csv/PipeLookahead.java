@@ -36,6 +36,8 @@ final class PipeLookahead {
     // The sums of each row are at most as large as its event.
     bufferedBytes +=
         2L * block.events().getSerializedSize() + rowBytes * Columns.countEvents(block.events());
-    return sequencer.truncateAtInvalidRow(block).failure() == null && bufferedBytes <= MAX_BYTES;
+    return sequencer.truncateAtInvalidRow(block).failure() == null
+        && sequencer.mayHaveLeadingTotals()
+        && bufferedBytes <= MAX_BYTES;
   }
 }

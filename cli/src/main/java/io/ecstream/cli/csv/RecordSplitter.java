@@ -1,5 +1,6 @@
 package io.ecstream.cli.csv;
 
+import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class RecordSplitter {
 
   private final TextInput input;
   private final CsvHeader header;
+  private final String headerLetters;
   private final EventLineMatcher eventLineMatcher;
   private final int maxRowCount;
   private final boolean allowsNul;
@@ -86,6 +88,9 @@ final class RecordSplitter {
     this.emptyRowPattern = layout.eventId() < 0 ? compileEmptyRowPattern(header) : null;
     this.input = input;
     this.header = header;
+    this.headerLetters =
+        CharMatcher.forPredicate(Character::isLetterOrDigit)
+            .retainFrom(String.join("", header.names()));
     this.eventLineMatcher = eventLineMatcher;
     this.maxRowCount = maxRowCount;
     this.line = header.line() + 1;
@@ -212,18 +217,53 @@ final class RecordSplitter {
             .matches()) {
       pendingEmptyRowCount++;
     } else {
-      for (int index = recordStart; index < position && !hasPendingRow; index++) {
-        hasPendingRow = buffer[index] > ' ' && buffer[index] != header.delimiter();
-      }
+      hasPendingRow = !isRecordBlank();
     }
     if (hasNul && !hasPendingRow) {
       stopReading("the row " + NUL_FAULT);
     } else if (!hasPendingRow) {
       startRecord();
-    } else if (pendingEmptyRowCount > 0 && isRepeatedHeader()) {
+    } else if (hasHeaderLetters() && isRepeatedHeader()) {
+      // It must not count as a row, since the blocks determine the micro-batches of a run.
       pendingEmptyRowCount = 0;
+      hasPendingRow = false;
+      startRecord();
     }
     hasNul = false;
+  }
+
+  /** Returns whether {@link RowBlock} skips the record, as by {@link CsvRow#isBlank}. */
+  private boolean isRecordBlank() {
+    boolean hasQuote = false;
+    for (int index = recordStart; index < position; index++) {
+      char character = buffer[index];
+      if (character == '"') {
+        hasQuote = true;
+      } else if (character != header.delimiter() && !CsvRow.isSpace(character)) {
+        return false;
+      }
+    }
+    return !hasQuote
+        || CsvHeader.configureParser(header.delimiter(), header.isPadded())
+            .ofSingleCsvRecord(
+                CsvHeader.createRecordHandler(position - recordStart), getRecordText())
+            .getFields()
+            .stream()
+            .flatMapToInt(String::chars)
+            .allMatch(character -> CsvRow.isSpace((char) character));
+  }
+
+  /** Returns whether the record has the letters and digits of the header, which is fast to test. */
+  private boolean hasHeaderLetters() {
+    int matchCount = 0;
+    for (int index = recordStart; index < position; index++) {
+      if (Character.isLetterOrDigit(buffer[index])
+          && (matchCount == headerLetters.length()
+              || buffer[index] != headerLetters.charAt(matchCount++))) {
+        return false;
+      }
+    }
+    return matchCount == headerLetters.length();
   }
 
   private boolean isRepeatedHeader() {

@@ -23,6 +23,8 @@ final class RowSequencer {
   private long eventCount;
   private long skippedRowCount;
   private long nonemptyEventCount;
+  private long nonemptyEndIndex;
+  private long lastRunStartIndex;
   private long firstEmptyRowIndex = Long.MAX_VALUE;
   private long secondNonemptyIndex = Long.MAX_VALUE;
 
@@ -58,13 +60,31 @@ final class RowSequencer {
     return secondNonemptyIndex;
   }
 
+  long getEventCount() {
+    return eventCount;
+  }
+
+  /** Returns the index after the last taken event that is no row of empty values. */
+  long getNonemptyEndIndex() {
+    return nonemptyEndIndex;
+  }
+
+  /** Returns the index of the first empty row directly before that event, or else its own. */
+  long getLastRunStartIndex() {
+    return lastRunStartIndex;
+  }
+
   boolean hasEmptyRows() {
     return skippedRowCount > 0 || firstEmptyRowIndex != Long.MAX_VALUE;
   }
 
   /** Returns whether the first row of the input is uncommitted, and may total the later ones. */
   boolean hasUncommittedLeadingCaption() {
-    return prefix.eventCount() == 0 && totalsRowFinder.hasLeadingCaption();
+    return prefix.eventCount() == 0 && mayHaveLeadingTotals();
+  }
+
+  boolean mayHaveLeadingTotals() {
+    return totalsRowFinder.mayHaveLeadingTotals();
   }
 
   /** Call this at the end of the input. */
@@ -117,8 +137,12 @@ final class RowSequencer {
       }
       if (block.emptyRows().get(row)) {
         firstEmptyRowIndex = Math.min(firstEmptyRowIndex, eventCount);
-      } else if (++nonemptyEventCount == 2) {
-        secondNonemptyIndex = eventCount;
+      } else {
+        lastRunStartIndex = nonemptyEndIndex;
+        nonemptyEndIndex = eventCount + 1;
+        if (++nonemptyEventCount == 2) {
+          secondNonemptyIndex = eventCount;
+        }
       }
       eventCount++;
     }

@@ -151,8 +151,11 @@ public final class TotalsRowFinder {
         .toList();
   }
 
-  boolean hasLeadingCaption() {
-    return leadingRow != null;
+  /** Returns whether some later rows would make {@link #findLeadingTotalsRow} return a row. */
+  boolean mayHaveLeadingTotals() {
+    return leadingRow != null
+        && captionedEventCount == 1
+        && Arrays.stream(leadingRow.values()).anyMatch(value -> Math.abs(value) > 0);
   }
 
   /** After the last block, returns the first row if it alone is captioned and totals the others. */

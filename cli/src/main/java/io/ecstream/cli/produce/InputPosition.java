@@ -68,7 +68,8 @@ final class InputPosition {
   }
 
   /**
-   * Like {@link #loadEvents}, but does not count a last row that may be partly written.
+   * Like {@link #loadEvents}, but does not count a last row that may be partly written, nor the
+   * empty rows directly before it, since it may become a repeated header.
    *
    * @throws CsvException if that row is the next one
    */
@@ -83,8 +84,9 @@ final class InputPosition {
     if (!mayInputGrow && !reader.isLastValueTooShort()) {
       return eventCount;
     }
-    if (eventCount > 1) {
-      return eventCount - 1;
+    long terminatedCount = reader.getUnterminatedStartIndex() - getEventCount();
+    if (terminatedCount > 0) {
+      return (int) Math.min(eventCount, terminatedCount);
     }
     String problem =
         mayInputGrow

@@ -3,6 +3,7 @@ package io.ecstream.cli.csv;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ecstream.protocol.Columns;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,5 +52,39 @@ class ExportFormsTest extends CsvReaderFixture {
   void namesTheRemedyForAQuotedTextThatResemblesRows() {
     assertThatThrownBy(() -> readEvents("x,y,note\n1,2,\"called\nyes, no, later\"\n"))
         .hasMessageContainingAll("line 2", "remove its line breaks");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"\"\n", "\u00a0\n", "\" \",\"\u00a0\"\n", "\"\""})
+  void skipsTheEmptyRowsBeforeABlankLastLine(String line) throws Exception {
+    assertThat(readEvents("x,y\n1,2\n,\n,\n" + line)).containsExactly("default|0|NaN|[1.0, 2.0]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\",\",,\n", "\"\"\"\",,\n"})
+  void readsARowWhoseOnlyTextIsADelimiterOrAQuote(String row) throws Exception {
+    assertThat(readEvents("note,x,y\n,,\n" + row)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"depot,x", "Total,4,6\n", "a,text,1\n"})
+  void returnsNoEmptyRowDirectlyBeforeAnInvalidOne(String invalidRow) {
+    for (int blockSize : new int[] {1, 2, 500}) {
+      job.setMaxRequestEvents(blockSize);
+      blocks.clear();
+
+      assertThatThrownBy(() -> readEvents("depot,x,y\na,1,2\n,,\nb,3,4\n,,\n,,\n,,\n" + invalidRow))
+          .hasMessageContaining("line 8");
+      assertThat(describeEvents()).hasSize(3).endsWith("default|2|NaN|[3.0, 4.0]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"event_id,x,y\n", "\ufeff\"event_id\",x,y\r\n", "\"\",\"\",\"\"\n"})
+  void countsNoSkippedLineInTheSizeOfABlock(String line) throws Exception {
+    job.setMaxRequestEvents(2);
+    readEvents("event_id,x,y\n1,1,1\n" + line + "2,2,2\n" + line + "3,3,3\n4,4,4\n");
+
+    assertThat(blocks).extracting(Columns::countEvents).containsExactly(2, 2);
   }
 }

@@ -264,6 +264,26 @@ class SavedFormsTest extends CsvReaderFixture {
     assertThat(minNanos).isLessThan(TimeUnit.MILLISECONDS.toNanos(500));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Total,0,\n", "Total,1,2\na,1,2\nTotal,7,9\n"})
+  void awaitsNoEndOfAPipeWhoseFirstRowCannotBeATotal(String rows) throws Exception {
+    job.setMaxRequestEvents(1);
+    // The minimum excludes pauses of a loaded machine. The wait would take 2 s.
+    long minNanos = Long.MAX_VALUE;
+    for (int attempt = 0; attempt < 3; attempt++) {
+      try (PipedOutputStream writer = new PipedOutputStream()) {
+        InputStream pipe = new PipedInputStream(writer);
+        writer.write(("depot,x,y\n" + rows).getBytes(UTF_8));
+        try (EventCsvReader reader = openPipe(pipe)) {
+          long startNanos = System.nanoTime();
+          assertThat(reader.readEvents()).isNotNull();
+          minNanos = Math.min(minNanos, System.nanoTime() - startNanos);
+        }
+      }
+    }
+    assertThat(minNanos).isLessThan(TimeUnit.MILLISECONDS.toNanos(1900));
+  }
+
   @Test
   void reportsARowOfTotalsAboveTheEventsOfASlowPipeAtItsEnd() throws Exception {
     PipedOutputStream writer = new PipedOutputStream();
