@@ -7,4 +7,4 @@
 - **Test.** `ReplayCommandTest.requiresAResultForEachEventAfterTheModel`.
 - **Cost.** The inputs are read to their end, and the keys of 500,000 earlier results stay in memory. An audit of results that end early needs `--partial`.
   So does an input that merges several producers, if the results of its interleaved earlier events are absent.
-- **Open.** Without the earlier results, the events above an input's first replayed one cannot be told from those before the model. This is an expected failure.
+- **Later.** [Another fix](bug-replay-earlier-result-counts-twice.md) counts the earlier results, and removes their limit.

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -167,24 +166,40 @@ final class EventFinder {
   }
 
   /**
-   * Returns the key of an event that has not been taken and is not in {@code earlierKeys}, those of
-   * the results before the replay's start. Unless {@code hasAllEarlierKeys}, each event above an
-   * input's first taken one also counts as earlier. Call this last.
+   * Returns the key of an event that has not been taken, and for which {@code earlierResults} has
+   * no result left. An absent result accounts only for an event above an input's first taken one.
+   * Call this last.
    */
-  @Nullable Key findRemainingEvent(Set<Key> earlierKeys, boolean hasAllEarlierKeys)
-      throws InterruptedException {
-    for (Input input : inputs) {
-      long startIndex = hasAllEarlierKeys ? 0 : input.minTakenIndex;
+  @Nullable Key findRemainingEvent(EarlierResults earlierResults) throws InterruptedException {
+    Predicate<Key> removeAnyResult =
+        key -> earlierResults.removeResult(key) || earlierResults.removeAbsentResult();
+    // The events that need a result with their key get theirs first.
+    List<Key> leadingKeys = new ArrayList<>();
+    for (Input input :
+        inputs.stream().sorted(Comparator.comparingLong(each -> each.minTakenIndex)).toList()) {
       do {
         for (Map.Entry<Key, Queue<Event>> entry : input.pendingEvents.entrySet()) {
-          if (!earlierKeys.contains(entry.getKey())
-              && entry.getValue().stream().anyMatch(event -> event.index() >= startIndex)) {
-            return entry.getKey();
+          Key key = entry.getKey();
+          for (Event event : entry.getValue()) {
+            if (input.nextIndex == 0) {
+              if (!removeAnyResult.test(key)) {
+                return key;
+              }
+            } else if (event.index() < input.minTakenIndex) {
+              leadingKeys.add(key);
+            } else if (!earlierResults.removeResult(key)) {
+              return key;
+            }
           }
         }
         // A cleared map would keep its capacity, which each iteration scans.
         input.pendingEvents = new HashMap<>();
       } while (readEvents(input));
+    }
+    for (Key key : leadingKeys) {
+      if (!removeAnyResult.test(key)) {
+        return key;
+      }
     }
     return null;
   }

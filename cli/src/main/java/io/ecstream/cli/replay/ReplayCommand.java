@@ -44,9 +44,6 @@ import picocli.CommandLine.Spec;
       "Uses the micro-batch boundaries of the results, and exits 0 only if every bit agrees."
     })
 public final class ReplayCommand implements Callable<Integer> {
-  /** Bounds the memory for the results from before --model. */
-  private static final int MAX_EARLIER_KEYS = 500_000;
-
   @Spec private CommandSpec spec;
 
   @Mixin private RunHistory history;
@@ -249,16 +246,18 @@ public final class ReplayCommand implements Callable<Integer> {
   private void checkResults(ReplayedRun run, EventFinder finder)
       throws IOException, InterruptedException {
     try (ResultCsvReader results = new ResultCsvReader(resultFile);
+        EarlierResults earlierResults = new EarlierResults(run.getFirstOffset());
         ProgressReporter progress =
             new ProgressReporter(spec.commandLine().getErr(), "results checked")) {
       ReplayChecker checker = new ReplayChecker(run, finder, results.hasServedPredictions());
-      Queue<EventFinder.Key> earlierKeys = EvictingQueue.create(MAX_EARLIER_KEYS);
       for (Result result = results.readResult(); result != null; result = results.readResult()) {
         if (result.offset() >= run.getFirstOffset() || progress.getCount() > 0) {
           checker.addResult(result);
           progress.addCount(1);
-        } else {
-          earlierKeys.add(finder.createKey(result.stream(), result.formatId(), result.label()));
+        } else if (!isPartial) {
+          earlierResults.addResult(
+              result.offset(),
+              finder.createKey(result.stream(), result.formatId(), result.label()));
         }
       }
       checker.checkBatch();
@@ -267,11 +266,7 @@ public final class ReplayCommand implements Callable<Integer> {
             "%s has no result from offset %d, where --model starts; pass an earlier version"
                 .formatted(resultFile, run.getFirstOffset()));
       }
-      EventFinder.Key remainingEvent =
-          isPartial
-              ? null
-              : finder.findRemainingEvent(
-                  new HashSet<>(earlierKeys), earlierKeys.size() == run.getFirstOffset());
+      EventFinder.Key remainingEvent = isPartial ? null : finder.findRemainingEvent(earlierResults);
       if (remainingEvent != null) {
         throw new IllegalArgumentException(
             "an input event has no result (%s); consume the rest, or pass --partial"
