@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.InputFeatures;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.JobSelection;
 import io.ecstream.client.Event;
 import io.ecstream.config.JobDescriptions;
@@ -121,14 +122,15 @@ class FieldCasesTest {
   /** Returns the first event of {@code file}, with the features of the last of {@code jobs}. */
   private static Event readEvent(Path file, CsvOptions options, List<JobDescription> jobs)
       throws Exception {
-    try (EventCsvReader reader =
-        EventCsvReader.open(
-            file,
-            options,
-            header -> {
-              List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
-              return new JobSelection(InputFeatures.mergeFeatures(matches), matches.getLast());
-            })) {
+    try (InputSource source = InputSource.open(file);
+        EventCsvReader reader =
+            EventCsvReader.open(
+                source,
+                options,
+                header -> {
+                  List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
+                  return new JobSelection(InputFeatures.mergeFeatures(matches), matches.getLast());
+                })) {
       EventColumns events = Objects.requireNonNull(reader.readEvents());
       EventView view = new EventView(events);
       ByteBuffer features =

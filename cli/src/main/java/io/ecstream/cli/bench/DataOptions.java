@@ -1,6 +1,7 @@
 package io.ecstream.cli.bench;
 
 import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.job.JobInferenceOptions;
 import io.ecstream.core.model.Job;
 import io.ecstream.verify.workload.Dataset;
@@ -49,8 +50,10 @@ final class DataOptions {
         throw new IllegalArgumentException(
             "--input " + inputFile + " is not a regular file; name a CSV that can be read twice");
       }
-      Job derived = new JobInferenceOptions().inferJob(inputFile, csvOptions, errors).job();
-      return Job.withDefaults(derived.features()).withColumns(derived.columns());
+      try (InputSource input = InputSource.open(inputFile)) {
+        Job derived = new JobInferenceOptions().inferJob(input, csvOptions, errors).job();
+        return Job.withDefaults(derived.features()).withColumns(derived.columns());
+      }
     }
     return Objects.requireNonNullElse(syntheticData, SyntheticData.FREIGHT).createJob(featureCount);
   }

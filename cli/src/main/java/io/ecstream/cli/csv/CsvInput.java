@@ -51,6 +51,13 @@ public final class CsvInput implements Closeable {
     return readHeader(TextInput.open(file, options.encoding), options, listRequiredNames);
   }
 
+  /** Like {@link #open(Path, CsvOptions, Function)}, for one pass over {@code source}. */
+  public static CsvInput open(
+      InputSource source, CsvOptions options, Function<CsvHeader, List<String>> listRequiredNames)
+      throws IOException {
+    return readHeader(source.openText(options.encoding), options, listRequiredNames);
+  }
+
   /** Reads the open regular file again, not its path. Close the result before this input. */
   public CsvInput reopenInput(Function<CsvHeader, List<String>> listRequiredNames)
       throws IOException {

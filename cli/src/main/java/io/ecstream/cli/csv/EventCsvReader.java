@@ -74,16 +74,19 @@ public final class EventCsvReader implements Closeable {
   /** Opens {@code file}, which is standard input if it is "-". */
   public static EventCsvReader open(Path file, CsvOptions options, JobDescription job)
       throws IOException {
-    return open(file, options, _ -> new JobSelection(job, job));
+    CsvInput input = CsvInput.open(file, options, _ -> InputFeatures.listColumnNames(job));
+    return createReader(input, options, _ -> new JobSelection(job, job));
   }
 
-  /** Opens {@code file} for the job that {@code selectJob} returns for its header. */
+  /**
+   * Starts a pass over {@code source}, for the job that {@code selectJob} returns for its header.
+   */
   public static EventCsvReader open(
-      Path file, CsvOptions options, Function<CsvHeader, JobSelection> selectJob)
+      InputSource source, CsvOptions options, Function<CsvHeader, JobSelection> selectJob)
       throws IOException {
     CsvInput input =
         CsvInput.open(
-            file,
+            source,
             options,
             header -> InputFeatures.listColumnNames(selectJob.apply(header).parsedJob()));
     return createReader(input, options, selectJob);

@@ -51,6 +51,11 @@ final class OverwriteCheckingInputStream extends InputStream {
     return stream;
   }
 
+  /** Reads the first bytes, so that each stream of {@link #reopenStream} verifies them. */
+  void sampleFirstBytes() throws IOException {
+    var _ = read(new byte[SAMPLE_BYTES], 0, SAMPLE_BYTES);
+  }
+
   synchronized long getPosition() {
     return position;
   }

@@ -21,6 +21,11 @@ record RegularFile(Path path, Object fileKey, OverwriteCheckingInputStream strea
     return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
+  /** See {@link OverwriteCheckingInputStream#reopenStream}. */
+  RegularFile reopenFile() {
+    return new RegularFile(path, fileKey, stream.reopenStream());
+  }
+
   /**
    * After the last byte was read, returns whether the file has changed or is open for writing.
    * Waits until the last modification is {@link #MIN_UNMODIFIED_DURATION} old. Returns true if the

@@ -15,6 +15,7 @@ import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
@@ -49,17 +50,35 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
   private static final String XLS_SIGNATURE = "\u00d0\u00cf\u0011\u00e0";
 
   static TextInput open(Path file, Charset encoding) throws IOException {
+    return open(file, findRegularFile(file), encoding);
+  }
+
+  /** Reads {@code regularFile}, or the pipe {@code file} if that is null. */
+  static TextInput open(Path file, @Nullable RegularFile regularFile, Charset encoding)
+      throws IOException {
+    if (regularFile != null) {
+      return openRegularFile(formatName(file), regularFile, encoding);
+    }
+    InputStream bytes =
+        CsvInput.isStandardInput(file) ? System.in : new FileInputStream(file.toFile());
+    return openStream(formatName(file), bytes, null, encoding);
+  }
+
+  private static String formatName(Path file) {
+    return CsvInput.isStandardInput(file) ? "standard input" : file.toString();
+  }
+
+  /** Opens {@code file} if it is a regular file, and otherwise returns null. */
+  static @Nullable RegularFile findRegularFile(Path file) throws IOException {
     boolean isStandardInput = CsvInput.isStandardInput(file);
-    String name = isStandardInput ? "standard input" : file.toString();
     Path source = isStandardInput ? STANDARD_INPUT : file;
     // A redirected file that was deleted, or that only the shell may open, is read like a pipe.
     boolean isRegularFile =
         isStandardInput
             ? Files.isRegularFile(source) && Files.isReadable(source) && countLinks(source) > 0
-            : Files.isRegularFile(source);
+            : Files.readAttributes(source, BasicFileAttributes.class).isRegularFile();
     if (!isRegularFile) {
-      return openStream(
-          name, isStandardInput ? System.in : new FileInputStream(source.toFile()), null, encoding);
+      return null;
     }
     // The shell may have read lines. Descriptor 0 keeps its position for the next reader.
     long startPosition =
@@ -67,8 +86,8 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
     Object fileKey = RegularFile.readFileKey(source);
     OverwriteCheckingInputStream stream =
         new OverwriteCheckingInputStream(
-            name, new RandomAccessFile(source.toFile(), "r"), startPosition);
-    return openRegularFile(name, new RegularFile(source, fileKey, stream), encoding);
+            formatName(file), new RandomAccessFile(source.toFile(), "r"), startPosition);
+    return new RegularFile(source, fileKey, stream);
   }
 
   /**
@@ -76,11 +95,7 @@ record TextInput(String name, BufferedReader reader, @Nullable RegularFile file)
    * the result before this input.
    */
   TextInput reopenInput(Charset encoding) throws IOException {
-    RegularFile openFile = Objects.requireNonNull(file);
-    return openRegularFile(
-        name,
-        new RegularFile(openFile.path(), openFile.fileKey(), openFile.stream().reopenStream()),
-        encoding);
+    return openRegularFile(name, Objects.requireNonNull(file).reopenFile(), encoding);
   }
 
   private static TextInput openRegularFile(String name, RegularFile file, Charset encoding)

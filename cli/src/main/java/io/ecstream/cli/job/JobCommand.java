@@ -3,6 +3,7 @@ package io.ecstream.cli.job;
 import io.ecstream.cli.ConfigOption;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.producer.LegacyInputMarker;
 import io.ecstream.client.AdminClient;
 import io.ecstream.config.JobFile;
@@ -44,9 +45,11 @@ public final class JobCommand {
       @Mixin JobInferenceOptions inferenceOptions,
       @Mixin CsvOptions csvOptions)
       throws IOException, InterruptedException {
-    StandardOutput.writeText(
-        JobFile.format(
-            inferenceOptions.inferJob(file, csvOptions, spec.commandLine().getErr()).job()));
+    try (InputSource input = InputSource.open(file)) {
+      StandardOutput.writeText(
+          JobFile.format(
+              inferenceOptions.inferJob(input, csvOptions, spec.commandLine().getErr()).job()));
+    }
   }
 
   @Command(name = "show", description = "Print the cluster's current job as a job file.")

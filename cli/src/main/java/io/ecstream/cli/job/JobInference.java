@@ -9,6 +9,7 @@ import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.CsvRow;
 import io.ecstream.cli.csv.EventLayout;
 import io.ecstream.cli.csv.IdParser;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.MissingColumnsException;
 import io.ecstream.cli.csv.RowBlock;
 import io.ecstream.cli.csv.TotalsRowFinder;
@@ -21,7 +22,6 @@ import io.ecstream.core.model.LabelValues;
 import io.ecstream.core.model.Loss;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -126,7 +126,7 @@ final class JobInference {
 
   /** Reads all of {@code file}, and prints progress and notes on unusual columns to errors. */
   static InferredJob inferJob(
-      Path file, CsvOptions options, JobInferenceOptions choices, PrintWriter errors)
+      InputSource file, CsvOptions options, JobInferenceOptions choices, PrintWriter errors)
       throws IOException, InterruptedException {
     try (CsvInput input = openInput(file, options, choices.getColumns())) {
       JobInference inference = new JobInference(input.getHeader(), options, choices, errors);
@@ -150,7 +150,7 @@ final class JobInference {
     }
   }
 
-  private static CsvInput openInput(Path file, CsvOptions options, InputColumns names)
+  private static CsvInput openInput(InputSource file, CsvOptions options, InputColumns names)
       throws IOException {
     try {
       return CsvInput.open(file, options, header -> listRequiredNames(header, names));

@@ -1,12 +1,12 @@
 package io.ecstream.cli.job;
 
 import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
 import io.ecstream.core.model.Loss;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -102,7 +102,7 @@ public final class JobInferenceOptions {
   }
 
   /** Returns the job for {@code file}, and prints progress and notes to {@code errors}. */
-  public InferredJob inferJob(Path file, CsvOptions csvOptions, PrintWriter errors)
+  public InferredJob inferJob(InputSource file, CsvOptions csvOptions, PrintWriter errors)
       throws IOException, InterruptedException {
     if (loss != Loss.LOGISTIC && !listLabelValues().isEmpty()) {
       throw new IllegalArgumentException(

@@ -8,6 +8,7 @@ import io.ecstream.cli.csv.CsvException;
 import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.job.ScalingCheck;
 import io.ecstream.cli.produce.InputMatcher.Candidate;
 import io.ecstream.cli.producer.LegacyInputMarker;
@@ -30,6 +31,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,17 +82,34 @@ public final class CsvSender {
    */
   public long sendFile(Path file, @Nullable String producerId)
       throws IOException, InterruptedException {
-    try (ProducerInspector inspector = new ProducerInspector(clientConfig)) {
-      return sendFile(inspector, file, producerId);
+    while (true) {
+      Path realPath = findRealPath(file);
+      try (InputSource input = InputSource.open(file)) {
+        // Otherwise a link was changed, and the open file may be at either path.
+        if (Objects.equals(realPath, findRealPath(file))) {
+          return sendInput(input, realPath, producerId);
+        }
+      }
     }
   }
 
-  private long sendFile(ProducerInspector inspector, Path file, @Nullable String producerId)
+  /** Like {@link #sendFile}, for an open input. A null {@code realPath} identifies no input. */
+  public long sendInput(InputSource input, @Nullable Path realPath, @Nullable String producerId)
+      throws IOException, InterruptedException {
+    try (ProducerInspector inspector = new ProducerInspector(clientConfig)) {
+      return sendFile(inspector, input, realPath, producerId);
+    }
+  }
+
+  private long sendFile(
+      ProducerInspector inspector,
+      InputSource file,
+      @Nullable Path realPath,
+      @Nullable String producerId)
       throws IOException, InterruptedException {
     List<JobDescription> jobs = inspector.fetchJobs();
     InputIndex index = new InputIndex(clientConfig, inspector);
     try (EventCsvReader reader = InputLayout.openReader(file, csvOptions, jobs)) {
-      Path realPath = findRealPath(file);
       InputMatcher matcher = new InputMatcher(reader, sendOptions.skipsChangedEvents);
       List<InputLayout> layouts = InputLayout.listLayouts(reader.getHeader(), jobs);
       Optional<Candidate> candidate =

@@ -9,6 +9,7 @@ import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.EventLayout;
 import io.ecstream.cli.csv.IdParser;
 import io.ecstream.cli.csv.InputFeatures;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.JobSelection;
 import io.ecstream.cli.produce.AddedFeatureDigest.AddedFeature;
 import io.ecstream.config.JobDescriptions;
@@ -22,7 +23,6 @@ import io.ecstream.protocol.v1.JobDescription;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -82,7 +82,7 @@ final class InputLayout {
             .toList();
   }
 
-  static EventCsvReader openReader(Path file, CsvOptions options, List<JobDescription> jobs)
+  static EventCsvReader openReader(InputSource file, CsvOptions options, List<JobDescription> jobs)
       throws IOException {
     return EventCsvReader.open(
         file, options, header -> new InputLayout(header, jobs).getJobSelection());

@@ -1,6 +1,6 @@
 package io.ecstream.cli.replay;
 
-import com.google.common.collect.EvictingQueue;
+import com.google.common.io.Closer;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CommittedPrefix;
@@ -9,6 +9,7 @@ import io.ecstream.cli.csv.CsvHeader;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
 import io.ecstream.cli.csv.InputFeatures;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.JobSelection;
 import io.ecstream.cli.csv.ResultCsvReader;
 import io.ecstream.client.Result;
@@ -21,13 +22,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -104,9 +103,10 @@ public final class ReplayCommand implements Callable<Integer> {
     ReplayedRun run = new ReplayedRun(history);
     NavigableMap<Long, JobDescription> jobsByEpoch = describeJobs(run);
     List<EventCsvReader> readers = new ArrayList<>();
-    try {
+    try (Closer closer = Closer.create()) {
       List<EventFinder.Input> inputs = new ArrayList<>();
       for (Path file : inputFiles) {
+        InputSource source = closer.register(InputSource.open(file));
         NavigableMap<Long, List<JobDescription>> jobsByStartIndex =
             listSegmentJobs(file, run, jobsByEpoch);
         CommittedPrefix prefix =
@@ -119,7 +119,7 @@ public final class ReplayCommand implements Callable<Integer> {
                   ? List.copyOf(
                       jobsByEpoch.tailMap(startJobs.getLast().getJobEpoch(), false).values())
                   : List.of();
-          EventCsvReader reader = openInput(file, startJobs, laterJobs);
+          EventCsvReader reader = closer.register(openInput(file, source, startJobs, laterJobs));
           readers.add(reader);
           reader.setCommittedPrefix(prefix);
           long endIndex =
@@ -144,10 +144,6 @@ public final class ReplayCommand implements Callable<Integer> {
           e.getMessage()
               + ". An input has rows of empty values; if an earlier release sent its first COUNT events, pass --earlier-release-events FILE=COUNT",
           e);
-    } finally {
-      for (EventCsvReader reader : readers) {
-        reader.close();
-      }
     }
     return 0;
   }
@@ -223,9 +219,10 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   private EventCsvReader openInput(
-      Path file, List<JobDescription> jobs, List<JobDescription> laterJobs) throws IOException {
+      Path file, InputSource source, List<JobDescription> jobs, List<JobDescription> laterJobs)
+      throws IOException {
     return EventCsvReader.open(
-        file,
+        source,
         csvOptions,
         header -> {
           List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);

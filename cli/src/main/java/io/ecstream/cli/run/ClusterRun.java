@@ -1,6 +1,7 @@
 package io.ecstream.cli.run;
 
 import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.ResultCsvWriter;
 import io.ecstream.cli.produce.CsvSender;
 import io.ecstream.client.AdminClient;
@@ -25,7 +26,7 @@ record ClusterRun(ClusterSpec clusterSpec, CsvOptions csvOptions, PrintWriter er
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
 
   /** Adds each event to {@code labels}, and writes the results to {@code writer}. */
-  JobOutcome processFile(Path file, LabelCollector labels, ResultCsvWriter writer)
+  JobOutcome processFile(InputSource file, LabelCollector labels, ResultCsvWriter writer)
       throws IOException, InterruptedException, ExecutionException {
     Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
     try (TemporaryCluster temporary =
@@ -36,7 +37,7 @@ record ClusterRun(ClusterSpec clusterSpec, CsvOptions csvOptions, PrintWriter er
       CsvSender sender = new CsvSender(config, csvOptions, Double.POSITIVE_INFINITY, errors);
       sender.setEventListener(
           events -> labels.addEvents(events, LabelCollector.hashEvents(events)));
-      FutureTask<Long> eventCount = new FutureTask<>(() -> sender.sendFile(file, null));
+      FutureTask<Long> eventCount = new FutureTask<>(() -> sender.sendInput(file, null, null));
       Thread.ofPlatform().daemon().name("csv-sender").start(eventCount);
       double[] predictions = consumeResults(config, eventCount, writer);
       try (AdminClient admin = new AdminClient(ClientConfigs.createAdmin(config))) {

@@ -4,6 +4,8 @@ import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.csv.BlockPipeline;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.InputSource;
+import io.ecstream.cli.csv.JobSelection;
 import io.ecstream.cli.csv.ResultCsvWriter;
 import io.ecstream.cli.job.ScalingCheck;
 import io.ecstream.config.JobDescriptions;
@@ -17,7 +19,6 @@ import io.ecstream.protocol.v1.ResultBatch;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +35,15 @@ record InProcessRun(List<Job> jobs, LabelDelay delay, CsvOptions csvOptions, Pri
   /**
    * Adds each event to {@code labels}, and writes the results of the first job to {@code writer}.
    */
-  List<JobOutcome> processFile(Path file, LabelCollector labels, @Nullable ResultCsvWriter writer)
+  List<JobOutcome> processFile(
+      InputSource file, LabelCollector labels, @Nullable ResultCsvWriter writer)
       throws IOException, InterruptedException {
     JobDescription description = describeBlocks(jobs.getFirst());
     Learner learner = new Learner(jobs.getFirst());
     ScalingCheck scalingCheck = new ScalingCheck(description, errors);
     List<DelayedLabelRun> runs = jobs.stream().map(job -> new DelayedLabelRun(job, delay)).toList();
-    try (EventCsvReader reader = EventCsvReader.open(file, csvOptions, description);
+    try (EventCsvReader reader =
+            EventCsvReader.open(file, csvOptions, _ -> new JobSelection(description, description));
         BlockPipeline<Block> blocks =
             new BlockPipeline<>(() -> readEvents(reader), input -> prepareBlock(input, learner));
         ProgressReporter progress = new ProgressReporter(errors, "events scored")) {

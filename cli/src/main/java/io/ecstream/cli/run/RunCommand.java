@@ -3,6 +3,7 @@ package io.ecstream.cli.run;
 import io.ecstream.cli.StandardOutput;
 import io.ecstream.cli.csv.CsvInput;
 import io.ecstream.cli.csv.CsvOptions;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.ResultCsvWriter;
 import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.cli.job.InferredJob;
@@ -76,13 +77,21 @@ public final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     checkArguments();
+    try (InputSource input = InputSource.open(inputFile)) {
+      processInput(input);
+    }
+    return 0;
+  }
+
+  private void processInput(InputSource input)
+      throws IOException, InterruptedException, ExecutionException {
     PrintWriter errors = spec.commandLine().getErr();
     Job job;
     List<String> unusedTextColumns = List.of();
     if (jobFile != null) {
       job = JobFile.read(jobFile);
     } else {
-      InferredJob inferred = inferenceOptions.inferJob(inputFile, csvOptions, errors);
+      InferredJob inferred = inferenceOptions.inferJob(input, csvOptions, errors);
       job = BatchSizing.fitBatchSize(inferred);
       unusedTextColumns = inferred.unusedTextColumns();
     }
@@ -102,9 +111,9 @@ public final class RunCommand implements Callable<Integer> {
           usesCluster()
               ? List.of(
                   new ClusterRun(createClusterSpec(job), csvOptions, errors)
-                      .processFile(inputFile, labels, writer))
+                      .processFile(input, labels, writer))
               : new InProcessRun(jobs, evaluationOptions.labelDelay, csvOptions, errors)
-                  .processFile(inputFile, labels, outputFile == null ? null : writer);
+                  .processFile(input, labels, outputFile == null ? null : writer);
       writer.flush();
       if (modelFile != null) {
         writeModel(modelFile, ModelFile.formatModel(job, outcomes.getFirst().model()));
@@ -114,7 +123,6 @@ public final class RunCommand implements Callable<Integer> {
     StandardOutput.writeText(report.formatReport());
     QualityAdvice.findAdvice(report, outcomes, unusedTextColumns)
         .ifPresent(advice -> errors.println("note: " + advice));
-    return 0;
   }
 
   private static void writeModel(Path file, String text) throws IOException {

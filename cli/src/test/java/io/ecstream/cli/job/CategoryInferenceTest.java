@@ -5,22 +5,17 @@ import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
-import static org.awaitility.Awaitility.await;
 
 import io.ecstream.cli.CommandResult;
+import io.ecstream.cli.FileRotation;
 import io.ecstream.config.JobFile;
 import io.ecstream.core.model.Job;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -159,29 +154,10 @@ class CategoryInferenceTest {
     Path nextFile =
         Files.writeString(
             directory.resolve("next.csv"), "label,destination\n" + "0,Ulm\n1,Bonn\n".repeat(20));
-    CompletableFuture<CommandResult> result =
-        CompletableFuture.supplyAsync(() -> runSuccessfully("job", "init", file));
-    await()
-        .pollInterval(Duration.ofMillis(1))
-        .atMost(Duration.ofMinutes(2))
-        .until(() -> result.isDone() || isFileOpen(file));
-    Files.move(nextFile, file, StandardCopyOption.ATOMIC_MOVE);
+    CommandResult result =
+        FileRotation.rotateAfterOpen(file, nextFile, () -> runSuccessfully("job", "init", file));
 
-    assertThat(listFeatures(result.get()))
-        .containsExactly("destination=20095", "destination=01067");
-  }
-
-  private static boolean isFileOpen(Path file) throws IOException {
-    try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
-      for (Path descriptor : descriptors) {
-        if (Files.readSymbolicLink(descriptor).equals(file)) {
-          return true;
-        }
-      }
-    } catch (NoSuchFileException _) {
-      // A descriptor was closed; the caller polls again.
-    }
-    return false;
+    assertThat(listFeatures(result)).containsExactly("destination=20095", "destination=01067");
   }
 
   @Test

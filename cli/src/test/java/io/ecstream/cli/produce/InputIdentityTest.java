@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import io.ecstream.cli.FileRotation;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.Main;
 import io.ecstream.cli.SmallCluster;
@@ -455,6 +456,34 @@ class InputIdentityTest {
     runSuccessfully("produce", config, writeRange("rotated", 20, 30));
     assertThat(produceWithRotation(writeRange("rotated", 0, 40), true)).isOne();
     assertEventCount(30);
+  }
+
+  @Test
+  void recordsThePathOfTheOpenFileAfterItsLinkWasChanged() throws Exception {
+    Path first = writeRange("link", 0, 3);
+    Files.writeString(first, FileRotation.SLOW_TITLE + Files.readString(first));
+    Path second = writeRange("link", 10, 15);
+    Path link = Files.createSymbolicLink(directory.resolve("current.csv"), first);
+    Path nextLink = Files.createSymbolicLink(directory.resolve("next.csv"), second);
+
+    FileRotation.rotateAfterOpen(link, nextLink, () -> runSuccessfully("produce", config, link));
+    runSuccessfully("produce", config, second);
+    runSuccessfully("produce", config, first);
+    assertEventCount(8);
+  }
+
+  @Test
+  void withholdsTheEmptyRowsBeforeALineThatMayBecomeAHeader() throws Exception {
+    Path input = directory.resolve("a.csv");
+    try (Writer writer = Files.newBufferedWriter(input)) {
+      writer.append("x,y,note\n991,1,a\n,,\n,,\nx,y,no").flush();
+      runForFailure("produce", config, input);
+      writer.append("te\n992,1,a\n,,\n993,1,").flush();
+      assertThat(runForFailure("produce", config, input)).contains("The first 2 events");
+      writer.append("a\n");
+    }
+    runSuccessfully("produce", config, input);
+    assertThat(listEventIds()).containsExactly(0L, 1L, 2L, 3L);
   }
 
   /** Returns the exit code of a produce whose input is renamed before it skips committed events. */

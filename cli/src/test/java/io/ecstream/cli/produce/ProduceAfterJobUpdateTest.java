@@ -9,6 +9,7 @@ import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.cli.csv.CsvOptions;
 import io.ecstream.cli.csv.EventCsvReader;
+import io.ecstream.cli.csv.InputSource;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
@@ -296,7 +297,8 @@ class ProduceAfterJobUpdateTest {
     JobDescription.Builder job = JobDescriptions.describeJob(SmallCluster.JOB).toBuilder();
     List<JobDescription> jobs = List.of(job.setMaxRequestEvents(maxRequestEvents).build());
     CsvOptions options = new CsvOptions();
-    try (EventCsvReader reader = InputLayout.openReader(input, options, jobs)) {
+    try (InputSource source = InputSource.open(input);
+        EventCsvReader reader = InputLayout.openReader(source, options, jobs)) {
       return new InputMatcher(reader, false)
           .readLeadingEvents(InputLayout.listLayouts(reader.getHeader(), jobs).getFirst());
     }

@@ -3,6 +3,7 @@ package io.ecstream.cli.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.CommandResult;
+import io.ecstream.cli.FileRotation;
 import io.ecstream.cli.csv.ResultFormat;
 import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -288,9 +290,44 @@ class ReplayCommandTest {
   }
 
   @Test
-  @ExpectedFailure("without the earlier results, event 2 may be from before the model")
   void requiresAResultForTheFirstEventAfterTheModel() throws IOException {
     assertThat(runAudit(1, "34").exitCode()).isOne();
+  }
+
+  @Test
+  @ExpectedFailure("without the earlier results, event 2 may be from before the model")
+  void requiresAResultForTheFirstEventAfterTheEventsOfAnotherInput() throws IOException {
+    assertThat(runAudit("234", 1, 1, IntStream.of(3, 4)).exitCode()).isOne();
+  }
+
+  @Test
+  void countsAnEarlierResultForOnlyOneEventWithItsKey() throws IOException {
+    assertThat(runAudit("1231", 1, 0, IntStream.of(1, 2, 3, 1)).exitCode()).isZero();
+    assertThat(runAudit("1231", 1, 0, IntStream.of(1, 2, 3)).errors()).contains("has no result");
+  }
+
+  @Test
+  void comparesTheEventsWithAnyNumberOfEarlierResults() throws IOException {
+    IntStream ids = IntStream.concat(IntStream.range(10, 500_011), IntStream.of(2));
+    assertThat(runAudit("12", 500_001, 0, ids).errors()).contains("has no result", "event_id 1,");
+  }
+
+  @Test
+  void readsEachSegmentFromTheOpenFileAfterARotation() throws Exception {
+    Path input = writeFile("a.csv", FileRotation.SLOW_TITLE + "x\n1\n1\n");
+    Path next = writeFile("next.csv", "x\n");
+    String update = "--job-update=1=" + writeFile("second.yaml", JOB);
+    String results = RESULT_HEADER + "0,0,0,default,0,,0.0\n1,2,1,default,1,,0.0\n";
+
+    CommandResult result =
+        FileRotation.rotateAfterOpen(
+            input,
+            next,
+            () ->
+                runJob(
+                    JOB, results, "--input=" + input, update, "--input-epoch=" + input + "=0,1@1"));
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
   }
 
   @Test
@@ -304,20 +341,28 @@ class ReplayCommandTest {
   /** Replays the events 1 to 4 from a model at offset 1. Each digit of {@code ids} is a result. */
   private CommandResult runAudit(int firstOffset, String ids, String... options)
       throws IOException {
-    Path input = writeFile("a.csv", "event_id,c\n1,A\n2,A\n3,A\n4,A\n");
+    return runAudit("1234", 1, firstOffset, ids.chars().map(Character::getNumericValue), options);
+  }
+
+  /** Each digit of {@code inputIds} is an event, and the model is at {@code modelOffset}. */
+  private CommandResult runAudit(
+      String inputIds, int modelOffset, int firstOffset, IntStream resultIds, String... options)
+      throws IOException {
+    Path input = writeFile("a.csv", "event_id,c\n" + inputIds.replaceAll("[0-9]", "$0,A\n"));
     Path model =
         writeFile(
             "model.json",
             """
             {"version": 1, "next_batch": 1, "features": [{"name": "c=A"}],
              "weights": [1], "intercept": 0,
-             "state": {"next_offset": 1, "job_epoch": 1, "frozen": false,
+             "state": {"next_offset": %d, "job_epoch": 1, "frozen": false,
                        "optimizer": {"learning_rate": 0.5}, "optimizer_state": []}}
-            """);
+            """
+                .formatted(modelOffset));
     StringBuilder results = new StringBuilder(RESULT_HEADER);
-    for (int index = 0; index < ids.length(); index++) {
-      results.append(
-          "%1$d,%1$d,1,default,%2$s,,1.0\n".formatted(firstOffset + index, ids.charAt(index)));
+    int offset = firstOffset;
+    for (int id : resultIds.toArray()) {
+      results.append("%1$d,%1$d,1,default,%2$d,,1.0\n".formatted(offset++, id));
     }
     List<String> arguments = new ArrayList<>(List.of("--input=" + input, "--model=" + model));
     arguments.addAll(List.of(options));

@@ -4,6 +4,7 @@ import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.cli.CommandResult;
+import io.ecstream.cli.FileRotation;
 import io.ecstream.cli.Main;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -258,5 +259,19 @@ class RunCommandTest {
       content.append("a,%s,%s,%s\n".formatted(id, distance >= 2000, distance));
     }
     return writeInput(content);
+  }
+
+  @Test
+  void scoresTheFileOfItsJobAfterARotation() throws Exception {
+    Path input =
+        Files.writeString(
+            directory.resolve("a.csv"), FileRotation.SLOW_TITLE + "label,x\n0,1\n1,2\n0,3\n");
+    Path next = Files.writeString(directory.resolve("next.csv"), "label,x\n0,1000\n");
+    Path output = directory.resolve("output.csv");
+
+    FileRotation.rotateAfterOpen(
+        input, next, () -> runSuccessfully("run", input, "--output", output));
+
+    assertThat(Files.readAllLines(output)).hasSize(4);
   }
 }
