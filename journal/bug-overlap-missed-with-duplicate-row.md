@@ -6,4 +6,4 @@
 - **Fix:** The search keeps the indexes of a recurring event. A sequence matches if one of its events occurs only once.
 - **Test:** `InputOverlapTest.refusesAnOverlapWhoseLastEventsIncludeADuplicate`.
 - **Cost:** Up to 64 indexes in memory for each stored hash.
-- **Open:** The overlap is missed if all four events recur, since equal rows are ordinary in such a file. It is also missed if the file lacks the column of a feature that a job update has removed, because the stored hashes include that feature. No fix of that was tried: it needs another stored format. Both are expected failures in `InputOverlapTest`.
+- **Later:** Other fixes cover [four recurring events](bug-overlap-missed-with-recurring-rows.md) and [a removed feature](bug-overlap-missed-after-feature-removal.md).

@@ -52,6 +52,7 @@ final class InputLayout {
   final List<Integer> epochs;
 
   private final CsvHeader header;
+  private final List<JobDescription> jobs;
   private final FeatureMapping sentMapping;
   private final FeatureMapping hashedMapping;
 
@@ -59,6 +60,7 @@ final class InputLayout {
   private InputLayout(CsvHeader header, List<JobDescription> jobs) {
     List<JobDescription> matches = InputFeatures.findMatchingJobs(header, jobs);
     this.header = header;
+    this.jobs = jobs;
     sentJob = matches.getLast();
     parsedJob = InputFeatures.mergeFeatures(matches);
     List<String> parsedNames = InputFeatures.listNames(parsedJob);
@@ -187,6 +189,14 @@ final class InputLayout {
     InputCursor.ColumnState columns = cursor.columns();
     return columns == null
         || (columns.hashedEpoch() == epochs.getFirst() && epochs.contains(columns.sentEpoch()));
+  }
+
+  /** Returns the hasher of parsed events for the cluster's job with {@code featuresEpoch}. */
+  ColumnGroupHasher createGroupHasher(int featuresEpoch) {
+    // A job update after these jobs were fetched can have a later epoch.
+    return new ColumnGroupHasher(
+        parsedJob,
+        jobs.stream().filter(job -> job.getFeaturesEpoch() <= featuresEpoch).toList().getLast());
   }
 
   EventColumns selectSentColumns(EventColumns events) {

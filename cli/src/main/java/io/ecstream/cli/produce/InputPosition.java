@@ -22,8 +22,8 @@ final class InputPosition {
   private final PrefixDigest digest = new PrefixDigest();
   private final AddedFeatureDigest addedDigest;
   private final TextIdDigest textIdDigest = new TextIdDigest();
+  private final RangeCollector range;
   private EventChecksums checksums = EventChecksums.EMPTY;
-  private InputRange range = InputRange.EMPTY;
   private @Nullable EventColumns untakenEvents;
   private @Nullable Boolean mayInputGrow;
   private @Nullable LeadingEvent secondEvent;
@@ -33,6 +33,7 @@ final class InputPosition {
     this.emptyRowStart = prefix.emptyRowStart();
     this.layout = layout;
     this.reader = reader;
+    this.range = new RangeCollector(layout);
     this.addedDigest = new AddedFeatureDigest(layout.addedFeatures);
   }
 
@@ -41,8 +42,8 @@ final class InputPosition {
   }
 
   /** Returns the range of the taken events. */
-  InputRange getRange() {
-    return range;
+  RecordedRange getRange() {
+    return range.getRange();
   }
 
   /** Returns null until the second event that is no row of empty values is taken. */
@@ -117,12 +118,14 @@ final class InputPosition {
     // The serial SHA-256 limits the rate of produce, so the checksums run on another thread.
     ForkJoinTask<long[]> checksumTask =
         ForkJoinTask.adapt(() -> EventChecksums.hashEvents(hashedEvents)).fork();
+    ForkJoinTask<long[]> featureHashTask =
+        ForkJoinTask.adapt(() -> EventChecksums.hashFeatures(hashedEvents)).fork();
     digest.addEvents(hashedEvents);
     addedDigest.addEvents(events);
     textIdDigest.addEvents(events, firstIndex);
     long[] hashes = checksumTask.join();
     checksums = checksums.addEvents(hashes, firstIndex);
-    range = range.addEvents(hashes);
+    range.addEvents(events, hashedEvents, hashes, featureHashTask.join());
     return events;
   }
 

@@ -10,14 +10,25 @@ import io.ecstream.protocol.v1.EventColumns;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a file whose uncommitted events overlap the start or the end of another input, as a
- * sliding window does, and records the range of the input for later checks.
+ * sliding window does, or are a copy of it, and records the range of the input for later checks.
  */
 final class OverlapCheck {
+  /** Searches the file for the inputs that were hashed with the features of one other job. */
+  private record GroupedSearch(ColumnGroupHasher hasher, OverlapFinder finder) {}
+
+  /** {@code otherRange} has the kind of hash that {@code finder} takes. */
+  private record Comparison(String otherId, InputRange otherRange, OverlapFinder finder) {}
+
   private final InputIndex index;
   private final CommittedState state;
   private final PrintWriter errors;
@@ -38,28 +49,58 @@ final class OverlapCheck {
     if (!isEnabled || !matcher.reader().isRegularFile()) {
       return;
     }
-    RangeIndex ranges = loadRanges();
-    OverlapFinder finder = new OverlapFinder(ranges.getRangesByProducer().values());
+    IdSample ids = new IdSample();
+    OverlapFinder exactFinder = new OverlapFinder(ids);
+    Map<Integer, GroupedSearch> searchesByEpoch = new HashMap<>();
+    List<Comparison> comparisons = new ArrayList<>();
+    for (Map.Entry<String, RecordedRange> entry : loadRanges().getRangesByProducer().entrySet()) {
+      RecordedRange other = entry.getValue();
+      if (entry.getKey().equals(state.producerId())) {
+        continue;
+      }
+      if (other.groupedRange() == null || other.hashedEpoch() == layout.epochs.getFirst()) {
+        comparisons.add(new Comparison(entry.getKey(), other.exactRange(), exactFinder));
+        continue;
+      }
+      GroupedSearch search =
+          searchesByEpoch.computeIfAbsent(
+              other.hashedEpoch(),
+              epoch -> new GroupedSearch(layout.createGroupHasher(epoch), new OverlapFinder(ids)));
+      // Equal ids alone are ordinary.
+      if (search.hasher().coversFeatures()) {
+        InputRange range = other.groupedRange().maskHashes(search.hasher().getMask());
+        comparisons.add(new Comparison(entry.getKey(), range, search.finder()));
+      }
+    }
+    comparisons.forEach(comparison -> comparison.finder().addRange(comparison.otherRange()));
+    RangeCollector fileRange = new RangeCollector(layout);
     try (EventCsvReader reader = layout.reopenReader(matcher.reader())) {
       reader.setCommittedPrefix(new Candidate(layout, state).getPrefix());
       for (EventColumns events = reader.readEvents();
           events != null;
           events = reader.readEvents()) {
-        finder.addEvents(EventChecksums.hashEvents(layout.selectHashedColumns(events)));
+        EventColumns hashedEvents = layout.selectHashedColumns(events);
+        long[] hashes = EventChecksums.hashEvents(hashedEvents);
+        long[] featureHashes = EventChecksums.hashFeatures(hashedEvents);
+        fileRange.addEvents(events, hashedEvents, hashes, featureHashes);
+        ids.addEvents(EventChecksums.hashIds(hashedEvents), featureHashes);
+        exactFinder.addEvents(hashes);
+        for (GroupedSearch search : searchesByEpoch.values()) {
+          Arrays.setAll(hashes, search.hasher().createRowHasher(events, hashedEvents));
+          search.finder().addEvents(hashes);
+        }
       }
     } catch (CsvException _) {
       // The sender reports the invalid row after it has sent the events before it.
     }
-    for (Map.Entry<String, InputRange> other : ranges.getRangesByProducer().entrySet()) {
-      if (!other.getKey().equals(state.producerId())) {
-        requireNoOverlap(matcher.reader().getInputName(), finder, other.getKey(), other.getValue());
-      }
+    for (Comparison comparison : comparisons) {
+      requireNoOverlap(matcher.reader().getInputName(), comparison);
     }
-    commitRange(finder.getFileRange());
+    commitRange(fileRange.getRange());
   }
 
   /** Records {@code range} as that of the input. */
-  void commitRange(InputRange range) throws InterruptedException {
+  void commitRange(RecordedRange range) throws InterruptedException {
     if (!isEnabled) {
       return;
     }
@@ -82,29 +123,50 @@ final class OverlapCheck {
     return cachedRanges;
   }
 
-  private void requireNoOverlap(
-      String inputName, OverlapFinder finder, String otherId, InputRange otherRange)
+  private void requireNoOverlap(String inputName, Comparison comparison)
       throws InterruptedException {
-    for (Overlap overlap : finder.findOverlaps(otherRange)) {
-      CommittedState other = index.fetchUnlessDeleted(otherId);
-      long committedCount = other == null ? otherRange.eventCount() : other.committedSequence();
-      long fileEventCount = finder.getFileRange().eventCount();
-      long alignedCount =
-          overlap.countAlignedEvents(state.committedSequence(), fileEventCount, committedCount);
-      if (alignedCount > 0) {
-        // Aligned events can be new, as in a file sorted by stream, so their range is not reported.
-        throw new IllegalArgumentException(
-            "%s overlaps the input of producer '%s', which %s: for example, events number %d to %d are number %d to %d there. Nothing was sent. Only the first and last events of that input are recorded, so any other row can be committed or new. Compare the two inputs, and remove all the rows which that producer has committed, and no others; to send them again as new events, pass --producer-id %s"
-                .formatted(
-                    inputName,
-                    otherId,
-                    other == null ? "was deleted" : "has committed " + committedCount + " events",
-                    overlap.fileIndex() + 1,
-                    overlap.fileIndex() + overlap.eventCount(),
-                    overlap.otherIndex() + 1,
-                    overlap.otherIndex() + overlap.eventCount(),
-                    state.producerId()));
-      }
+    OverlapFinder finder = comparison.finder();
+    InputRange otherRange = comparison.otherRange();
+    List<Overlap> overlaps = finder.findOverlaps(otherRange);
+    OptionalLong copiedIndex = finder.findCopiedIndex(otherRange, state.committedSequence());
+    if (overlaps.isEmpty() && copiedIndex.isEmpty()) {
+      return;
     }
+    CommittedState other = index.fetchUnlessDeleted(comparison.otherId());
+    long committedCount = other == null ? otherRange.eventCount() : other.committedSequence();
+    // Aligned events can be new, as in a file sorted by stream, so their range is not reported.
+    String example =
+        overlaps.stream()
+            .filter(
+                overlap ->
+                    overlap.countAlignedEvents(
+                            state.committedSequence(), finder.getFileEventCount(), committedCount)
+                        > 0)
+            .findFirst()
+            .map(OverlapCheck::describeOverlap)
+            .orElse(null);
+    // The sample has no indexes, so it is known to be committed only if all events are.
+    if (example == null && copiedIndex.isPresent() && committedCount >= otherRange.eventCount()) {
+      example = "event number %d is also there".formatted(copiedIndex.getAsLong() + 1);
+    }
+    if (example != null) {
+      throw new IllegalArgumentException(
+          "%s overlaps the input of producer '%s', which %s: for example, %s. Nothing was sent. Only a few events of that input are recorded, so any other row can be committed or new. Compare the two inputs, and remove all the rows which that producer has committed, and no others; to send them again as new events, pass --producer-id %s"
+              .formatted(
+                  inputName,
+                  comparison.otherId(),
+                  other == null ? "was deleted" : "has committed " + committedCount + " events",
+                  example,
+                  state.producerId()));
+    }
+  }
+
+  private static String describeOverlap(Overlap overlap) {
+    return "events number %d to %d are number %d to %d there"
+        .formatted(
+            overlap.fileIndex() + 1,
+            overlap.fileIndex() + overlap.eventCount(),
+            overlap.otherIndex() + 1,
+            overlap.otherIndex() + overlap.eventCount());
   }
 }

@@ -1,17 +1,18 @@
 package io.ecstream.cli.produce;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the first or last events of other inputs among the events of a file. One of the matching
- * events must occur only once in the file, since equal rows are otherwise ordinary.
+ * Finds the recorded events of other inputs among the events of a file. Equal rows are ordinary if
+ * the file reuses its ids, so one of the matching events must occur nowhere else in it. Otherwise a
+ * full sequence may also have a few duplicates.
  */
 final class OverlapFinder {
   /** {@code eventCount} equal events, from these indexes of the file and of the other input. */
@@ -34,14 +35,26 @@ final class OverlapFinder {
   /** Bounds the memory for an event that recurs throughout the file. */
   private static final int MAX_INDEXES_PER_HASH = 64;
 
-  private final Map<Long, List<Long>> fileIndexesByHash = new HashMap<>();
-  private InputRange fileRange = InputRange.EMPTY;
+  /** Fewer events with distinct features can all be equal by chance. */
+  private static final int MIN_SAMPLE_SIZE = 4;
 
-  OverlapFinder(Collection<InputRange> otherRanges) {
-    for (InputRange range : otherRanges) {
-      Stream.concat(range.firstHashes().stream(), range.lastHashes().stream())
-          .forEach(hash -> fileIndexesByHash.put(hash, new ArrayList<>()));
-    }
+  /** A retry or a repeated export duplicates a row. More occurrences mean a recurring request. */
+  private static final int MAX_DUPLICATE_COUNT = 4;
+
+  private final Map<Long, List<Long>> fileIndexesByHash = new HashMap<>();
+  private final IdSample ids;
+  private long fileEventCount;
+
+  /** The caller adds the file's events to {@code ids}. */
+  OverlapFinder(IdSample ids) {
+    this.ids = ids;
+  }
+
+  /** Searches for the events of {@code range}. Call this before {@link #addEvents}. */
+  void addRange(InputRange range) {
+    Stream.of(range.firstHashes(), range.lastHashes(), range.sampleHashes())
+        .flatMap(List::stream)
+        .forEach(hash -> fileIndexesByHash.put(hash, new ArrayList<>()));
   }
 
   /** Takes the hashes of the file's next events. */
@@ -49,26 +62,43 @@ final class OverlapFinder {
     for (int row = 0; row < hashes.length; row++) {
       List<Long> indexes = fileIndexesByHash.get(hashes[row]);
       if (indexes != null && indexes.size() < MAX_INDEXES_PER_HASH) {
-        indexes.add(fileRange.eventCount() + row);
+        indexes.add(fileEventCount + row);
       }
     }
-    fileRange = fileRange.addEvents(hashes);
+    fileEventCount += hashes.length;
   }
 
-  InputRange getFileRange() {
-    return fileRange;
+  long getFileEventCount() {
+    return fileEventCount;
   }
 
-  /** Call this after the file's last event, with one of the constructor's ranges. */
+  /** Call this after the file's last event, with one of the added ranges. */
   List<Overlap> findOverlaps(InputRange other) {
     long lastStartIndex = other.eventCount() - other.lastHashes().size();
-    return Stream.of(
+    return Stream.concat(
             // Files whose ids restart can end in equal rows, which then have equal indexes.
-            findOverlap(other, lastStartIndex, other.lastHashes())
-                .filter(last -> last.fileIndex() != last.otherIndex() || hasSimilarStart(other)),
-            findOverlap(other, 0, other.firstHashes()))
-        .flatMap(Optional::stream)
+            findSequences(other, lastStartIndex, other.lastHashes())
+                .filter(
+                    last ->
+                        last.fileIndex() != last.otherIndex()
+                            || hasSimilarStart(other)
+                            || hasSample(other)),
+            findSequences(other, 0, other.firstHashes()))
         .toList();
+  }
+
+  /**
+   * If the file has nearly all events of {@code other}, in any order, returns the lowest index of
+   * one that is at least {@code startIndex}.
+   */
+  OptionalLong findCopiedIndex(InputRange other, long startIndex) {
+    return ids.hasReusedId() || !hasSample(other)
+        ? OptionalLong.empty()
+        : other.sampleHashes().stream()
+            .flatMap(hash -> getFileIndexes(hash).stream())
+            .mapToLong(Long::longValue)
+            .filter(index -> index >= startIndex)
+            .min();
   }
 
   /** Returns whether the file has at least half of the first events of {@code other}. */
@@ -78,25 +108,44 @@ final class OverlapFinder {
     return 2 * presentCount >= other.firstHashes().size();
   }
 
+  /**
+   * Returns whether the file has each sampled event exactly once, or all but one of a full sample.
+   */
+  private boolean hasSample(InputRange other) {
+    return other.sampleHashes().stream().filter(hash -> getFileIndexes(hash).size() == 1).count()
+        >= Math.clamp(other.sampleHashes().size(), MIN_SAMPLE_SIZE, InputRange.SAMPLE_SIZE - 1);
+  }
+
+  private Stream<Overlap> findSequences(InputRange other, long startIndex, List<Long> hashes) {
+    return IntStream.range(0, hashes.size())
+        .boxed()
+        .flatMap(anchor -> getFileIndexes(hashes.get(anchor)).stream().map(index -> index - anchor))
+        .distinct()
+        .flatMap(
+            fileStartIndex -> matchSequence(other, startIndex, hashes, fileStartIndex).stream());
+  }
+
   /** All {@code hashes} must match in sequence, unless the inputs overlap by fewer events. */
-  private Optional<Overlap> findOverlap(InputRange other, long startIndex, List<Long> hashes) {
-    for (int anchor = 0; anchor < hashes.size(); anchor++) {
-      List<Long> anchorIndexes = getFileIndexes(hashes.get(anchor));
-      if (anchorIndexes.size() != 1) {
-        continue;
+  private Optional<Overlap> matchSequence(
+      InputRange other, long startIndex, List<Long> hashes, long fileStartIndex) {
+    int first = Math.clamp(-fileStartIndex, 0, hashes.size());
+    int end = Math.clamp(fileEventCount - fileStartIndex, 0, hashes.size());
+    Overlap overlap = new Overlap(fileStartIndex + first, startIndex + first, end - first);
+    long alignedCount = overlap.countAlignedEvents(0, fileEventCount, other.eventCount());
+    boolean allowsDuplicates = !ids.hasReusedId() && overlap.eventCount() == InputRange.HASH_COUNT;
+    boolean isConclusive = false;
+    for (int index = first; index < end; index++) {
+      List<Long> indexes = getFileIndexes(hashes.get(index));
+      if (!indexes.contains(fileStartIndex + index)) {
+        return Optional.empty();
       }
-      long fileStartIndex = anchorIndexes.getFirst() - anchor;
-      int first = Math.clamp(-fileStartIndex, 0, hashes.size());
-      int end = Math.clamp(fileRange.eventCount() - fileStartIndex, 0, hashes.size());
-      Overlap overlap = new Overlap(fileStartIndex + first, startIndex + first, end - first);
-      long alignedCount = overlap.countAlignedEvents(0, fileRange.eventCount(), other.eventCount());
-      if (overlap.eventCount() >= Math.min(hashes.size(), alignedCount)
-          && IntStream.range(first, end)
-              .allMatch(each -> getFileIndexes(hashes.get(each)).contains(fileStartIndex + each))) {
-        return Optional.of(overlap);
-      }
+      isConclusive |=
+          (indexes.getFirst() >= overlap.fileIndex() && indexes.getLast() < fileStartIndex + end)
+              || (allowsDuplicates && indexes.size() <= MAX_DUPLICATE_COUNT);
     }
-    return Optional.empty();
+    return isConclusive && overlap.eventCount() >= Math.min(hashes.size(), alignedCount)
+        ? Optional.of(overlap)
+        : Optional.empty();
   }
 
   private List<Long> getFileIndexes(long hash) {

@@ -13,15 +13,16 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Maps each producer id to the {@link InputRange} of its input. The entries are in a list of pages,
- * which are the cursors of producer ids without events; docs/formats.md has their format.
+ * Maps each producer id to the {@link RecordedRange} of its input. The entries are in a list of
+ * pages, which are the cursors of producer ids without events; docs/formats.md has their format.
  */
 final class RangeIndex {
-  private static final ByteString FORMAT_VERSION = ByteString.copyFrom(new byte[] {13});
+  private static final ByteString FORMAT_VERSION = ByteString.copyFrom(new byte[] {14});
+  private static final ByteString FORMAT_VERSION_13 = ByteString.copyFrom(new byte[] {13});
   private static final String PAGE_ID_PREFIX = CsvProducers.ID_PREFIX + "ranges-";
 
   private final InputIndex index;
-  private final Map<String, InputRange> rangesByProducer = new LinkedHashMap<>();
+  private final Map<String, RecordedRange> rangesByProducer = new LinkedHashMap<>();
   private final Map<String, Integer> pageIndexesByProducer = new HashMap<>();
   private int lastPageIndex;
 
@@ -38,19 +39,19 @@ final class RangeIndex {
         break;
       }
       lastPageIndex = pageIndex;
-      for (Map.Entry<String, InputRange> entry : parsePage(page).entrySet()) {
+      for (Map.Entry<String, RecordedRange> entry : parsePage(page).entrySet()) {
         rangesByProducer.put(entry.getKey(), entry.getValue());
         pageIndexesByProducer.put(entry.getKey(), pageIndex);
       }
     }
   }
 
-  Map<String, InputRange> getRangesByProducer() {
+  Map<String, RecordedRange> getRangesByProducer() {
     return rangesByProducer;
   }
 
   /** Adds or replaces the entry of {@code producerId}. */
-  void commitRange(String producerId, InputRange range) throws InterruptedException {
+  void commitRange(String producerId, RecordedRange range) throws InterruptedException {
     for (int pageIndex = pageIndexesByProducer.getOrDefault(producerId, lastPageIndex);
         !range.equals(rangesByProducer.get(producerId));
         pageIndex++) {
@@ -61,21 +62,27 @@ final class RangeIndex {
       ByteString updated =
           index.updateCursor(
               pageId, cursor -> putEntry(new CommittedState(pageId, 0, cursor), producerId, range));
-      if (parsePage(new CommittedState(pageId, 0, updated)).containsKey(producerId)) {
+      if (range.equals(parsePage(new CommittedState(pageId, 0, updated)).get(producerId))) {
         rangesByProducer.put(producerId, range);
         pageIndexesByProducer.put(producerId, pageIndex);
       }
     }
   }
 
-  /** Returns the cursor of {@code page} unchanged if it is full and lacks {@code producerId}. */
-  private static ByteString putEntry(CommittedState page, String producerId, InputRange range) {
-    Map<String, InputRange> entries = parsePage(page);
+  /**
+   * Returns the cursor of {@code page} unchanged if it is full and lacks {@code producerId}, or has
+   * format version 13. An entry on a later page replaces one on that page.
+   */
+  private static ByteString putEntry(CommittedState page, String producerId, RecordedRange range) {
+    if (page.cursor().startsWith(FORMAT_VERSION_13)) {
+      return page.cursor();
+    }
+    Map<String, RecordedRange> entries = parsePage(page);
     entries.put(producerId, range);
     ByteString.Output bytes = ByteString.newOutput();
     try (DataOutputStream output = new DataOutputStream(bytes)) {
       FORMAT_VERSION.writeTo(output);
-      for (Map.Entry<String, InputRange> entry : entries.entrySet()) {
+      for (Map.Entry<String, RecordedRange> entry : entries.entrySet()) {
         output.writeUTF(entry.getKey());
         entry.getValue().writeFields(output);
       }
@@ -85,12 +92,15 @@ final class RangeIndex {
     return bytes.size() <= Producer.MAX_CURSOR_BYTES ? bytes.toByteString() : page.cursor();
   }
 
-  private static Map<String, InputRange> parsePage(CommittedState page) {
-    Map<String, InputRange> entries = new LinkedHashMap<>();
+  private static Map<String, RecordedRange> parsePage(CommittedState page) {
+    Map<String, RecordedRange> entries = new LinkedHashMap<>();
+    boolean isVersion13 = page.cursor().startsWith(FORMAT_VERSION_13);
     try (DataInputStream input =
-        new DataInputStream(InputIndex.readEntry(page, FORMAT_VERSION).newInput())) {
+        new DataInputStream(
+            InputIndex.readEntry(page, isVersion13 ? FORMAT_VERSION_13 : FORMAT_VERSION)
+                .newInput())) {
       while (input.available() > 0) {
-        entries.put(input.readUTF(), InputRange.readFields(input));
+        entries.put(input.readUTF(), RecordedRange.readFields(input, isVersion13));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(

@@ -519,13 +519,23 @@ class InputIdentityTest {
   }
 
   @Test
-  @ExpectedFailure("a file whose ids restart can have the same first and last hashes")
   void repeatsNoRowOfACopyWithThreeCorrectedFirstRows() throws Exception {
     String[] firstRows = "1,1 2,2 3,3 4,4 5,5 6,6 7,7 8,8 9,9 10,10".split(" ", -1);
     String[] secondRows = "1,0 2,0 3,0 4,4 5,5 6,6 7,7 8,8 9,9 10,10".split(" ", -1);
     runSuccessfully("produce", config, writeInput("1.csv", "three-corrected", firstRows));
     runCommand("produce", config, writeInput("2.csv", "three-corrected", secondRows));
     assertEventCount(10);
+  }
+
+  @Test
+  @ExpectedFailure("a daily file whose ids restart can have the same bytes")
+  void repeatsNoRowOfAnIdleCopyWithThreeCorrectedFirstRows() throws Exception {
+    String idleRows = " 4,0 5,0 6,0 7,0 8,0";
+    String[] firstRows = ("1,1 2,2 3,3" + idleRows).split(" ", -1);
+    String[] secondRows = ("1,7 2,8 3,9" + idleRows).split(" ", -1);
+    runSuccessfully("produce", config, writeInput("1.csv", "idle-corrected", firstRows));
+    runCommand("produce", config, writeInput("2.csv", "idle-corrected", secondRows));
+    assertEventCount(8);
   }
 
   /** Writes a row for each id from {@code startId} up to, but excluding, {@code endId}. */

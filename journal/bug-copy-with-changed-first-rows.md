@@ -1,0 +1,11 @@
+# `produce` repeated a copy whose first rows were changed
+
+- **Found by** an independent model tester (third review of the file commands), as the cost of [another fix](bug-equal-last-rows-refused.md).
+- **Symptom.** A copy under another path with three of its first four rows changed was sent whole, with exit code 0. So was a copy in another order.
+- **Cause.** Only the first and last four events were recorded, and those do not distinguish a copy from a daily file whose ids restart and whose last rows are idle.
+- **Fix.** A range also has a sample of eight later events with distinct features, so idle rows take one entry. A file that has seven of them exactly once, or all of four to seven, is a copy.
+  That confirms equal last events at equal indexes. It suffices alone if the other input is completely committed and the file reuses no id.
+- **Tests.** `InputIdentityTest.repeatsNoRowOfACopyWithThreeCorrectedFirstRows` and `InputOverlapTest.refusesACopyWithChangedLeadingRowsOrInAnotherOrder`. `sendsDailyFilesWhoseRowsAreMostlyIdle` and `sendsTheUncommittedRowsOfAnotherInput` have the ordinary files.
+- **Cost.** [More metadata](bug-overlap-missed-after-feature-removal.md), and one more hash of each event. A new file that has nearly all events of another, equal in id, label and distinct features, is refused until it gets a `--producer-id`.
+- **Open.** By the binomial distribution, a copy is found with probability 0.997 if 1% of its later rows are changed too, 0.81 for 10% and 0.04 for 50%.
+  It is missed if those rows have fewer than four distinct sets of features. No fix is possible there: it has the bytes of the daily file in `sendsAFileWhoseIdsRestartAlthoughItsLastRowsAreEqual`. `repeatsNoRowOfAnIdleCopyWithThreeCorrectedFirstRows` is an expected failure.
