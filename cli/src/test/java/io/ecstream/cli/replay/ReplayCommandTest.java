@@ -307,6 +307,13 @@ class ReplayCommandTest {
   }
 
   @Test
+  @ExpectedFailure("the result of the omitted input accounts for the event with its key")
+  void countsNoResultOfAnEarlierInputWithTheSameIds() throws IOException {
+    assertThat(runAudit("12", 2, 0, IntStream.of(1, 2, 1, 2)).exitCode()).isZero();
+    assertThat(runAudit("12", 2, 0, IntStream.of(1, 2, 1)).errors()).contains("has no result");
+  }
+
+  @Test
   void comparesTheEventsWithAnyNumberOfEarlierResults() throws IOException {
     IntStream ids = IntStream.concat(IntStream.range(10, 500_011), IntStream.of(2));
     assertThat(runAudit("12", 500_001, 0, ids).errors()).contains("has no result", "event_id 1,");
