@@ -4,6 +4,7 @@ import io.ecstream.kafka.sharing.Assignment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.KafkaFuture;
 
 /**
  * Gives each shard of an export at most one writer that can commit.
@@ -64,10 +65,14 @@ record WriterFencing(ExportServices services) {
         shares.add(new Assignment(rank, writerCount));
       }
     }
-    if (!shares.isEmpty()) {
-      List<String> transactionalIds =
-          shares.stream().map(services.positionTopic()::getTransactionalId).toList();
-      KafkaClients.awaitResult(services.admin().fenceProducers(transactionalIds).all());
+    // Within one call, Kafka's client waits for its exponential retry backoff after each id.
+    List<KafkaFuture<Void>> requests =
+        shares.stream()
+            .map(services.positionTopic()::getTransactionalId)
+            .map(id -> services.admin().fenceProducers(List.of(id)).all())
+            .toList();
+    for (KafkaFuture<Void> request : requests) {
+      KafkaClients.awaitResult(request);
     }
     return shares;
   }

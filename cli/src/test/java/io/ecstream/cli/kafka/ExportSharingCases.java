@@ -15,6 +15,7 @@ import io.ecstream.client.Producer;
 import io.ecstream.client.Result;
 import io.ecstream.kafka.format.ResultJson;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -159,6 +160,31 @@ abstract class ExportSharingCases extends KafkaFixture {
 
       assertThat(cluster.getPosition(outputTopic)).isEqualTo(firstOffset + 100);
       assertThatThrownBy(even::commitTransaction).isInstanceOf(KafkaException.class);
+    }
+    assertEachResultOnce(exportRemainingResults());
+  }
+
+  /** With one backoff for each of the 35 other ids, the fencing would time out after 60 s. */
+  @Test
+  void fencesTheIdsOfEightWritersWithoutABackoffBetweenThem() throws Exception {
+    runSuccessfully(listExportArguments("--count=0"));
+    sendEvents(100);
+    var properties =
+        Files.writeString(
+            directory.resolve("backoff.properties"),
+            "retry.backoff.ms=2000\nretry.backoff.max.ms=2000");
+    try (var writer = createWriter("/7-of-8")) {
+      writer.beginTransaction();
+      writeResults(writer, readResults(eventCount).subList(0, 50), "\0\1\10\377", 0xff);
+      writer.commitTransaction();
+
+      runSuccessfully(
+          listExportArguments(
+              "--count=" + (firstOffset + eventCount), "--kafka-config=" + properties));
+
+      writer.beginTransaction();
+      assertThatThrownBy(() -> writer.send(new ProducerRecord<>(outputTopic, new byte[0])).get())
+          .hasCauseInstanceOf(KafkaException.class);
     }
     assertEachResultOnce(exportRemainingResults());
   }
