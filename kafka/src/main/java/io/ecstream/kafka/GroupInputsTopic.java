@@ -120,13 +120,17 @@ public final class GroupInputsTopic {
   }
 
   private void createIfAbsent(short replicaCount) throws InterruptedException {
+    // Unlike this request, a creation needs Kafka's controller.
+    if (KafkaClients.awaitResult(admin.listTopics().names()).contains(partition.topic())) {
+      return;
+    }
     NewTopic topic =
         new NewTopic(partition.topic(), 1, replicaCount)
             .configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT));
     try {
       KafkaClients.awaitResult(admin.createTopics(List.of(topic)).all());
     } catch (TopicExistsException _) {
-      // An earlier start created it.
+      // Another process has created it.
     }
   }
 

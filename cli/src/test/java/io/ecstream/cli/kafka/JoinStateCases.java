@@ -5,12 +5,16 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.reflect.Reflection;
+import io.ecstream.kafka.GroupInputsTopic;
+import io.ecstream.kafka.KafkaClients;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -50,6 +54,33 @@ abstract class JoinStateCases extends JoinFixture {
 
     try (var _ = startJoinWithState("stale", "1h")) {
       assertThat(waitForOutput(1)).containsExactly("2 0.5 1 0.5");
+    }
+  }
+
+  /** As after a restore of Kafka, another process has reused the offsets of the changelogs. */
+  @Test
+  void discardsAStateDirectoryOfReplacedChangelogs() throws Exception {
+    try (var join = startJoinWithState("stale", "1h")) {
+      sendScoredEvents(0, 10);
+      waitForCounter("kept_events", 10);
+      stopJoin(join);
+    }
+    deleteApplication();
+    deleteRecords(inputTopic, 0, 10);
+    deleteRecords(outputTopic, 0, 10);
+    try (var join = startJoinWithState("current", "1h")) {
+      sendScoredEvents(10, 11);
+      waitForCounter("kept_events", 1);
+      sendScoredEvents(11, 200);
+      waitForCounter("kept_events", 190);
+      sendScoredEvents(200, 201);
+      waitForCounter("kept_events", 191);
+      stopJoin(join);
+    }
+    sendLabel(0, null, 10, 1);
+
+    try (var _ = startJoinWithState("stale", "1h")) {
+      assertThat(waitForOutput(1)).containsExactly("10 0.5 1 0.5");
     }
   }
 
@@ -106,6 +137,46 @@ abstract class JoinStateCases extends JoinFixture {
           readRecords(List.of(new TopicPartition(applicationId + "-entries-changelog", 0)));
       assertThat(records).first().extracting(ConsumerRecord::value).isNull();
     }
+  }
+
+  /** Without Kafka's controller, a creation times out even if the topic exists. */
+  @Test
+  void loadsItsStoredInputsWithoutCreatingATopic() throws Exception {
+    var kafka = new KafkaClients(Map.of("bootstrap.servers", broker.address()));
+    new GroupInputsTopic(kafka, admin, applicationId, false, _ -> {})
+        .loadInputs(List.of(inputTopic), true, (short) 1);
+    Admin adminWithoutController =
+        Reflection.newProxy(
+            Admin.class,
+            (_, method, arguments) -> {
+              assertThat(method.getName()).isNotEqualTo("createTopics");
+              return method.invoke(admin, arguments);
+            });
+
+    var inputs =
+        new GroupInputsTopic(kafka, adminWithoutController, applicationId, false, _ -> {})
+            .loadInputs(List.of(inputTopic), false, (short) 1);
+
+    assertThat(inputs.containsTopic(inputTopic)).isTrue();
+  }
+
+  private void sendScoredEvents(int firstId, int endId) throws Exception {
+    for (int id = firstId; id < endId; id++) {
+      sendScoredEvent(0, "kiel", id, 0.5);
+    }
+  }
+
+  private void deleteApplication() throws Exception {
+    // A stopped member stays in its group until its session times out.
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(() -> admin.deleteConsumerGroups(List.of(applicationId)).all().get());
+    List<String> topics =
+        admin.listTopics().names().get().stream()
+            .filter(name -> name.startsWith(applicationId + "-"))
+            .toList();
+    admin.deleteTopics(topics).all().get();
   }
 
   private boolean hasChangelogRecord(String id) {

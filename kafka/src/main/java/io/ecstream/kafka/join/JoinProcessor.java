@@ -113,12 +113,13 @@ final class JoinProcessor implements Processor<String, byte[], byte[], byte[]> {
 
   private void handleTick() {
     advanceClock();
+    state.startTick();
     if (awaitedBarrier == null) {
       requestBarrier();
     }
     // Kafka fences a former owner of the partition only if it commits the offset of a record.
     if (barrierNanos >= 0) {
-      state.startTick();
+      state.checkStores();
       handleDueArrivals();
     }
     services.counters().publishCounts(context.taskId(), state.readCounters());

@@ -1,6 +1,7 @@
 package io.ecstream.kafka.join;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -35,17 +36,24 @@ final class JoinState {
   private final ArrivalQueue arrivals;
   private final ArrivalQueue pendingArrivals;
   private final KeyValueStore<String, Long> counters;
-  private final TombstoneCheck tombstoneCheck;
+
+  /** After a kill, each store returns to its own last flush, so each needs its own check. */
+  private final List<TombstoneCheck<?>> tombstoneChecks;
+
   private long clockNanos;
 
   private boolean hasReplacedSentinel;
 
   JoinState(ProcessingContext context) {
     this.entries = context.getStateStore(ENTRY_STORE);
-    this.arrivals = new ArrivalQueue(context.getStateStore(ARRIVAL_STORE));
+    KeyValueStore<Long, byte[]> arrivalStore = context.getStateStore(ARRIVAL_STORE);
+    this.arrivals = new ArrivalQueue(arrivalStore);
     this.pendingArrivals = new ArrivalQueue(context.getStateStore(PENDING_STORE));
     this.counters = context.getStateStore(COUNTER_STORE);
-    this.tombstoneCheck = new TombstoneCheck(entries, context.taskId());
+    this.tombstoneChecks =
+        List.of(
+            TombstoneCheck.inspectEntries(entries, context.taskId()),
+            TombstoneCheck.inspectArrivals(arrivalStore, context.taskId()));
     this.clockNanos = readNumber(CLOCK_KEY);
   }
 
@@ -59,25 +67,28 @@ final class JoinState {
 
   /** Returns a record of {@link EntryPages}. */
   byte @Nullable [] readEntries(byte[] key) {
-    tombstoneCheck.requireCompleteStore();
+    tombstoneChecks.forEach(TombstoneCheck::requireCompleteStore);
     return entries.get(key);
   }
 
   /** Deletes {@code key} if {@code page} is null. */
   void writeEntries(byte[] key, byte @Nullable [] page) {
-    if (!tombstoneCheck.hasSentinel() || (page == null && !hasReplacedSentinel)) {
-      tombstoneCheck.replaceSentinel(createUniqueTime());
-      hasReplacedSentinel = true;
+    if (!hasReplacedSentinel) {
+      replaceSentinels();
     }
     entries.put(key, page);
   }
 
   /** Only a tick deletes ids, and Kafka Streams commits only between ticks. */
   void startTick() {
-    tombstoneCheck.requireCompleteStore();
     hasReplacedSentinel = false;
-    if (!tombstoneCheck.hasSentinel()) {
-      tombstoneCheck.replaceSentinel(createUniqueTime());
+  }
+
+  /** Throws TaskCorruptedException if a store differs from its changelog. Adds absent sentinels. */
+  void checkStores() {
+    tombstoneChecks.forEach(TombstoneCheck::requireCompleteStore);
+    if (!tombstoneChecks.stream().allMatch(TombstoneCheck::hasSentinel)) {
+      replaceSentinels();
     }
   }
 
@@ -135,6 +146,12 @@ final class JoinState {
   Map<JoinCounter, Long> readCounters() {
     return Stream.of(JoinCounter.values())
         .collect(Collectors.toMap(counter -> counter, counter -> readNumber(counter.name())));
+  }
+
+  private void replaceSentinels() {
+    long uniqueNumber = createUniqueTime();
+    tombstoneChecks.forEach(check -> check.replaceSentinel(uniqueNumber));
+    hasReplacedSentinel = true;
   }
 
   private long createUniqueTime() {

@@ -214,6 +214,27 @@ class JoinBacklogTest extends TopologyFixture {
         .containsExactly("a {'parcel':'p','x':1,'late':1}", "a {'parcel':'p','x':2,'late':1}");
   }
 
+  /** Otherwise a store that has lost changes of {@code storeName} has the current sentinel. */
+  @ParameterizedTest
+  @ValueSource(strings = {"entries", "arrivals"})
+  void replacesTheSentinelInEachTickWithAChange(String storeName) {
+    startJoin(1, false);
+    var changelog =
+        driver.createOutputTopic(
+            "join-%s-changelog".formatted(storeName),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer());
+    changelog.readRecordsToList();
+    for (String id : List.of("p", "q")) {
+      driver.advanceWallClockTime(Duration.ofMillis(250));
+      sendEvent("a", id, 1);
+    }
+
+    assertThat(changelog.readKeyValuesToList())
+        .filteredOn(record -> record.value == null && record.key[0] == (byte) 0xff)
+        .hasSize(2);
+  }
+
   /** A store that has missed the id's tombstone must also have missed that of its sentinel. */
   @Test
   void deletesTheSentinelBeforeAnIdInEachTransaction() {

@@ -186,7 +186,7 @@ abstract class TopologyFixture {
   void assertStoresAreEmpty() {
     passBarrier();
     assertThat(countKeys("entries")).as("the sentinel").isOne();
-    assertThat(countKeys("arrivals")).isZero();
+    assertThat(countKeys("arrivals")).as("the sentinel").isOne();
     assertThat(countKeys("pending")).isZero();
   }
 
