@@ -1,7 +1,9 @@
 package io.ecstream.kafka;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.Streams;
 import com.google.common.collect.TreeRangeSet;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,25 +68,29 @@ final class GapInspector implements AutoCloseable {
     RangeSet<Long> presentOffsets = TreeRangeSet.create();
     long fetchedEndOffset = 0;
     for (Range<Long> gap : gaps) {
-      try {
-        while (fetchedEndOffset < gap.upperEndpoint()) {
-          fetchedEndOffset =
-              addPresentOffsets(
-                  partition, Math.max(fetchedEndOffset, gap.lowerEndpoint()), presentOffsets);
+      while (fetchedEndOffset < gap.upperEndpoint()) {
+        List<RecordBatch> batches =
+            fetchBatches(partition, Math.max(fetchedEndOffset, gap.lowerEndpoint()));
+        if (batches.isEmpty()) {
+          break; // A gap that Kafka has deleted since the poll cannot be verified.
         }
-      } catch (OffsetOutOfRangeException e) {
-        // A gap that Kafka has deleted since the poll cannot be verified.
-        if (topic.fetchFirstOffset(partition) <= gap.lowerEndpoint()) {
-          // A former leader still serves fetches, and its log can end before the gap.
-          prepareRetry();
-          throw new NotLeaderOrFollowerException(e);
-        }
-      } catch (RetriableException e) {
-        prepareRetry();
-        throw e;
+        batches.forEach(batch -> addPresentOffsets(batch, presentOffsets));
+        fetchedEndOffset = batches.getLast().nextOffset();
       }
     }
     return gaps.stream().filter(gap -> !presentOffsets.encloses(gap)).toList();
+  }
+
+  /**
+   * Returns whether the log has a different record or a marker at the offset of {@code expected}.
+   * Throws like {@link #findCompactedGaps}.
+   */
+  boolean hasOtherRecord(int partition, RecordFingerprint expected) throws InterruptedException {
+    return fetchBatches(partition, expected.offset()).stream()
+        .limit(1)
+        .flatMap(Streams::stream)
+        .filter(record -> record.offset() == expected.offset())
+        .anyMatch(record -> !RecordFingerprint.hashRecord(record).equals(expected));
   }
 
   @Override
@@ -99,8 +105,33 @@ final class GapInspector implements AutoCloseable {
     Thread.sleep(RETRY_DELAY);
   }
 
-  /** Adds the complete batches of one fetch, and returns the offset after its last batch. */
-  private long addPresentOffsets(int partition, long firstOffset, RangeSet<Long> presentOffsets)
+  private static void addPresentOffsets(RecordBatch batch, RangeSet<Long> presentOffsets) {
+    // Compaction keeps the first and last offset in the header of a batch.
+    Integer recordCount = batch.countOrNull();
+    if (recordCount != null && recordCount == batch.nextOffset() - batch.baseOffset()) {
+      presentOffsets.add(Range.closedOpen(batch.baseOffset(), batch.nextOffset()));
+    }
+  }
+
+  /** Returns the batches of one fetch, and none only if Kafka has deleted {@code firstOffset}. */
+  private List<RecordBatch> fetchBatches(int partition, long firstOffset)
+      throws InterruptedException {
+    try {
+      return fetchFromLeader(partition, firstOffset);
+    } catch (OffsetOutOfRangeException e) {
+      if (topic.fetchFirstOffset(partition) > firstOffset) {
+        return List.of();
+      }
+      // A former leader still serves fetches, and its log can end before firstOffset.
+      prepareRetry();
+      throw new NotLeaderOrFollowerException(e);
+    } catch (RetriableException e) {
+      prepareRetry();
+      throw e;
+    }
+  }
+
+  private List<RecordBatch> fetchFromLeader(int partition, long firstOffset)
       throws InterruptedException {
     if (!leaders.containsKey(partition)) {
       leaders.putAll(TopicInspector.findLeaders(topic.describeSameTopic()));
@@ -112,20 +143,13 @@ final class GapInspector implements AutoCloseable {
     if (fetcher == null) {
       fetcher = new BatchFetcher(kafka);
     }
-    long endOffset = firstOffset;
     var source = new TopicIdPartition(topic.getTopicId(), partition, topic.getName());
-    for (RecordBatch batch : fetcher.fetchBatches(leader, source, firstOffset)) {
-      endOffset = batch.nextOffset();
-      // Compaction keeps the first and last offset in the header of a batch.
-      Integer recordCount = batch.countOrNull();
-      if (recordCount != null && recordCount == endOffset - batch.baseOffset()) {
-        presentOffsets.add(Range.closedOpen(batch.baseOffset(), endOffset));
-      }
-    }
-    if (endOffset <= firstOffset) {
+    List<RecordBatch> batches =
+        ImmutableList.copyOf(fetcher.fetchBatches(leader, source, firstOffset));
+    if (batches.isEmpty() || batches.getLast().nextOffset() <= firstOffset) {
       throw new OffsetNotAvailableException(
           "the fetch at offset %d of %s was empty".formatted(firstOffset, source));
     }
-    return endOffset;
+    return batches;
   }
 }

@@ -12,20 +12,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param request the events of the offsets that the step passes, or null if they hold none
  * @param nextOffsets the new position of each partition that the step concerns
+ * @param lastRecords the last record of each partition of which the step passes one
  * @param skippedRecords the invalid records that the step passes
  * @param failure ends the import after this step
  */
 record ImportStep(
     @Nullable PreparedRequest request,
     Map<Integer, OffsetAndMetadata> nextOffsets,
+    Map<Integer, RecordFingerprint> lastRecords,
     List<DeadLetters.Letter> skippedRecords,
     @Nullable KafkaException failure) {
 
   static ImportStep createAdvance(int partition, OffsetAndMetadata nextOffset) {
-    return new ImportStep(null, Map.of(partition, nextOffset), List.of(), null);
+    return new ImportStep(null, Map.of(partition, nextOffset), Map.of(), List.of(), null);
   }
 
   static ImportStep createFailure(KafkaException failure) {
-    return new ImportStep(null, Map.of(), List.of(), failure);
+    return new ImportStep(null, Map.of(), Map.of(), List.of(), failure);
   }
 }

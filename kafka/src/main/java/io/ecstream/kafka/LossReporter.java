@@ -85,7 +85,7 @@ public final class LossReporter {
   void reportReplacement(int partition, long nextOffset) {
     reportLoss(
         partition,
-        "Kafka replaced records below offset %d, which had been reached, as unclean leader elections do; the new ones were not read"
+        "Kafka replaced records below offset %d, which had been reached, as unclean leader elections and a restore of Kafka do; the new ones were not read"
             .formatted(nextOffset),
         "without them");
   }

@@ -26,6 +26,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 
 /** A thread that reads some partitions into a {@link StepQueue}, and never skips silently. */
 final class PartitionReader implements AutoCloseable {
@@ -34,13 +35,18 @@ final class PartitionReader implements AutoCloseable {
   /**
    * A partition to read. Its log was truncated if {@code nextOffset} is above {@code endOffset}.
    */
-  record Assignment(TopicPartition partition, OffsetAndMetadata nextOffset, long endOffset) {}
+  record Assignment(
+      TopicPartition partition,
+      OffsetAndMetadata nextOffset,
+      @Nullable RecordFingerprint lastRecord,
+      long endOffset) {}
 
   private final Consumer<byte[], ByteBuffer> consumer;
   private final TopicInspector topic;
   private final LossReporter losses;
   private final EpochCheck epochCheck;
   private final GapInspector gapInspector;
+  private final ReplacementCheck replacementCheck;
   private final StepQueue queue;
   private final Queue<List<Assignment>> newAssignments = new ConcurrentLinkedQueue<>();
   private final ExecutorService executor =
@@ -67,6 +73,7 @@ final class PartitionReader implements AutoCloseable {
     this.losses = losses;
     this.epochCheck = new EpochCheck(kafka, topic, losses);
     this.gapInspector = new GapInspector(kafka, topic);
+    this.replacementCheck = new ReplacementCheck(consumer, gapInspector);
     this.queue = queue;
     newAssignments.add(assignments);
     executor.execute(this::readRecords);
@@ -108,6 +115,9 @@ final class PartitionReader implements AutoCloseable {
     KafkaClients.loadLeaders(consumer, partitions);
     for (Assignment assignment : assignments) {
       consumer.seek(assignment.partition(), assignment.nextOffset());
+      if (assignment.lastRecord() != null) {
+        replacementCheck.setLastRecord(assignment.partition().partition(), assignment.lastRecord());
+      }
     }
     for (Assignment assignment : assignments) {
       long nextOffset = awaitValidatedOffset(assignment.partition());
@@ -121,7 +131,7 @@ final class PartitionReader implements AutoCloseable {
     }
   }
 
-  /** Returns the partitions whose gaps are classified. The consumer fetches the others again. */
+  /** Returns the partitions that could be verified. The consumer fetches the others again. */
   private ConsumerRecords<byte[], ByteBuffer> inspectGaps(
       ConsumerRecords<byte[], ByteBuffer> polled) throws InterruptedException {
     compactedGaps.clear();
@@ -133,6 +143,10 @@ final class PartitionReader implements AutoCloseable {
           GapInspector.listGaps(
               nextOffsets[index], polled.records(partition), next.getValue().offset());
       try {
+        if (next.getValue().offset() > nextOffsets[index]
+            && replacementCheck.isLastRecordReplaced(index)) {
+          losses.reportReplacement(index, nextOffsets[index]);
+        }
         compactedGaps.putAll(index, gapInspector.findCompactedGaps(index, gaps));
         records.put(partition, polled.records(partition));
       } catch (RetriableException _) {
@@ -151,6 +165,13 @@ final class PartitionReader implements AutoCloseable {
           pollPositions.put(next.getKey(), TopicPosition.markAsRead(next.getValue()));
       if (previous != null && TopicPosition.isRead(previous)) {
         epochCheck.checkEpoch(next.getKey().partition(), previous, next.getValue());
+      }
+    }
+    for (TopicPartition partition : polled.partitions()) {
+      List<ConsumerRecord<byte[], ByteBuffer>> partitionRecords = polled.records(partition);
+      if (!partitionRecords.isEmpty()) {
+        replacementCheck.setLastRecord(
+            partition.partition(), RecordFingerprint.hashRecord(partitionRecords.getLast()));
       }
     }
     List<ConsumerRecord<byte[], ByteBuffer>> records = new ArrayList<>(polled.count());
@@ -177,6 +198,7 @@ final class PartitionReader implements AutoCloseable {
       throws InterruptedException {
     nextOffsets[partition.partition()] = next.offset();
     pollPositions.put(partition, next);
+    replacementCheck.setNextOffset(partition.partition(), next.offset());
     queue.addStep(ImportStep.createAdvance(partition.partition(), next));
   }
 

@@ -76,9 +76,19 @@ final class StepDecoder {
       }
       passedCount++;
     }
+    Map<Integer, OffsetAndMetadata> nextOffsets = new HashMap<>();
+    Map<Integer, RecordFingerprint> fingerprints = new HashMap<>();
+    for (var last : findLastRecords(records.subList(0, passedCount)).values()) {
+      nextOffsets.put(
+          last.partition(),
+          TopicPosition.markAsRead(
+              new OffsetAndMetadata(last.offset() + 1, last.leaderEpoch(), "")));
+      fingerprints.put(last.partition(), RecordFingerprint.hashRecord(last));
+    }
     return new ImportStep(
         events.getEventCount() == 0 ? null : producer.prepareRequest(events.takeColumns()),
-        findNextOffsets(records.subList(0, passedCount)),
+        nextOffsets,
+        fingerprints,
         skippedRecords,
         failure);
   }
@@ -93,18 +103,15 @@ final class StepDecoder {
     }
   }
 
-  private static Map<Integer, OffsetAndMetadata> findNextOffsets(
+  private static Map<Integer, ConsumerRecord<byte[], ByteBuffer>> findLastRecords(
       List<ConsumerRecord<byte[], ByteBuffer>> records) {
-    Map<Integer, OffsetAndMetadata> nextOffsets = new HashMap<>();
+    Map<Integer, ConsumerRecord<byte[], ByteBuffer>> lastRecords = new HashMap<>();
     for (int index = 0; index < records.size(); index++) {
       ConsumerRecord<byte[], ByteBuffer> record = records.get(index);
       if (index + 1 == records.size() || records.get(index + 1).partition() != record.partition()) {
-        nextOffsets.put(
-            record.partition(),
-            TopicPosition.markAsRead(
-                new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), "")));
+        lastRecords.put(record.partition(), record);
       }
     }
-    return nextOffsets;
+    return lastRecords;
   }
 }

@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  *   varint  partition + 512
  *   varint  next offset
  *   varint  leader epoch + 1
+ * for as many {@link RecordFingerprint}s of the last records that were read as fit
+ *   varint  partition + 512
+ *   varint  offset, which is not the next offset, so earlier releases ignore the entry
+ *   varint  hash, at least 2^31
  * </pre>
  *
  * Format 2 has only a big-endian int64 offset per partition.
@@ -58,6 +62,7 @@ final class TopicPosition {
   private final Uuid topicId;
   private final List<OffsetAndMetadata> nextOffsets = new ArrayList<>();
   private final Map<Integer, OffsetAndMetadata> backlogEnds = new TreeMap<>();
+  private final Map<Integer, RecordFingerprint> lastRecords = new TreeMap<>();
 
   /** Creates a position that has no partitions yet. */
   TopicPosition(Uuid topicId) {
@@ -88,14 +93,18 @@ final class TopicPosition {
     CodedInputStream input = cursor.substring(HEADER_BYTES).newCodedInput();
     try {
       for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
-        nextOffsets.add(readOffset(input));
+        nextOffsets.add(decodeOffset(input.readUInt64(), input.readUInt32()));
       }
       while (!input.isAtEnd()) {
         int index = input.readUInt32();
-        OffsetAndMetadata offset = readOffset(input);
+        long offsetValue = input.readUInt64();
+        int epochOrHash = input.readUInt32();
+        OffsetAndMetadata offset = decodeOffset(offsetValue, epochOrHash);
         int readPartition = index - READ_OFFSET_INDEX_BASE;
         if (readPartition < 0) {
           backlogEnds.put(index, offset);
+        } else if (epochOrHash < 0) {
+          lastRecords.put(readPartition, new RecordFingerprint(offsetValue, epochOrHash));
         } else if (offset.equals(nextOffsets.get(readPartition))) {
           nextOffsets.set(readPartition, markAsRead(offset));
         }
@@ -150,6 +159,13 @@ final class TopicPosition {
           writeOffset(output, nextOffsets.get(partition));
         }
       }
+      for (Map.Entry<Integer, RecordFingerprint> last : lastRecords.entrySet()) {
+        if (output.spaceLeft() >= MAX_BACKLOG_END_BYTES) {
+          output.writeUInt32NoTag(READ_OFFSET_INDEX_BASE + last.getKey());
+          output.writeUInt64NoTag(last.getValue().offset());
+          output.writeUInt32NoTag(last.getValue().hash());
+        }
+      }
     } catch (IOException e) {
       throw new KafkaException(
           "the offsets and leader epochs of %d partitions exceed a cursor of %d bytes; use a topic with fewer partitions"
@@ -184,6 +200,17 @@ final class TopicPosition {
   void setNextOffset(int partition, OffsetAndMetadata next) {
     nextOffsets.set(partition, next);
     removeReachedBacklogEnd(partition);
+    // A truncation lowers the next offset.
+    lastRecords.computeIfPresent(
+        partition, (_, last) -> last.offset() < next.offset() ? last : null);
+  }
+
+  @Nullable RecordFingerprint getLastRecord(int partition) {
+    return lastRecords.get(partition);
+  }
+
+  void setLastRecord(int partition, RecordFingerprint record) {
+    lastRecords.put(partition, record);
   }
 
   /** Applies {@link #addMissingEpoch} to each partition that has one of {@code endOffsets}. */
@@ -242,9 +269,8 @@ final class TopicPosition {
         (_, end) -> next.offset() >= end.offset() && getEpoch(next) <= getEpoch(end) ? null : end);
   }
 
-  private static OffsetAndMetadata readOffset(CodedInputStream input) throws IOException {
-    long offset = input.readUInt64();
-    int epoch = input.readUInt32() - 1;
+  private static OffsetAndMetadata decodeOffset(long offset, int storedEpoch) {
+    int epoch = storedEpoch - 1;
     return new OffsetAndMetadata(offset, epoch < 0 ? Optional.empty() : Optional.of(epoch), "");
   }
 

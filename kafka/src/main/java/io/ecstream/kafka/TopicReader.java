@@ -119,6 +119,7 @@ final class TopicReader implements AutoCloseable {
               unreachedEndOffsets.computeIfPresent(
                   partition, (_, end) -> next.offset() < end ? end : null);
             });
+    step.lastRecords().forEach(position::setLastRecord);
     return Optional.of(step);
   }
 
@@ -209,6 +210,7 @@ final class TopicReader implements AutoCloseable {
     return new Assignment(
         new TopicPartition(options.topic(), partition),
         position.getNextOffset(partition),
+        position.getLastRecord(partition),
         unreachedEndOffsets.getOrDefault(partition, Long.MAX_VALUE));
   }
 

@@ -67,6 +67,24 @@ class TopicPositionTest {
   }
 
   @Test
+  void storesEveryLastRecordOfAShardUntilItIsTruncated() {
+    OffsetAndMetadata next = TopicPosition.markAsRead(createOffset((1L << 42) - 1, 16_382));
+    RecordFingerprint last = new RecordFingerprint(next.offset() - 1, Integer.MIN_VALUE);
+    fillPartitions(next);
+    position.retainShard(3);
+    for (int partition = 3; partition < TopicPosition.MAX_PARTITION_COUNT; partition += 8) {
+      position.setLastRecord(partition, last);
+    }
+    position.setNextOffset(3, createOffset(last.offset(), 1));
+    TopicPosition loaded = new TopicPosition(TOPIC_ID);
+
+    assertThat(loaded.loadCursor(position.toCursor())).isTrue();
+    assertThat(loaded.getLastRecord(3)).isNull();
+    assertThat(loaded.getLastRecord(499)).isEqualTo(last);
+    assertThat(loaded.getNextOffset(499)).isEqualTo(next);
+  }
+
+  @Test
   void failsIfTheCursorDoesNotFit() {
     fillPartitions(new OffsetAndMetadata(Long.MAX_VALUE, Optional.of(1), ""));
 

@@ -183,6 +183,52 @@ abstract class ImportLossCases extends KafkaFixture {
     assertThat(runJoinForFailure()).contains("Kafka replaced records below offset 2");
   }
 
+  /**
+   * As after a restore of Kafka, other records have the offsets and the leader epoch of read ones.
+   */
+  @Test
+  void reportsReplacedRecordsOfTheSameLeaderEpoch() throws Exception {
+    sendEvent(0, 0);
+    runSuccessfully(listImportArguments("--until-end"));
+    restartWithLog(inputTopic, createLogOfOtherEvents(1, 2));
+
+    assertThat(runForFailure(listImportArguments("--until-end")))
+        .contains("partition 0: Kafka replaced records below offset 1", "--skip-deleted");
+    runSuccessfully(listImportArguments("--until-end", "--skip-deleted"));
+    sendEvent(0, 3);
+    runSuccessfully(listImportArguments("--until-end"));
+    assertThat(listEventIds(exportRemainingResults())).containsExactlyInAnyOrder(0L, 2L, 3L);
+  }
+
+  @Test
+  void reportsRecordsThatAreReplacedWhileItRuns() throws Exception {
+    byte[] otherBytes = createLogOfOtherEvents(1, 2);
+    Path log = directory.resolve("replaced.log");
+    try (var importer = JavaProcess.startCommand(log, listImportArguments())) {
+      sendEvent(0, 0);
+      await().atMost(TIMEOUT).until(() -> cluster.countEvents() == firstOffset + 1);
+      restartWithLog(inputTopic, otherBytes);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> !importer.process().isAlive() || cluster.countEvents() > firstOffset + 1);
+    }
+
+    assertThat(log).content().contains("partition 0: Kafka replaced records below offset 1");
+  }
+
+  /** Returns a segment of the first leader epoch. */
+  private byte[] createLogOfOtherEvents(int... eventIds) throws Exception {
+    String topic = inputTopic + "-other";
+    createTopic(topic);
+    // With the id of the shared producer, the broker would take its next record for a retry.
+    try (var other = createProducer(Map.of("bootstrap.servers", broker.address()))) {
+      for (int eventId : eventIds) {
+        other.send(new ProducerRecord<>(topic, 0, "key", createRecord(0, eventId).value())).get();
+      }
+    }
+    return Files.readAllBytes(findSegmentFile(topic, "log"));
+  }
+
   @Test
   void logsNoTruncationAfterACleanChangeOfTheLeader() throws Exception {
     sendEvent(0, 0);
