@@ -3,32 +3,51 @@ package io.ecstream.server.results;
 import static io.ecstream.server.runtime.Timeouts.RESULT_LOSS_TIMEOUT_NANOS;
 
 import io.grpc.Status;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The retained offsets that neither sink can read and no source supplies, and whose input is
- * released.
+ * released. A subscriber fails at such an offset only once every source has reported that it lacks
+ * the result, because one that is paused, cut off or down may have the only copy.
  */
 final class LostResults {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostResults.class);
 
-  private record Gap(long firstOffset, long endOffset, long firstReportNanos, boolean isConfirmed) {
-    String formatError() {
-      return "the results at offsets %d to %d are damaged or missing on both sinks, no running source has a copy, and their input is released; start any source that is down, restore either sink's disk, or skip them by committing position %d or by recreating the subscription with --at-end"
-          .formatted(firstOffset, endOffset - 1, endOffset);
+  private static final class Gap {
+    final long firstOffset;
+    final long firstReportNanos;
+
+    /** The sources that have reported that they lack the result at {@code firstOffset}. */
+    final Set<String> lackingSourceIds = new HashSet<>();
+
+    long endOffset = Long.MAX_VALUE;
+    boolean isConfirmed;
+    String loggedMessage = "";
+
+    Gap(long firstOffset, long firstReportNanos) {
+      this.firstOffset = firstOffset;
+      this.firstReportNanos = firstReportNanos;
     }
   }
 
   private final ResultStore store;
   private final TreeMap<Long, Gap> gapsByFirstOffset = new TreeMap<>();
+  private List<String> sourceIds;
 
-  LostResults(ResultStore store) {
+  LostResults(ResultStore store, List<String> sourceIds) {
     this.store = store;
+    this.sourceIds = sourceIds;
+  }
+
+  void replaceSources(List<String> newSourceIds) {
+    sourceIds = newSourceIds;
   }
 
   /**
@@ -39,28 +58,30 @@ final class LostResults {
     if (peerEndOffset <= firstOffset || !store.isOffsetMissing(firstOffset)) {
       return;
     }
-    long firstReportNanos = previous == null ? nowNanos : previous.firstReportNanos();
-    long endOffset =
-        previous == null ? peerEndOffset : Math.min(peerEndOffset, previous.endOffset());
-    Gap gap =
-        new Gap(
-            firstOffset,
-            Math.min(endOffset, store.findGapEnd(firstOffset)),
-            firstReportNanos,
-            nowNanos - firstReportNanos >= RESULT_LOSS_TIMEOUT_NANOS);
+    Gap gap = previous == null ? new Gap(firstOffset, nowNanos) : previous;
+    gap.endOffset = Math.min(gap.endOffset, Math.min(peerEndOffset, store.findGapEnd(firstOffset)));
+    gap.isConfirmed = nowNanos - gap.firstReportNanos >= RESULT_LOSS_TIMEOUT_NANOS;
     gapsByFirstOffset.put(firstOffset, gap);
-    if (gap.isConfirmed() && !gap.equals(previous)) {
-      LOGGER.error("Data loss: {}", gap.formatError());
+    if (gap.isConfirmed && !describeGap(gap).equals(gap.loggedMessage)) {
+      gap.loggedMessage = describeGap(gap);
+      LOGGER.error("Output has stopped: {}", gap.loggedMessage);
     }
   }
 
-  /** Ends the gap at {@code firstOffset} where a source's copy of the results may begin. */
-  void recordSourceGap(long firstOffset, long sourceEndOffset) {
+  /**
+   * Records that a source lacks the offsets of a range that may be empty, and ends the gap at
+   * {@code firstOffset} where that source's copy of the results may begin.
+   */
+  void recordSourceGap(String sourceId, long firstOffset, long sourceEndOffset) {
     Gap gap = gapsByFirstOffset.get(firstOffset);
-    if (gap != null && sourceEndOffset > firstOffset && sourceEndOffset < gap.endOffset()) {
-      gapsByFirstOffset.put(
-          firstOffset,
-          new Gap(firstOffset, sourceEndOffset, gap.firstReportNanos(), gap.isConfirmed()));
+    if (gap == null) {
+      return;
+    }
+    if (sourceEndOffset > firstOffset) {
+      gap.lackingSourceIds.add(sourceId);
+      gap.endOffset = Math.min(gap.endOffset, sourceEndOffset);
+    } else {
+      gap.lackingSourceIds.remove(sourceId);
     }
   }
 
@@ -80,21 +101,32 @@ final class LostResults {
     for (Gap gap = gapsByFirstOffset.get(offset);
         gap != null;
         gap = gapsByFirstOffset.get(offset)) {
-      offset = store.findGap(gap.endOffset());
+      offset = store.findGap(gap.endOffset);
     }
     return offset;
   }
 
   boolean hasConfirmedLoss() {
-    return gapsByFirstOffset.values().stream().anyMatch(Gap::isConfirmed);
+    return gapsByFirstOffset.values().stream().anyMatch(gap -> gap.isConfirmed);
   }
 
   /** Returns the error for a subscriber at {@code offset}, if that result is lost. */
   Optional<Status> findError(long offset) {
     return Optional.ofNullable(gapsByFirstOffset.floorEntry(offset))
         .map(Map.Entry::getValue)
-        .filter(
-            gap -> gap.isConfirmed() && offset < gap.endOffset() && store.isOffsetMissing(offset))
-        .map(gap -> Status.DATA_LOSS.withDescription(gap.formatError()));
+        .filter(gap -> gap.isConfirmed && offset < gap.endOffset && store.isOffsetMissing(offset))
+        .filter(gap -> gap.lackingSourceIds.containsAll(sourceIds))
+        .map(gap -> Status.DATA_LOSS.withDescription(describeGap(gap)));
+  }
+
+  private String describeGap(Gap gap) {
+    List<String> silentIds =
+        sourceIds.stream().filter(id -> !gap.lackingSourceIds.contains(id)).toList();
+    if (silentIds.isEmpty()) {
+      return "the results at offsets %d to %d are damaged or missing on both sinks, no source has a copy, and their input is released; restore one of the disks, or skip them by committing position %d or by recreating the subscription with --at-end"
+          .formatted(gap.firstOffset, gap.endOffset - 1, gap.endOffset);
+    }
+    return "the results at offsets %d to %d are damaged or missing on both sinks, and subscribers wait for the sources %s, which may have a copy and have not answered; start or reconnect them, with an empty data_directory if the disk is lost"
+        .formatted(gap.firstOffset, gap.endOffset - 1, silentIds);
   }
 }

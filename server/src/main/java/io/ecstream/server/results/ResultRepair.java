@@ -84,7 +84,7 @@ final class ResultRepair {
     if (senderId.equals(peerId)) {
       lostResults.recordPeerGap(fetched.getFirstOffset(), fetched.getLostEndOffset(), nowNanos);
     } else {
-      lostResults.recordSourceGap(fetched.getFirstOffset(), fetched.getLostEndOffset());
+      lostResults.recordSourceGap(senderId, fetched.getFirstOffset(), fetched.getLostEndOffset());
     }
   }
 

@@ -28,7 +28,7 @@ public final class ResultServer {
     announcer = new PairAnnouncer(config);
     this.replica = replica;
     fetchHandler = new ResultFetchHandler(environment.getNetwork(), replica, store);
-    lostResults = new LostResults(store);
+    lostResults = new LostResults(store, config.getNodeIds(NodeRole.SOURCE));
     repair = new ResultRepair(environment, store, lostResults, config.getNodeIds(NodeRole.SOURCE));
     feeds = new SubscriberFeeds(environment, store, lostResults);
     filteredFeeds = new FilteredFeeds(new ScanScheduler(environment, store), store, lostResults);
@@ -37,6 +37,7 @@ public final class ResultServer {
 
   public void replaceConfig(ClusterConfig config) {
     announcer.replaceConfig(config);
+    lostResults.replaceSources(config.getNodeIds(NodeRole.SOURCE));
     repair.replaceSources(config.getNodeIds(NodeRole.SOURCE));
   }
 

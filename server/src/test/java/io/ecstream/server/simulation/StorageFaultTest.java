@@ -148,6 +148,35 @@ final class StorageFaultTest {
     consumeAllResults();
   }
 
+  @Test
+  void reportsNoLossWhileTheSourceWithTheOnlyCopyIsDown() {
+    sinks.getLast().crash();
+    storeResultsOnRunningNodes();
+    List<SimulatedNode> sources = cluster.getNodes(NodeRole.SOURCE);
+    sources.forEach(SimulatedNode::crash);
+    sinks.getFirst().crash();
+    sinks.getFirst().replaceDisk(new SimulatedDisk(random, SimulatedNode.DISK_BYTES));
+    sinks.forEach(SimulatedNode::start);
+    waitUntil(() -> hasLostResults(sinks.getFirst()));
+
+    cluster.scheduler.schedule(
+        FAULT_DURATION.toNanos(), () -> sources.forEach(SimulatedNode::start));
+    assertThat(readResults(sinks.getFirst(), 0)).isEqualTo(Status.OK);
+  }
+
+  private void storeResultsOnRunningNodes() {
+    storePayload();
+    startProcessors();
+    waitUntil(
+        () ->
+            cluster.history.getState().getOrder().getCheckpoint().getNextOffset() == getEndOffset()
+                && getEndOffset() == cluster.history.getState().getOrder().getNextOffset());
+  }
+
+  private static boolean hasLostResults(SimulatedNode sink) {
+    return ((SinkRole) sink.findInstance().orElseThrow().role()).hasLostResults();
+  }
+
   private void storePayload() {
     waitUntil(() -> cluster.history.getState().getOrder().getNextBatch() >= 100);
     workload.stopInput();
