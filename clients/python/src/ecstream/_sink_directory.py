@@ -1,14 +1,24 @@
 """The newest list of sink pairs. Java's SinkDirectory documents the rules."""
 
 from collections.abc import Sequence
+from copy import deepcopy
 
 from ecstream.v1.ecstream_pb2 import SinkPair, SubscribeResponse
+
+
+def _merge_addresses(pair: SinkPair, response: SubscribeResponse) -> SinkPair:
+    merged = deepcopy(pair)
+    for other in response.sink_pairs:
+        if other.number == pair.number:
+            merged.addresses[:] = dict.fromkeys([*pair.addresses, *other.addresses])
+    return merged
 
 
 class SinkDirectory:
     def __init__(self, addresses: Sequence[str]) -> None:
         self._configured_addresses = list(dict.fromkeys(addresses))
         self._uses_configured_addresses = True
+        self._listed_pairs: list[SinkPair] = []
         self.version = 0
         self.pairs = [SinkPair(addresses=self._configured_addresses)]
 
@@ -17,10 +27,17 @@ class SinkDirectory:
 
     def update_pairs(self, response: SubscribeResponse) -> bool:
         """Returns whether `response` has changed the pairs."""
-        if not response.sink_pairs or response.sink_pairs_version <= self.version:
+        if not response.sink_pairs or response.sink_pairs_version < self.version:
             return False
-        self.version = response.sink_pairs_version
-        previous_pairs, self.pairs = self.pairs, list(response.sink_pairs)
+        if response.sink_pairs_version > self.version:
+            self.version = response.sink_pairs_version
+            self._listed_pairs = list(response.sink_pairs)
+        else:
+            merged = [_merge_addresses(pair, response) for pair in self._listed_pairs]
+            if merged == self._listed_pairs:
+                return False
+            self._listed_pairs = merged
+        previous_pairs, self.pairs = self.pairs, deepcopy(self._listed_pairs)
         first = self.pairs[0]
         self._uses_configured_addresses &= (
             len(self.pairs) == 1

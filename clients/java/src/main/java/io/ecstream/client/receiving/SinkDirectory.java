@@ -14,10 +14,14 @@ import java.util.Set;
  * <p>A configured address may be that of a proxy. So the configured addresses stand for the listed
  * ones for as long as there is only their pair, unless they are a part of the listed ones. If only
  * some of them are listed, the others may be stale, so the listed ones are used beside them.
+ *
+ * <p>A sink lists the addresses of its own cluster.yaml, so after a host's replacement two lists of
+ * one version can differ. Neither is known to be the newer, so the addresses of both are used.
  */
 final class SinkDirectory {
   private final List<String> configuredAddresses;
   private List<SinkPair> pairs;
+  private List<SinkPair> listedPairs = List.of();
   private long version;
   private boolean usesConfiguredAddresses = true;
 
@@ -41,24 +45,37 @@ final class SinkDirectory {
 
   /** Returns whether {@code response} has changed the pairs. */
   boolean updatePairs(SubscribeResponse response) {
-    if (response.getSinkPairsCount() == 0 || response.getSinkPairsVersion() <= version) {
+    if (response.getSinkPairsCount() == 0 || response.getSinkPairsVersion() < version) {
       return false;
     }
-    version = response.getSinkPairsVersion();
-    SinkPair first = response.getSinkPairs(0);
+    if (response.getSinkPairsVersion() > version) {
+      version = response.getSinkPairsVersion();
+      listedPairs = response.getSinkPairsList();
+    } else {
+      List<SinkPair> merged =
+          listedPairs.stream().map(pair -> mergeAddresses(pair, response)).toList();
+      if (merged.equals(listedPairs)) {
+        return false;
+      }
+      listedPairs = merged;
+    }
+    SinkPair first = listedPairs.get(0);
     boolean addsAddress =
         first.getAddressesCount() > configuredAddresses.size()
             && first.getAddressesList().containsAll(configuredAddresses);
     usesConfiguredAddresses &=
-        response.getSinkPairsCount() == 1
-            && first.getNumber() == response.getSinkPair()
-            && !addsAddress;
+        listedPairs.size() == 1 && first.getNumber() == response.getSinkPair() && !addsAddress;
     List<SinkPair> previousPairs = pairs;
-    pairs =
-        usesConfiguredAddresses
-            ? List.of(applyConfiguredAddresses(first))
-            : response.getSinkPairsList();
+    pairs = usesConfiguredAddresses ? List.of(applyConfiguredAddresses(first)) : listedPairs;
     return !pairs.equals(previousPairs);
+  }
+
+  private static SinkPair mergeAddresses(SinkPair pair, SubscribeResponse response) {
+    Set<String> addresses = new LinkedHashSet<>(pair.getAddressesList());
+    response.getSinkPairsList().stream()
+        .filter(other -> other.getNumber() == pair.getNumber())
+        .forEach(other -> addresses.addAll(other.getAddressesList()));
+    return pair.toBuilder().clearAddresses().addAllAddresses(addresses).build();
   }
 
   private SinkPair applyConfiguredAddresses(SinkPair pair) {
