@@ -1,6 +1,7 @@
 package io.ecstream.cli.csv;
 
 import com.google.common.base.CharMatcher;
+import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
@@ -243,14 +244,18 @@ final class RecordSplitter {
         return false;
       }
     }
-    return !hasQuote
-        || CsvHeader.configureParser(header.delimiter(), header.isPadded())
-            .ofSingleCsvRecord(
-                CsvHeader.createRecordHandler(position - recordStart), getRecordText())
-            .getFields()
-            .stream()
-            .flatMapToInt(String::chars)
-            .allMatch(character -> CsvRow.isSpace((char) character));
+    try {
+      return !hasQuote
+          || CsvHeader.configureParser(header.delimiter(), header.isPadded())
+              .ofSingleCsvRecord(
+                  CsvHeader.createRecordHandler(position - recordStart), getRecordText())
+              .getFields()
+              .stream()
+              .flatMapToInt(String::chars)
+              .allMatch(character -> CsvRow.isSpace((char) character));
+    } catch (CsvParseException _) {
+      return false; // RowBlock reports the malformed record with its line.
+    }
   }
 
   /** Returns whether the record has the letters and digits of the header, which is fast to test. */

@@ -67,6 +67,15 @@ class ExportFormsTest extends CsvReaderFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"\" \" \n", "\"\" \"\""})
+  void namesTheLineOfAMalformedRowWithoutText(String row) {
+    assertThatThrownBy(() -> readEvents("x,y\n1,2\n3,4\n" + row))
+        .isInstanceOf(CsvException.class)
+        .hasMessageContainingAll("line 4", "malformed CSV");
+    assertThat(describeEvents()).hasSize(2);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"depot,x", "Total,4,6\n", "a,text,1\n"})
   void returnsNoEmptyRowDirectlyBeforeAnInvalidOne(String invalidRow) {
     for (int blockSize : new int[] {1, 2, 500}) {
