@@ -270,6 +270,7 @@ final class ProduceSession
       stopSending();
       window.recordFailure(failure).forEach(sender::addRequest);
       sender.removeRequests(Long.MAX_VALUE).forEach(request -> request.failFutures(failure));
+      window.releaseFailedRequests();
     }
   }
 }

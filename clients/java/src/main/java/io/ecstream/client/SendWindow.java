@@ -34,6 +34,7 @@ final class SendWindow {
   private long reportedSequence;
   private long usedBytes;
   private boolean isClosed;
+  private boolean hasFailedFutures;
   private @Nullable ClientException failure;
 
   /** Is called with the window's lock held. */
@@ -152,7 +153,7 @@ final class SendWindow {
     long startNanos = System.nanoTime();
     while (reportedSequence < targetSequence) {
       long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
-      if (remainingNanos <= 0 || failure != null) {
+      if (remainingNanos <= 0 || hasFailedFutures) {
         return false;
       }
       TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
@@ -172,6 +173,12 @@ final class SendWindow {
     sealBatch();
     notifyAll();
     return takeRequests();
+  }
+
+  /** Ends each flush. Call it once the futures of all uncommitted events have failed. */
+  synchronized void releaseFailedRequests() {
+    hasFailedFutures = true;
+    notifyAll();
   }
 
   /** Throws if events are uncommitted. Call it after {@link #recordFailure}. */

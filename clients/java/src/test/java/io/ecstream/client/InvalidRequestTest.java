@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,6 +68,24 @@ class InvalidRequestTest {
     assertThat(committed.get()).isEqualTo(1);
     assertThatThrownBy(uncommitted::get).hasCauseExactlyInstanceOf(ClientException.class);
     assertThat(producer.getCommittedSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void flushThrowsOnlyAfterEveryFutureHasFailed() throws Exception {
+    CountDownLatch flushEnd = new CountDownLatch(1);
+    CompletableFuture<Long> unused =
+        sendAndEndCall(0)
+            .whenComplete(
+                (sequence, failure) ->
+                    Uninterruptibles.awaitUninterruptibly(flushEnd, 1, TimeUnit.SECONDS));
+    CompletableFuture<Long> second = producer.send(Event.createUnlabelled("s", 1, 1));
+    startRejecting();
+
+    assertThatThrownBy(producer::flush).hasMessageContaining("x is infinite");
+    boolean hasFailed = second.isCompletedExceptionally();
+    flushEnd.countDown();
+
+    assertThat(hasFailed).isTrue();
   }
 
   private CompletableFuture<Long> sendAndEndCall(long eventId) throws InterruptedException {
