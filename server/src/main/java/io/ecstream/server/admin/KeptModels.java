@@ -141,8 +141,8 @@ final class KeptModels {
       } else if (state.getNextBatch() == checkpoint.getNextBatch()) {
         maxMillis = checkpoint.getReportTimeMillis();
       } else {
-        // No report exists yet. Raised to nowMillis, the version would be after every past time.
-        maxMillis = previousMillis <= nowMillis ? previousMillis : 0;
+        // No report exists yet, so the version is only known to exist at nowMillis.
+        maxMillis = previousMillis <= nowMillis ? nowMillis : 0;
       }
       long timeMillis =
           state.getTimeMillis() < previousMillis

@@ -87,6 +87,29 @@ final class KeptModelsTest {
         .contains(latest.toBuilder().setTimeMillis(8_000).build());
   }
 
+  /** The sink has adopted {@code latest} from a sink with a slow clock. */
+  @Test
+  void anUnreportedVersionWithAnEarlierTimeThanItsPredecessorHasTheCurrentTime() {
+    Checkpoint earlier = Checkpoint.newBuilder().setNextBatch(1).setTimeMillis(5_000).build();
+    Checkpoint latest = Checkpoint.newBuilder().setNextBatch(2).setTimeMillis(1_000).build();
+    MetadataSnapshot snapshot =
+        MetadataSnapshot.newBuilder()
+            .setCheckpoint(earlier)
+            .addSavedModels(
+                SavedModel.newBuilder().setState(earlier).setReason(Reason.REASON_EXPORT))
+            .build();
+    Learner learner = new Learner(Job.withDefaults(List.of(new Feature("x", 0, 1))));
+
+    KeptModels models =
+        new KeptModels(
+            MetadataState.fromSnapshot(snapshot), latest, learner, /* nowMillis= */ 9_000);
+
+    assertThat(models.findModel(ExportModelRequest.newBuilder().setTimeMillis(8_999).build()))
+        .contains(earlier);
+    assertThat(models.findModel(ExportModelRequest.newBuilder().setTimeMillis(9_000).build()))
+        .contains(latest.toBuilder().setTimeMillis(9_000).build());
+  }
+
   private static Optional<Long> selectBatchBeforeFirstEvent(Duration uptimeAtFirstEvent) {
     return selectBatch(2_000, 2_000, uptimeAtFirstEvent.toMillis(), 1_000);
   }
