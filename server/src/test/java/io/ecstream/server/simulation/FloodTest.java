@@ -6,6 +6,7 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -133,6 +134,27 @@ final class FloodTest {
       process.setPaused(false);
       run.cluster.scheduler.runFor(INTERVAL);
     }
+
+    assertThat(run.maxResultNanos).isBetween(1L, 200_000_000L);
+  }
+
+  /** The measurement starts one {@link #INTERVAL} after the processors have resumed. */
+  @Test
+  @ExpectedFailure("a stall of scoring of over 400 ms admits a flood into the order")
+  void quietProducerRegainsItsLatencyAfterAStallOfScoring() {
+    FloodedCluster run = startFloodOfTheReplyLink(1);
+    run.cluster.scheduler.runFor(INTERVAL);
+    List<SimulatedProcess> processors =
+        run.cluster.getNodes(NodeRole.PROCESSOR).stream()
+            .map(node -> node.findInstance().orElseThrow().process())
+            .toList();
+
+    processors.forEach(process -> process.setPaused(true));
+    run.cluster.scheduler.runFor(Duration.ofMillis(600));
+    processors.forEach(process -> process.setPaused(false));
+    run.cluster.scheduler.runFor(INTERVAL);
+    run.maxResultNanos = 0;
+    run.cluster.scheduler.runFor(INTERVAL);
 
     assertThat(run.maxResultNanos).isBetween(1L, 200_000_000L);
   }
