@@ -8,6 +8,8 @@ import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
 import io.ecstream.testing.ExpectedFailure;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,22 @@ class ColumnGroupHasherTest {
     JobDescription firstJob = createJob(IntStream.range(0, 32).toArray());
 
     assertThat(new ColumnGroupHasher(createJob(evenColumns), firstJob).coversFeatures()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("the hash omits the whole group of a removed column")
+  void comparesTheColumnAdjacentToARemovedOne() {
+    JobDescription firstJob = createJob(IntStream.range(0, 20).toArray());
+    int[] columns = IntStream.range(1, 20).toArray();
+    ColumnGroupHasher hasher = new ColumnGroupHasher(createJob(columns), firstJob);
+
+    // hashEvent takes each value from columns, so only the value of x1 varies.
+    Set<Long> hashes = new HashSet<>();
+    for (int value = 0; value < 100; value++) {
+      columns[0] = value;
+      hashes.add(hashEvent(hasher, columns, false));
+    }
+    assertThat(hashes).hasSizeGreaterThan(1);
   }
 
   private static JobDescription createJob(int[] columns) {
