@@ -1,5 +1,7 @@
 package io.ecstream.kafka;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.Collection;
@@ -11,15 +13,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.DisconnectException;
-import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.DescribeQuorumRequest;
-import org.apache.kafka.common.requests.DescribeQuorumResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
@@ -34,6 +33,7 @@ import org.slf4j.helpers.NOPLogger;
  */
 public final class BrokerPoller implements AutoCloseable {
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LAG_CHECK_INTERVAL = Duration.ofMillis(100);
   private static final long POLL_TIMEOUT_MILLIS = 50;
 
   private final Metrics metrics = new Metrics();
@@ -74,25 +74,23 @@ public final class BrokerPoller implements AutoCloseable {
     return responses;
   }
 
-  /** Returns those {@code addresses} whose brokers forward a request to Kafka's controller. */
-  public synchronized Set<String> findControllerConnections(Collection<String> addresses)
+  /**
+   * Returns those {@code addresses} whose brokers have the newest metadata of any, or get it within
+   * the timeout. A broker that cannot reach Kafka's active controller never does.
+   */
+  public synchronized Set<String> findCurrentBrokers(Collection<String> addresses)
       throws InterruptedException {
-    var partition = new TopicPartition(Topic.CLUSTER_METADATA_TOPIC_NAME, 0);
-    Round round =
-        new Round(
-            new DescribeQuorumRequest.Builder(DescribeQuorumRequest.singletonRequest(partition)));
-    addresses.forEach(round::addAddress);
-    while (round.pollResponses(addresses)) {}
-    // The broker would hold the request for a minute, and answer no other on that connection.
-    round.pendingAddresses.forEach(address -> client.close(getNode(address).idString()));
-    // Only the controller authorizes this request, so its refusal is a response too.
-    Set<Short> codes = Set.of(Errors.NONE.code(), Errors.CLUSTER_AUTHORIZATION_FAILED.code());
-    return addresses.stream()
-        .filter(
-            address ->
-                round.responses.get(address) instanceof DescribeQuorumResponse response
-                    && codes.contains(response.data().errorCode()))
-        .collect(Collectors.toSet());
+    long startNanos = System.nanoTime();
+    Map<String, Long> offsets = fetchMetadataOffsets(addresses);
+    long newestOffset = offsets.values().stream().max(Long::compare).orElse(0L);
+    Set<String> laggingAddresses =
+        Maps.filterValues(offsets, offset -> offset < newestOffset).keySet();
+    while (!laggingAddresses.isEmpty()
+        && System.nanoTime() - startNanos < RESPONSE_TIMEOUT.toNanos()) {
+      Thread.sleep(LAG_CHECK_INTERVAL);
+      offsets.putAll(fetchMetadataOffsets(Set.copyOf(laggingAddresses)));
+    }
+    return Set.copyOf(Sets.difference(offsets.keySet(), laggingAddresses));
   }
 
   /** Returns the addresses of the brokers that {@code metadata} lists as live. */
@@ -109,6 +107,20 @@ public final class BrokerPoller implements AutoCloseable {
     try (metrics) {
       client.close();
     }
+  }
+
+  /**
+   * The epoch of a broker's features is its offset in the metadata log, and needs no permission.
+   */
+  private Map<String, Long> fetchMetadataOffsets(Collection<String> addresses)
+      throws InterruptedException {
+    Round round = new Round(new ApiVersionsRequest.Builder());
+    addresses.forEach(round::addAddress);
+    while (round.pollResponses(addresses)) {}
+    return new HashMap<>(
+        Maps.transformValues(
+            round.responses,
+            response -> ((ApiVersionsResponse) response).data().finalizedFeaturesEpoch()));
   }
 
   /** As for a bootstrap server, the id is negative, since that of the broker is unknown. */

@@ -103,7 +103,7 @@ final class BootstrapServers {
     Set<String> liveAddresses = mergeListings(listings.values());
     Set<String> newIsolatedAddresses = Set.of();
     if (Set.copyOf(listings.values()).size() > 1) {
-      Set<String> connected = poller.findControllerConnections(listings.keySet());
+      Set<String> connected = poller.findCurrentBrokers(listings.keySet());
       // A broker that was stopping, or applying a change, no longer differs.
       listings = fetchListings(poller);
       var currentListings = Maps.filterKeys(listings, connected::contains).values();

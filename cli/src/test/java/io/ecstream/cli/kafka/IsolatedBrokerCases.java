@@ -3,6 +3,7 @@ package io.ecstream.cli.kafka;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
@@ -49,6 +50,28 @@ abstract class IsolatedBrokerCases extends JoinFixture {
               .toArray());
 
       assertThat(cluster.countEvents() - firstOffset).isEqualTo(2);
+    }
+  }
+
+  /** A controller that is isolated with the broker refuses an unauthorized request as any other. */
+  @Test
+  void importsWithoutAFormerLeaderThatForwardsRequests(@TempDir Path brokerDirectory)
+      throws Exception {
+    try (Closer closer = Closer.create()) {
+      var brokers = PartitionedBrokers.startBrokers(closer, brokerDirectory, inputTopic, "delete");
+      var importer = MonitoredProcess.startConnector(brokers.first(), listImportArguments());
+      closer.register(importer::close);
+      brokers.sendRecord(createRecord(0, 0));
+      importer.waitForMetric("records_total", "1");
+      brokers.replaceForwardingLeader();
+
+      brokers.sendRecord(createRecord(0, 1));
+
+      importer.waitForMetric("records_total", "2");
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> assertThat(importer.logFile()).content().contains("Kafka has fenced broker"));
     }
   }
 

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Two brokers. {@code first} is also the controller, which the second reaches through a proxy. */
 record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
@@ -60,6 +61,17 @@ record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
   /** Makes the first broker the leader. The second one does not learn of that. */
   void replaceLeader() throws Exception {
     proxy.close();
+    await().atMost(KafkaFixture.TIMEOUT).until(() -> countBrokers() == 1);
+  }
+
+  /** Like {@link #replaceLeader}, but the second broker still forwards its clients' requests. */
+  void replaceForwardingLeader() throws Exception {
+    Set<Short> apiKeys = Set.of(ApiKeys.FETCH.id, ApiKeys.BROKER_HEARTBEAT.id);
+    // A request starts with its size and its API key.
+    proxy.blackholeRequests(
+        request ->
+            request.limit() >= Integer.BYTES + Short.BYTES
+                && apiKeys.contains(request.getShort(Integer.BYTES)));
     await().atMost(KafkaFixture.TIMEOUT).until(() -> countBrokers() == 1);
   }
 

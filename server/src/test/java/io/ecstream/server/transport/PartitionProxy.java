@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 
 /** A TCP proxy whose connections can go unresponsive without closing, as in a network partition. */
 public final class PartitionProxy implements AutoCloseable {
@@ -14,6 +16,7 @@ public final class PartitionProxy implements AutoCloseable {
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final HostPort target;
   private volatile int blackholedSocketCount;
+  private volatile Predicate<ByteBuffer> isBlackholedRequest = request -> false;
 
   public PartitionProxy(String targetAddress) throws IOException {
     target = HostPort.parse(targetAddress);
@@ -27,6 +30,11 @@ public final class PartitionProxy implements AutoCloseable {
   /** Existing connections forward nothing from now on; new ones work. */
   void blackholeConnections() {
     blackholedSocketCount = sockets.size();
+  }
+
+  /** A connection forwards no request from the first read that matches {@code predicate}. */
+  public void blackholeRequests(Predicate<ByteBuffer> predicate) {
+    isBlackholedRequest = predicate;
   }
 
   private void acceptConnections() {
@@ -46,10 +54,12 @@ public final class PartitionProxy implements AutoCloseable {
 
   private void forwardBytes(Socket input, Socket output, int socketIndex) {
     byte[] buffer = new byte[8192];
+    boolean isClient = input.equals(sockets.get(socketIndex));
     try {
       int byteCount;
       while ((byteCount = input.getInputStream().read(buffer)) > 0
-          && socketIndex >= blackholedSocketCount) {
+          && socketIndex >= blackholedSocketCount
+          && !(isClient && isBlackholedRequest.test(ByteBuffer.wrap(buffer, 0, byteCount)))) {
         output.getOutputStream().write(buffer, 0, byteCount);
       }
     } catch (IOException closed) {
