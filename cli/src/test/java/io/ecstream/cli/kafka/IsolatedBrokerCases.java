@@ -153,6 +153,8 @@ abstract class IsolatedBrokerCases extends JoinFixture {
       sendLabelledEvent(brokers, 1);
 
       join.waitForMetric("join_labelled_events", "2");
+      // The counter rises before the join commits the event.
+      await().atMost(TIMEOUT).until(() -> readFirstPartition(brokers, labelledTopic).size() >= 2);
       assertThat(readFirstPartition(brokers, labelledTopic)).hasSize(2).doesNotHaveDuplicates();
       assertThat(join.fetchMetric("join_unmatched_labels")).isZero();
     }
