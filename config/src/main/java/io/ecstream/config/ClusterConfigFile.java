@@ -4,6 +4,7 @@ import io.ecstream.files.FileReplacement;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,13 +116,52 @@ public final class ClusterConfigFile {
   /** Like {@link #write}, but each path of the existing {@code file} stays relative or absolute. */
   public static void rewriteFile(ClusterConfig config, Path file) {
     YamlMapping root = YamlValue.read(file).asMapping(KEYS);
-    Function<YamlValue, Path> parsePath = value -> Path.of(value.asText());
     writeDocument(
         config,
         new PathFormatter(
             file,
-            root.getOptional("tls_directory").map(parsePath).orElse(null),
-            parseNodes(root, parsePath)));
+            root.getOptional("tls_directory")
+                .map(ClusterConfigFile::parseUnresolvedPath)
+                .orElse(null),
+            parseNodes(root, ClusterConfigFile::parseUnresolvedPath)));
+  }
+
+  /**
+   * Throws {@link ConfigException} if the data directory of {@code node} does not exist, and
+   * depends on whether {@code file} is named through a symbolic link, because {@link #read} removes
+   * each {@code ..} lexically. The node's data may then be in the other location.
+   */
+  public static void requireUnambiguousDataDirectory(Path file, NodeConfig node) {
+    if (Files.exists(node.dataDirectory())) {
+      return;
+    }
+    Path configuredPath =
+        parseNodes(YamlValue.read(file).asMapping(KEYS), ClusterConfigFile::parseUnresolvedPath)
+            .stream()
+            .filter(other -> other.id().equals(node.id()))
+            .findFirst()
+            .orElse(node)
+            .dataDirectory();
+    Path ancestor = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    for (Path name : configuredPath.normalize()) {
+      if (name.toString().equals("..")) {
+        ancestor = ancestor.resolve(name);
+      }
+    }
+    try {
+      if (!configuredPath.isAbsolute() && !Files.isSameFile(ancestor, ancestor.normalize())) {
+        throw new ConfigException(
+            "%s: data_directory '%s' of %s is ambiguous, because '..' follows a symbolic link and can mean %s or %s; use an absolute path"
+                .formatted(
+                    file, configuredPath, node.id(), ancestor.toRealPath(), ancestor.normalize()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Path parseUnresolvedPath(YamlValue value) {
+    return Path.of(value.asText());
   }
 
   private static void writeDocument(ClusterConfig config, PathFormatter paths) {

@@ -161,17 +161,23 @@ public final class LocalCluster {
   }
 
   /**
-   * Returns when every node is healthy in one round of queries. Meanwhile, {@code progress}
-   * receives the state of those that are not.
+   * Returns when every node is healthy in one round of queries, and the sinks have then reached
+   * every processor. Meanwhile, {@code progress} receives the state of those that are not.
    *
    * @throws IOException with the node's error output if one has no process or {@code timeout} ends
    */
   public void waitUntilServing(Duration timeout, Consumer<String> progress)
       throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     waitForNodes(timeout, progress, null);
+    new ProcessorConnections(config, progress)
+        .waitUntilConnected(nodes.stream().map(LocalNode::config).toList(), deadlineNanos);
   }
 
-  /** Like {@link #waitUntilServing}, but does not wait for full or failing disks. */
+  /**
+   * Like {@link #waitUntilServing}, but does not wait for full or failing disks, or for the sinks
+   * to reach the processors.
+   */
   public void waitUntilStarted(Consumer<String> progress) throws IOException, InterruptedException {
     waitForNodes(SERVING_TIMEOUT, progress, new DiskCheck(config));
   }

@@ -115,6 +115,17 @@ public final class MonitoringClient {
     return nodeIds;
   }
 
+  /** Returns the nodes that {@code sink} does not report as up; none if it is unreachable. */
+  List<String> listFailedNodeIds(NodeConfig sink) {
+    List<String> nodeIds = new ArrayList<>();
+    for (JsonNode node : fetchStatus(sink).path("nodes")) {
+      if (!node.path("state").asText().equals("up")) {
+        nodeIds.add(node.path("id").asText());
+      }
+    }
+    return nodeIds;
+  }
+
   private static List<String> listNodeIds(JsonNode status) {
     return status.path("nodes").findValuesAsText("id");
   }

@@ -15,6 +15,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,21 @@ class ExternalNodesTest {
 
     assertThatThrownBy(() -> cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, _ -> {}))
         .hasMessageStartingWith("[source-1] are in cluster.yaml, but are no members");
+  }
+
+  @Test
+  void theWaitIncludesTheConnectionsFromTheSinksToAProcessor() throws Exception {
+    for (NodeConfig node : cluster.getConfig().nodes()) {
+      startHealthServer(node, () -> 200);
+    }
+    serveSinkStatus("{\"nodes\": [{\"id\": \"processor-0\", \"state\": \"down\"}]}");
+
+    assertThatThrownBy(() -> cluster.waitUntilServing(Duration.ZERO, _ -> {}))
+        .hasMessageStartingWith("sink-0 does not reach the running processors [processor-0]");
+
+    Objects.requireNonNull(healthServers.get("sink-0")).removeContext("/status");
+    serveSinkStatus("{\"nodes\": [{\"id\": \"processor-0\", \"state\": \"up\"}]}");
+    cluster.waitUntilServing(LocalCluster.SERVING_TIMEOUT, _ -> {});
   }
 
   @Test

@@ -100,6 +100,22 @@ class HostReplacementTest {
   }
 
   @Test
+  void needsNoAuthorityKeyIfTheCertificatesHaveTheNewHost() throws Exception {
+    writeHostConfig();
+    Path file = directory.resolve("cluster.yaml");
+    String text = Files.readString(file);
+    HostReplacement.replaceHost(directory, "in0", "new");
+    Files.writeString(file, text);
+    Files.delete(directory.resolve("tls/ca.key"));
+
+    HostReplacement.replaceHost(directory, "in0", "new");
+
+    assertThat(ClusterConfigFile.read(file).getNode("source-0").getHost()).isEqualTo("new");
+    assertThat(readCertificateHosts("source-0")).containsExactly("new");
+    assertRefusal("in1", "other", "source-1.pem for [other]");
+  }
+
+  @Test
   void keepsTheCertificatesIfTheNewHostIsInvalid() throws Exception {
     writeHostConfig();
 

@@ -41,7 +41,10 @@ final class StatusCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print JSON instead of a table.")
   private boolean printsJson;
 
-  @Option(names = "--wait", description = "First wait until every node is running, or fail.")
+  @Option(
+      names = "--wait",
+      description =
+          "First wait until every node is running and the sinks reach the processors, or fail.")
   private boolean waitsUntilServing;
 
   @Override

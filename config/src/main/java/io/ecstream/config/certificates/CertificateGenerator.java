@@ -13,6 +13,7 @@ import java.security.cert.CertificateException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Fills the {@code tls_directory} of a cluster. */
 public final class CertificateGenerator {
@@ -29,12 +30,16 @@ public final class CertificateGenerator {
     writeCertificates(config, List.of());
   }
 
-  /** Also replaces the certificates and keys of the nodes {@code reissuedIds}. */
+  /**
+   * If the directory has the authority's key, also replaces the credentials of the nodes {@code
+   * reissuedIds}.
+   */
   public static void writeCertificates(ClusterConfig config, List<String> reissuedIds) {
     Path directory = config.tlsDirectory();
     if (directory == null) {
       throw new ConfigException("cannot write certificates: tls_directory is not set");
     }
+    boolean canSign = Files.exists(TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME).keyFile());
     Map<Identity, List<String>> missingIdentities = listIdentitiesWithHosts(config);
     missingIdentities
         .entrySet()
@@ -42,7 +47,7 @@ public final class CertificateGenerator {
             entry -> {
               String name = entry.getKey().name();
               Path file = TlsFiles.locate(directory, name).certificateFile();
-              return !reissuedIds.contains(name)
+              return !(canSign && reissuedIds.contains(name))
                   && Files.exists(file)
                   && CertificateHosts.coversHosts(file, entry.getValue());
             });
@@ -51,7 +56,8 @@ public final class CertificateGenerator {
     }
     try {
       Files.createDirectories(directory);
-      CertificateAuthority authority = openAuthority(directory, config.clusterId());
+      CertificateAuthority authority =
+          openAuthority(directory, config.clusterId(), missingIdentities);
       for (Map.Entry<Identity, List<String>> entry : missingIdentities.entrySet()) {
         Credential credential = authority.issueCredential(entry.getKey(), entry.getValue());
         TlsFiles files = TlsFiles.locate(directory, entry.getKey().name());
@@ -79,7 +85,8 @@ public final class CertificateGenerator {
     return identities;
   }
 
-  private static CertificateAuthority openAuthority(Path directory, String clusterId)
+  private static CertificateAuthority openAuthority(
+      Path directory, String clusterId, Map<Identity, List<String>> missingIdentities)
       throws IOException {
     TlsFiles files = TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME);
     if (!Files.exists(files.certificateFile())) {
@@ -89,7 +96,8 @@ public final class CertificateGenerator {
       throw new ConfigException(
           "cannot sign new certificates without "
               + files.keyFile()
-              + ": restore it, or run this command on the machine that has it");
+              + ": restore it, run this command on the machine that has it, or let your own authority issue "
+              + formatCertificates(missingIdentities));
     }
     Credential root = Credential.readVerifiedPair(files);
     try {
@@ -101,6 +109,16 @@ public final class CertificateGenerator {
           e);
     }
     return new CertificateAuthority(root);
+  }
+
+  private static String formatCertificates(Map<Identity, List<String>> identities) {
+    return identities.entrySet().stream()
+        .map(
+            entry ->
+                entry.getKey().name()
+                    + ".pem"
+                    + (entry.getValue().isEmpty() ? "" : " for " + entry.getValue()))
+        .collect(Collectors.joining(", "));
   }
 
   /** A new authority would replace the old one's key, and no node would accept what it signs. */

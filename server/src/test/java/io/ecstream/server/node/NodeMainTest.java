@@ -3,10 +3,14 @@ package io.ecstream.server.node;
 import static io.ecstream.server.transport.LoopbackPorts.allocateAddress;
 import static io.ecstream.server.transport.SocketFixtures.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.ecstream.server.transport.SocketFixtures;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -83,6 +87,54 @@ class NodeMainTest {
   }
 
   @Test
+  void aNodeDialsTheNewAddressOfAHostName() throws Exception {
+    try (var oldListener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"));
+        var newListener = new ServerSocket()) {
+      int port = oldListener.getLocalPort();
+      newListener.bind(new InetSocketAddress("127.0.0.3", port));
+      Path file = directory.resolve("cluster.yaml");
+      Files.writeString(
+          file,
+          Files.readString(file)
+                  .replaceFirst("(group: 0, address: )'[^']+'", "$1'moved.test:" + port + "'")
+              + "allow_plaintext: true\n");
+      Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 moved.test\n");
+      startNode("s0", "-Djdk.net.hosts.file=" + hostsFile);
+      oldListener.setSoTimeout((int) TIMEOUT.toMillis());
+      oldListener.accept().close();
+      oldListener.close();
+
+      Files.writeString(hostsFile, "127.0.0.3 moved.test\n");
+
+      // By default, the JDK caches the old address for 30 s.
+      newListener.setSoTimeout(20_000);
+      assertThatCode(() -> newListener.accept().close()).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void aNewDataDirectoryAboveALinkedClusterDirectoryIsRefused() throws Exception {
+    Path root = directory;
+    Path target = Files.createDirectories(root.resolve("volume/prod"));
+    Files.writeString(
+        target.resolve("cluster.yaml"),
+        Files.readString(root.resolve("cluster.yaml"))
+            .replace("data_directory: s0", "data_directory: ../s0"));
+    directory = Files.createSymbolicLink(root.resolve("prod"), target);
+
+    assertFails(startNode("s0"), "data_directory '../s0' of s0 is ambiguous");
+
+    Files.createDirectory(root.resolve("s0"));
+    startNode("s0");
+    startNode("s1");
+    SocketFixtures.waitUntil(
+        "the existing and the unambiguous directory are in use",
+        () ->
+            Files.exists(root.resolve("s0/payload-1.segment"))
+                && Files.exists(target.resolve("s1/payload-1.segment")));
+  }
+
+  @Test
   void anUnknownNodeIdFailsWithAMessage() throws Exception {
     assertFails(startNode("p9"), "ecstream: the configuration has no node with id 'p9'");
   }
@@ -107,18 +159,20 @@ class NodeMainTest {
         .doesNotContain("\tat ");
   }
 
-  private Process startNode(String nodeId) throws IOException {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                // A source or sink touches most of its heap, by default 1/4 of the memory.
-                "-Xmx256m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                NodeMain.class.getName(),
-                directory.resolve("cluster.yaml").toString(),
-                nodeId)
-            .start();
+  private Process startNode(String nodeId, String... javaOptions) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of(javaOptions));
+    command.addAll(
+        List.of(
+            // A source or sink touches most of its heap, by default 1/4 of the memory.
+            "-Xmx256m",
+            "-cp",
+            System.getProperty("java.class.path"),
+            NodeMain.class.getName(),
+            directory.resolve("cluster.yaml").toString(),
+            nodeId));
+    Process process = new ProcessBuilder(command).start();
     processes.add(process);
     return process;
   }
