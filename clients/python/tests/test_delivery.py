@@ -88,6 +88,31 @@ def test_text_ids_and_served_predictions_return(
     np.testing.assert_array_equal(results.served_predictions, frame["served_prediction"])
 
 
+def test_a_send_without_events_commits_its_cursor(
+    cluster: LocalCluster, subscriber: Subscriber
+) -> None:
+    frame = generate_frame(20, seed=6)
+    empty_frame = frame.iloc[:0]
+    with Producer(cluster.read_config(), "cursor-only") as producer:
+        producer.send(frame.iloc[:10], cursor=b"first")
+        assert producer.send(empty_frame, cursor=b"second") == 10
+        assert producer.cursor == b"second"
+        with pytest.raises(ValueError, match="cursor must be at most"):
+            producer.send(empty_frame, cursor=bytes(4097))
+        producer.send(frame.iloc[10:])
+        assert producer.cursor == b"second"
+        producer.send(empty_frame, cursor=b"third")
+
+        with Producer(cluster.read_config(), "cursor-only") as successor:
+            assert (successor.committed_sequence, successor.cursor) == (20, b"third")
+        with pytest.raises(ProducerFencedError):
+            producer.send(empty_frame, cursor=b"fourth")
+    with Producer(cluster.read_config(), "cursor-only") as successor:
+        assert successor.cursor == b"third"
+
+    assert_delivered_once(subscriber, frame)
+
+
 def test_producer_ids_are_listed_and_deleted(cluster: LocalCluster) -> None:
     config = cluster.read_config()
     for producer_id in ("scanner-b", "scanner-a"):

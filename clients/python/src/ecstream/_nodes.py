@@ -174,22 +174,26 @@ class Nodes:
         hedge_delay_seconds: float = _HEDGE_DELAY_SECONDS,
         *,
         waits_for_scoring: bool = False,
+        timeout_seconds: float | None = None,
     ) -> ResponseT:
         """Makes an idempotent call of `method`, such as Ingest/GetJob.
 
         While a node does not answer, the call is repeated on the next one without cancelling the
         first, so a slow call still completes. With `waits_for_scoring`, an attempt has the timeout
         of the call, because a new one would also wait for the events committed since the first.
+        `timeout_seconds` replaces the configured timeout.
         """
+        if timeout_seconds is None:
+            timeout_seconds = self._timeout_seconds
         attempt_timeout_seconds = (
-            min(self._timeout_seconds, _MAX_ATTEMPT_TIMEOUT_SECONDS)
+            min(timeout_seconds, _MAX_ATTEMPT_TIMEOUT_SECONDS)
             if waits_for_scoring
             else _ATTEMPT_TIMEOUT_SECONDS
         )
         attempts: dict[int, Any] = {}
         finished_indexes: queue.SimpleQueue[int] = queue.SimpleQueue()
         failures = dict.fromkeys(range(len(self)), "no response")
-        deadline = time.monotonic() + self._timeout_seconds
+        deadline = time.monotonic() + timeout_seconds
         next_index = self._first_index
         try:
             while time.monotonic() < deadline:
@@ -221,7 +225,7 @@ class Nodes:
             for attempt in attempts.values():
                 attempt.cancel()
         raise UnknownOutcomeError(
-            f"no node answered {method} within {self._timeout_seconds} s, so its outcome is "
+            f"no node answered {method} within {timeout_seconds} s, so its outcome is "
             "unknown; check that the cluster is running. "
             + "; ".join(f"{self.describe_node(index)}: {text}" for index, text in failures.items())
         )

@@ -12,7 +12,12 @@ from ecstream._request_sender import PendingRequest, RequestSender
 from ecstream._source_streams import SourceStreams
 from ecstream._streaming import TICK_SECONDS, Clock
 from ecstream.errors import ClientError, ProducerFencedError, UnknownOutcomeError
-from ecstream.v1.ecstream_pb2 import OpenProducerRequest, OpenProducerResponse, ProduceResponse
+from ecstream.v1.ecstream_pb2 import (
+    CursorUpdate,
+    OpenProducerRequest,
+    OpenProducerResponse,
+    ProduceResponse,
+)
 
 _LOGGER = logging.getLogger("ecstream")
 _WARNING_INTERVAL_SECONDS = 5
@@ -32,6 +37,7 @@ class ProduceSession:
         self.epoch = opening.epoch
         self.owner_token = token
         self.cursor = opening.cursor
+        self._cursor_update_count = 0
         self.refusal_count = 0
         self.failover_count = 0
         self._clock = Clock()
@@ -56,6 +62,33 @@ class ProduceSession:
             self._is_sending = True
         self._send_requests(requests, timeout_seconds)
         self._streams.build_messages()
+        self._is_sending = False
+
+    def commit_cursor(self, cursor: bytes, timeout_seconds: float) -> None:
+        """Commits `cursor` without events. No request may be pending."""
+        with self._lock:
+            self._is_sending = True
+        self._cursor_update_count += 1
+        request = OpenProducerRequest(
+            producer_id=self._producer_id,
+            owner_token=self.owner_token,
+            cursor_update=CursorUpdate(
+                committed_sequence=self.committed_sequence,
+                cursor=cursor,
+                update_number=self._cursor_update_count,
+            ),
+        )
+        response = self._nodes.call_method(
+            "Ingest/OpenProducer", request, OpenProducerResponse, timeout_seconds=timeout_seconds
+        )
+        if not response.is_opened:
+            if response.epoch > self.epoch:
+                raise ProducerFencedError(self._producer_id, self.committed_sequence)
+            raise UnknownOutcomeError(
+                f"the cursor was not committed, and producer id {self._producer_id!r} was deleted "
+                "or restored from a backup; open the producer again to learn its committed sequence"
+            )
+        self.cursor = cursor
         self._is_sending = False
 
     def start_idle_polling(self) -> None:

@@ -25,6 +25,12 @@ _MAX_CURSOR_BYTES = 4096
 _MAX_HEADER_BYTES = 384
 
 
+def _validate_cursor(cursor: object) -> bytes:
+    if not isinstance(cursor, bytes) or len(cursor) > _MAX_CURSOR_BYTES:
+        raise ValueError(f"cursor must be at most {_MAX_CURSOR_BYTES} bytes, found {cursor!r:.80}")
+    return cursor
+
+
 class Producer:
     """Sends events exactly once and in order. Not thread-safe.
 
@@ -89,8 +95,9 @@ class Producer:
         Args:
             events: a frame has the columns of `Events.convert_frame`.
             cursor: a position in your input, of at most 4096 bytes. Bytes are committed with the
-                last request. A function gives the cursor of each request, from the number of
-                `events` up to its end. Other requests repeat the previous cursor.
+                last request, or alone if `events` is empty. A function gives the cursor of each
+                request, from the number of `events` up to its end. Other requests repeat the
+                previous cursor.
             timeout_seconds: the longest wait for the next commit.
             allow_labels_without_features: as in `Events.convert_frame`.
 
@@ -115,8 +122,11 @@ class Producer:
         events.validate_values(job)
         encoder = RequestEncoder(events, job)
         requests = list(self._create_requests(events, encoder, job, cursor))
+        final_cursor = None if cursor is None or callable(cursor) else _validate_cursor(cursor)
         try:
             self._session.commit_requests(requests, timeout_seconds)
+            if final_cursor is not None and final_cursor != self.cursor:
+                self._session.commit_cursor(final_cursor, timeout_seconds)
         except BaseException:
             # Requests may still commit, so their sequence numbers must not be used again. The
             # flag precedes the call, which a second signal can interrupt.
@@ -167,11 +177,7 @@ class Producer:
                 request_cursor = cursor(end)
             else:
                 request_cursor = self.cursor if cursor is None or end < len(events) else cursor
-            if not isinstance(request_cursor, bytes) or len(request_cursor) > _MAX_CURSOR_BYTES:
-                raise ValueError(
-                    f"cursor must be at most {_MAX_CURSOR_BYTES} bytes, "
-                    f"found {request_cursor!r:.80}"
-                )
+            _validate_cursor(request_cursor)
             yield PendingRequest(
                 first_sequence + start,
                 first_sequence + end,
