@@ -65,6 +65,7 @@ class SinkCall:
     lag_start_millis: int = 0
     stream_dictionary: TextDictionary = field(default_factory=TextDictionary)
     history_token: HistoryToken = field(default_factory=HistoryToken)
+    pair_list: SubscribeResponse = field(default_factory=SubscribeResponse)
 
     def record_response(
         self, response: SubscribeResponse, has_first_offset: bool, now: int
@@ -76,6 +77,12 @@ class SinkCall:
         self.is_unreachable = False
         if not (self.has_response or has_first_offset):
             self.offset = _get_start_offset(response)
+        if response.sink_pairs:
+            self.pair_list = SubscribeResponse(
+                sink_pairs=response.sink_pairs,
+                sink_pair=response.sink_pair,
+                sink_pairs_version=response.sink_pairs_version,
+            )
         self.has_response, self.requested_millis = True, None
         self.is_unavailable = not response.is_healthy and is_heartbeat(response)
         if not self.is_unavailable:

@@ -78,6 +78,7 @@ class ResultReceiver:
         if call.is_unavailable:
             self._session.on_problem(endpoint.address, _UNHEALTHY, is_failover=False)
         is_accepting = not (self.is_accepted or call.is_unavailable)
+        had_token = self.request.history_token.end_offset > 0
         has_new_history = (self.is_accepted or is_accepting) and self._update_history_token(
             call, response
         )
@@ -86,7 +87,10 @@ class ResultReceiver:
             self._is_filtered = response.HasField("filtered")
             self.accepted_offset = self.request.first_offset = call.offset
             self.request.expected_creation_token = response.creation_token
-        has_new_pairs = self._directory.update_pairs(response)
+        if has_new_history or (not had_token and self.request.history_token.end_offset > 0):
+            has_new_pairs = self._directory.replace_pairs(call.pair_list)
+        else:
+            has_new_pairs = self._directory.update_pairs(response)
         if has_new_pairs or has_new_history or (is_accepting and len(self._readers) > 1):
             self._restart_readers()
             self._session.set_sinks(self._directory.list_addresses())

@@ -25,6 +25,12 @@ class SinkDirectory:
     def list_addresses(self) -> list[str]:
         return [address for pair in self.pairs for address in pair.addresses]
 
+    def replace_pairs(self, response: SubscribeResponse) -> bool:
+        """Like `update_pairs`, but also takes a list whose version is not higher."""
+        if response.sink_pairs:
+            self.version = 0
+        return self.update_pairs(response)
+
     def update_pairs(self, response: SubscribeResponse) -> bool:
         """Returns whether `response` has changed the pairs."""
         if not response.sink_pairs or response.sink_pairs_version < self.version:

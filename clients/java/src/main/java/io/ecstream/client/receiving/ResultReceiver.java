@@ -154,11 +154,18 @@ public final class ResultReceiver {
       listener.onProblem(endpoint.address(), UNHEALTHY, false);
     }
     boolean isAccepting = !isAccepted && !call.isUnavailable;
+    HistoryToken previousToken = request.getHistoryToken();
     boolean hasNewHistory = (isAccepted || isAccepting) && updateHistoryToken(call, response);
     if (isAccepting) {
       acceptSubscription(call, response);
     }
-    boolean hasNewPairs = directory.updatePairs(response);
+    // The first token may also be of another history than the list, which a restore has discarded.
+    boolean hasFirstToken =
+        previousToken.getEndOffset() == 0 && request.getHistoryToken().getEndOffset() > 0;
+    boolean hasNewPairs =
+        hasNewHistory || hasFirstToken
+            ? directory.replacePairs(call.pairList)
+            : directory.updatePairs(response);
     if (hasNewPairs || hasNewHistory || (isAccepting && readers.size() > 1)) {
       restartReaders();
       transport.setSinks(directory.listAddresses());

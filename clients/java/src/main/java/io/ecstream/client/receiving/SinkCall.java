@@ -31,6 +31,9 @@ final class SinkCall {
   /** The sink has verified this token before it responds. */
   HistoryToken historyToken = HistoryToken.getDefaultInstance();
 
+  /** The latest list of pairs that the sink has sent, without the results of its response. */
+  SubscribeResponse pairList = SubscribeResponse.getDefaultInstance();
+
   boolean hasResponse;
   boolean hasDelivered;
 
@@ -80,6 +83,9 @@ final class SinkCall {
     }
     if (!hasResponse && !hasFirstOffset) {
       offset = ResultDecoder.getStartOffset(response);
+    }
+    if (response.getSinkPairsCount() > 0) {
+      pairList = response.toBuilder().clearBatches().clearFiltered().build();
     }
     hasResponse = true;
     isUnreachable = false;

@@ -70,6 +70,17 @@ final class SinkDirectory {
     return !pairs.equals(previousPairs);
   }
 
+  /**
+   * Like {@link #updatePairs}, but also takes a list whose version is not higher. A restore from a
+   * backup reuses versions, so they order only the lists of one history.
+   */
+  boolean replacePairs(SubscribeResponse response) {
+    if (response.getSinkPairsCount() > 0) {
+      version = 0;
+    }
+    return updatePairs(response);
+  }
+
   private static SinkPair mergeAddresses(SinkPair pair, SubscribeResponse response) {
     Set<String> addresses = new LinkedHashSet<>(pair.getAddressesList());
     response.getSinkPairsList().stream()
