@@ -156,17 +156,20 @@ public final class ConsumeCommand implements Callable<Integer> {
     }
     long endOffset = getEndOffset(initialSubscription);
     Subscription subscription = initialSubscription;
+    // Names the rows of the rotated files, which a restore before the next opening can discard.
+    String historyToken = "";
     while (true) {
       try (OutputState state = OutputState.open(path)) {
         state.selectOwner(config.clusterId(), subscription);
         subscription = completeRotation(config, subscription, state);
-        try (Subscriber subscriber = openSubscriber(config, subscription);
+        try (Subscriber subscriber = openSubscriber(config, subscription, historyToken);
             StopSignal stopSignal = new StopSignal();
             ResultFile file = ResultFile.tryOpen(path, state, subscription, getFormat())) {
           if (file != null) {
             ResultCopier copier = new ResultCopier(subscriber, file, getFormat());
             boolean isAtEnd =
                 copier.copyResults(endOffset, stopSignal, progress, waits) >= endOffset;
+            historyToken = subscriber.getHistoryToken();
             boolean isErased = file.finishWrites();
             if ((isAtEnd && !isErased) || stopSignal.isReceived()) {
               return;
@@ -221,9 +224,11 @@ public final class ConsumeCommand implements Callable<Integer> {
     return subscription;
   }
 
-  private static Subscriber openSubscriber(ClientConfig config, Subscription subscription)
+  private static Subscriber openSubscriber(
+      ClientConfig config, Subscription subscription, String historyToken)
       throws InterruptedException {
-    return Subscriber.open(config, subscription.getName(), subscription.getPosition());
+    return Subscriber.open(
+        config, subscription.getName(), subscription.getPosition(), historyToken);
   }
 
   /** Once the cluster has answered a call, a timeout means an outage and not a wrong address. */
