@@ -163,7 +163,7 @@ public final class ResultReceiver {
     boolean hasFirstToken =
         previousToken.getEndOffset() == 0 && request.getHistoryToken().getEndOffset() > 0;
     boolean hasNewPairs =
-        hasNewHistory || hasFirstToken
+        (hasNewHistory || hasFirstToken)
             ? directory.replacePairs(call.pairList)
             : directory.updatePairs(response);
     if (hasNewPairs || hasNewHistory || (isAccepting && readers.size() > 1)) {
