@@ -76,8 +76,9 @@ class InvalidRequestTest {
     CompletableFuture<Long> unused =
         sendAndEndCall(0)
             .whenComplete(
-                (sequence, failure) ->
-                    Uninterruptibles.awaitUninterruptibly(flushEnd, 1, TimeUnit.SECONDS));
+                (sequence, failure) -> {
+                  var unusedIsFlushed = Uninterruptibles.awaitUninterruptibly(flushEnd, 1, TimeUnit.SECONDS);
+                });
     CompletableFuture<Long> second = producer.send(Event.createUnlabelled("s", 1, 1));
     startRejecting();
 
