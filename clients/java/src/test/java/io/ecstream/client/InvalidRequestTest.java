@@ -77,7 +77,8 @@ class InvalidRequestTest {
         sendAndEndCall(0)
             .whenComplete(
                 (sequence, failure) -> {
-                  var unusedIsFlushed = Uninterruptibles.awaitUninterruptibly(flushEnd, 1, TimeUnit.SECONDS);
+                  var unusedIsFlushed =
+                      Uninterruptibles.awaitUninterruptibly(flushEnd, 1, TimeUnit.SECONDS);
                 });
     CompletableFuture<Long> second = producer.send(Event.createUnlabelled("s", 1, 1));
     startRejecting();
