@@ -7,4 +7,4 @@
 - **Fix:** A disordered time is raised to the report time, by which the version existed. The check compares the older versions with the selected version's time, not with T.
 - **Test:** `WallClockTest.selectionByTimeFailsBetweenTheLastCorrectTimeAndABackwardJump`, `KeptModelsTest.aVersionWithAnEarlierTimeThanItsPredecessorHasItsReportTime`.
 - **Cost:** A version whose predecessor a lagging sink computed later is dated later by the delay of its checkpoint. After a backward jump, `--at` refuses the versions that are dated before the last time from before the jump, also once the clock has passed that time.
-- **Limit:** A clock error that leaves the kept times in order cannot be seen in them.
+- **Open:** A clock error that leaves the kept times in order cannot be seen in them: a run that is an hour earlier, with correct clocks, stores the same times. `WallClockTest.aClockThatWasAlwaysSlowSelectsNoLaterVersion` is an expected failure.

@@ -9,6 +9,7 @@ import io.ecstream.protocol.v1.ModelSummary.Reason;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.SavedModel;
+import io.ecstream.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,6 +128,20 @@ final class WallClockTest {
 
     assertThat(exportModel(first.getTimeMillis())).isEqualTo(first.getNextBatch());
     assertThat(exportModel(last.getTimeMillis() + 1_000)).isEqualTo(last.getNextBatch());
+  }
+
+  @Test
+  @ExpectedFailure("the times of a clock that was always slow are in order")
+  void aClockThatWasAlwaysSlowSelectsNoLaterVersion() {
+    Duration error = Duration.ofHours(-1);
+    setClockError(error);
+    run.runForMillis(3 * INTERVAL_MILLIS);
+    Checkpoint first = listPeriodicVersions().getFirst();
+
+    assertThat(exportModel(first.getTimeMillis() - error.toMillis()))
+        .satisfiesAnyOf(
+            outcome -> assertThat(outcome).isEqualTo(first.getNextBatch()),
+            outcome -> assertThat(outcome.toString()).contains("a sink's clock was wrong"));
   }
 
   private Stream<SimulatedNode> streamSinks() {
