@@ -142,7 +142,9 @@ final class SendWindow {
     if (awaitCommit(timeoutNanos)) {
       return true;
     }
-    throwIfFailed();
+    if (hasFailedFutures) {
+      throwIfFailed();
+    }
     return false;
   }
 

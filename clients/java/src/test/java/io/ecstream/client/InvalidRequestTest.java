@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -12,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One source finds a request invalid, while an attempt at another can still commit (P2). */
 @Timeout(60)
@@ -70,8 +73,9 @@ class InvalidRequestTest {
     assertThat(producer.getCommittedSequence()).isEqualTo(1);
   }
 
-  @Test
-  void flushThrowsOnlyAfterEveryFutureHasFailed() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 60_000})
+  void flushThrowsOnlyAfterEveryFutureHasFailed(long timeoutMillis) throws Exception {
     CountDownLatch flushEnd = new CountDownLatch(1);
     CompletableFuture<Long> unused =
         sendAndEndCall(0)
@@ -83,7 +87,11 @@ class InvalidRequestTest {
     CompletableFuture<Long> second = producer.send(Event.createUnlabelled("s", 1, 1));
     startRejecting();
 
-    assertThatThrownBy(producer::flush).hasMessageContaining("x is infinite");
+    assertThatThrownBy(
+            () -> {
+              while (!producer.flush(Duration.ofMillis(timeoutMillis))) {}
+            })
+        .hasMessageContaining("x is infinite");
     boolean hasFailed = second.isCompletedExceptionally();
     flushEnd.countDown();
 

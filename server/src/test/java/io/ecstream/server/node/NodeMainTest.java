@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.ecstream.server.transport.SocketFixtures;
+import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -132,6 +133,27 @@ class NodeMainTest {
         () ->
             Files.exists(root.resolve("s0/payload-1.segment"))
                 && Files.exists(target.resolve("s1/payload-1.segment")));
+  }
+
+  @Test
+  @ExpectedFailure("the real path does not show the links through which a node has been started")
+  void theRealPathFindsTheDataThatAnEarlierReleaseStoredAboveALink() throws Exception {
+    Path root = directory;
+    directory = Files.createDirectories(root.resolve("volume/prod"));
+    Files.writeString(
+        directory.resolve("cluster.yaml"),
+        Files.readString(root.resolve("cluster.yaml"))
+            .replace("data_directory: s0", "data_directory: ../s0"));
+    Files.createSymbolicLink(root.resolve("prod"), directory);
+    Path storedLock = Files.createDirectory(root.resolve("s0")).resolve("storage.lock");
+    Path newDirectory = root.resolve("volume/s0");
+
+    Process source = startNode("s0");
+    SocketFixtures.waitUntil(
+        "s0 has exited or opened a data directory",
+        () -> !source.isAlive() || Files.exists(storedLock) || Files.exists(newDirectory));
+
+    assertThat(newDirectory).doesNotExist();
   }
 
   @Test
