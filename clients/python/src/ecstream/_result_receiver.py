@@ -88,9 +88,9 @@ class ResultReceiver:
             self.accepted_offset = self.request.first_offset = call.offset
             self.request.expected_creation_token = response.creation_token
         if has_new_history or (not had_token and self.request.history_token.end_offset > 0):
-            has_new_pairs = self._directory.replace_pairs(call.pair_list)
+            has_new_pairs = self._directory.replace_pairs(endpoint.address, call.pair_list)
         else:
-            has_new_pairs = self._directory.update_pairs(response)
+            has_new_pairs = self._directory.update_pairs(endpoint.address, response)
         if has_new_pairs or has_new_history or (is_accepting and len(self._readers) > 1):
             self._restart_readers()
             self._session.set_sinks(self._directory.list_addresses())

@@ -6,11 +6,21 @@ from copy import deepcopy
 from ecstream.v1.ecstream_pb2 import SinkPair, SubscribeResponse
 
 
-def _merge_addresses(pair: SinkPair, response: SubscribeResponse) -> SinkPair:
-    merged = deepcopy(pair)
-    for other in response.sink_pairs:
-        if other.number == pair.number:
-            merged.addresses[:] = dict.fromkeys([*pair.addresses, *other.addresses])
+def _merge_addresses(
+    pairs: list[SinkPair], sender_address: str, response: SubscribeResponse
+) -> list[SinkPair]:
+    numbers_by_address: dict[str, int] = {}
+    for pair in [*pairs, *response.sink_pairs]:
+        for address in pair.addresses:
+            numbers_by_address.setdefault(address, pair.number)
+    for pair in response.sink_pairs:
+        if sender_address in pair.addresses:
+            numbers_by_address[sender_address] = pair.number
+    merged = deepcopy(pairs)
+    for pair in merged:
+        pair.addresses[:] = [
+            address for address, number in numbers_by_address.items() if number == pair.number
+        ]
     return merged
 
 
@@ -25,13 +35,13 @@ class SinkDirectory:
     def list_addresses(self) -> list[str]:
         return [address for pair in self.pairs for address in pair.addresses]
 
-    def replace_pairs(self, response: SubscribeResponse) -> bool:
+    def replace_pairs(self, sender_address: str, response: SubscribeResponse) -> bool:
         """Like `update_pairs`, but also takes a list whose version is not higher."""
         if response.sink_pairs:
             self.version = 0
-        return self.update_pairs(response)
+        return self.update_pairs(sender_address, response)
 
-    def update_pairs(self, response: SubscribeResponse) -> bool:
+    def update_pairs(self, sender_address: str, response: SubscribeResponse) -> bool:
         """Returns whether `response` has changed the pairs."""
         if not response.sink_pairs or response.sink_pairs_version < self.version:
             return False
@@ -39,7 +49,7 @@ class SinkDirectory:
             self.version = response.sink_pairs_version
             self._listed_pairs = list(response.sink_pairs)
         else:
-            merged = [_merge_addresses(pair, response) for pair in self._listed_pairs]
+            merged = _merge_addresses(self._listed_pairs, sender_address, response)
             if merged == self._listed_pairs:
                 return False
             self._listed_pairs = merged

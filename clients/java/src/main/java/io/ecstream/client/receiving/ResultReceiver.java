@@ -164,8 +164,8 @@ public final class ResultReceiver {
         previousToken.getEndOffset() == 0 && request.getHistoryToken().getEndOffset() > 0;
     boolean hasNewPairs =
         (hasNewHistory || hasFirstToken)
-            ? directory.replacePairs(call.pairList)
-            : directory.updatePairs(response);
+            ? directory.replacePairs(endpoint.address(), call.pairList)
+            : directory.updatePairs(endpoint.address(), response);
     if (hasNewPairs || hasNewHistory || (isAccepting && readers.size() > 1)) {
       restartReaders();
       transport.setSinks(directory.listAddresses());

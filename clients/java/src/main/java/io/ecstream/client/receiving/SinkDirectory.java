@@ -1,10 +1,15 @@
 package io.ecstream.client.receiving;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.protocol.v1.SubscribeResponse;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -16,7 +21,8 @@ import java.util.Set;
  * some of them are listed, the others may be stale, so the listed ones are used beside them.
  *
  * <p>A sink lists the addresses of its own cluster.yaml, so after a host's replacement two lists of
- * one version can differ. Neither is known to be the newer, so the addresses of both are used.
+ * one version can differ. Neither is known to be the newer, so the addresses of both are used. Each
+ * address belongs to one pair, and only the sink at that address can change which.
  */
 final class SinkDirectory {
   private final List<String> configuredAddresses;
@@ -44,7 +50,7 @@ final class SinkDirectory {
   }
 
   /** Returns whether {@code response} has changed the pairs. */
-  boolean updatePairs(SubscribeResponse response) {
+  boolean updatePairs(String senderAddress, SubscribeResponse response) {
     if (response.getSinkPairsCount() == 0 || response.getSinkPairsVersion() < version) {
       return false;
     }
@@ -52,8 +58,7 @@ final class SinkDirectory {
       version = response.getSinkPairsVersion();
       listedPairs = response.getSinkPairsList();
     } else {
-      List<SinkPair> merged =
-          listedPairs.stream().map(pair -> mergeAddresses(pair, response)).toList();
+      List<SinkPair> merged = mergeAddresses(senderAddress, response);
       if (merged.equals(listedPairs)) {
         return false;
       }
@@ -74,19 +79,29 @@ final class SinkDirectory {
    * Like {@link #updatePairs}, but also takes a list whose version is not higher. A restore from a
    * backup reuses versions, so they order only the lists of one history.
    */
-  boolean replacePairs(SubscribeResponse response) {
+  boolean replacePairs(String senderAddress, SubscribeResponse response) {
     if (response.getSinkPairsCount() > 0) {
       version = 0;
     }
-    return updatePairs(response);
+    return updatePairs(senderAddress, response);
   }
 
-  private static SinkPair mergeAddresses(SinkPair pair, SubscribeResponse response) {
-    Set<String> addresses = new LinkedHashSet<>(pair.getAddressesList());
+  private List<SinkPair> mergeAddresses(String senderAddress, SubscribeResponse response) {
+    Map<String, Integer> numbersByAddress = new LinkedHashMap<>();
+    for (SinkPair pair : Iterables.concat(listedPairs, response.getSinkPairsList())) {
+      pair.getAddressesList()
+          .forEach(address -> numbersByAddress.putIfAbsent(address, pair.getNumber()));
+    }
     response.getSinkPairsList().stream()
-        .filter(other -> other.getNumber() == pair.getNumber())
-        .forEach(other -> addresses.addAll(other.getAddressesList()));
-    return pair.toBuilder().clearAddresses().addAllAddresses(addresses).build();
+        .filter(pair -> pair.getAddressesList().contains(senderAddress))
+        .forEach(pair -> numbersByAddress.put(senderAddress, pair.getNumber()));
+    List<SinkPair> merged = new ArrayList<>();
+    for (SinkPair pair : listedPairs) {
+      Set<String> addresses =
+          Maps.filterValues(numbersByAddress, number -> number == pair.getNumber()).keySet();
+      merged.add(pair.toBuilder().clearAddresses().addAllAddresses(addresses).build());
+    }
+    return merged;
   }
 
   private SinkPair applyConfiguredAddresses(SinkPair pair) {
