@@ -86,6 +86,8 @@ final class GapInspector implements AutoCloseable {
    * Throws like {@link #findCompactedGaps}.
    */
   boolean hasOtherRecord(int partition, RecordFingerprint expected) throws InterruptedException {
+    // A check follows a change of brokers, and a fetch from a silent one blocks until its timeout.
+    leaders.remove(partition);
     return fetchBatches(partition, expected.offset()).stream()
         .limit(1)
         .flatMap(Streams::stream)
