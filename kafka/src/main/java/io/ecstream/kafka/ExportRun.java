@@ -1,6 +1,7 @@
 package io.ecstream.kafka;
 
 import com.google.protobuf.ByteString;
+import io.ecstream.client.ClientException;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.kafka.sharing.Assignment;
@@ -48,10 +49,20 @@ final class ExportRun implements AutoCloseable {
     compactionCheck.checkTopic();
     ExportPosition position = acquireShards();
     PositionCheck check = PositionCheck.create(services, position);
-    if (options.reconciles()) {
-      reconcileTopic(check);
-      return;
+    try {
+      if (options.reconciles()) {
+        reconcileTopic(check);
+      } else {
+        continueExport(check, compactionCheck);
+      }
+    } catch (ClientException e) {
+      throw check.translateFailure(e);
     }
+  }
+
+  private void continueExport(PositionCheck check, CompactionCheck compactionCheck)
+      throws InterruptedException {
+    ExportPosition position = check.position();
     check.checkPosition(writer);
     ByteString endOffsets = position.getHighestRecord().history().sample().endOffsets();
     try (TruncationMonitor monitor =

@@ -146,22 +146,20 @@ record PositionCheck(
 
   /** Opens the subscription at the position of {@code share}, unless a restore has discarded it. */
   Subscriber openSubscriber(Assignment share) throws InterruptedException {
-    PositionRecord highest = position.getHighestRecord();
-    try {
-      return Subscriber.open(
-          cluster,
-          subscription.getName(),
-          position.getLowestNextOffset(share),
-          highest.history().token());
-    } catch (ClientException e) {
-      if (!PositionHistory.isTokenRejection(e)) {
-        throw e;
-      }
-      throw new IllegalArgumentException(
-          "topic '%s' has the results of subscription '%s' through offset %d, but the cluster's history differs from theirs. %s"
-              .formatted(
-                  topic, subscription.getName(), highest.getNextOffset() - 1, RESTORE_REMEDY));
-    }
+    return Subscriber.open(
+        cluster,
+        subscription.getName(),
+        position.getLowestNextOffset(share),
+        position.getHighestRecord().history().token());
+  }
+
+  /** Replaces a subscriber's advice about its history token with that for an export. */
+  RuntimeException translateFailure(ClientException failure) {
+    return PositionHistory.isTokenRejection(failure)
+        ? new IllegalArgumentException(
+            "topic '%s' has results of subscription '%s', but the cluster's history differs from theirs. %s"
+                .formatted(topic, subscription.getName(), RESTORE_REMEDY))
+        : failure;
   }
 
   void reportGap(ConnectorListener listener) {
