@@ -7,3 +7,4 @@
 - **Test:** `JoinStateCases.discardsAStateDirectoryOfReplacedChangelogs`, and `JoinBacklogTest.replacesTheSentinelInEachTickWithAChange`.
 - **Cost:** Up to 4 small changelog records per partition and tick of 250 ms, of which a join with expiring ids already wrote 2.
 - **Limits, from reading the code:** A store passes if it has less than one tick of lost changes, or if its offset lies within the changelog's last tick of changes.
+  `RestoredChangelogTest` has an expected failure for each.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.kafka.GroupLossDetector;
@@ -14,8 +15,10 @@ import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.LossReporter;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.testing.ExpectedFailure;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,6 +30,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 
 /** Imports and joins of a topic from which Kafka has removed records. */
@@ -214,6 +218,60 @@ abstract class ImportLossCases extends KafkaFixture {
     }
 
     assertThat(log).content().contains("partition 0: Kafka replaced records below offset 1");
+  }
+
+  @Test
+  @ExpectedFailure("Kafka has deleted the record that the import compares")
+  void reportsAReplacedRecordThatIsDeleted() throws Exception {
+    sendEvent(0, 0);
+    runSuccessfully(listImportArguments("--until-end"));
+    restartWithLog(inputTopic, createLogOfOtherEvents(1, 2));
+    deleteRecords(inputTopic, 0, 1);
+
+    assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
+  }
+
+  @Test
+  @ExpectedFailure("Kafka has compacted the record that the import compares")
+  void reportsAReplacedRecordThatIsCompacted() throws Exception {
+    sendEvent(0, 0);
+    runSuccessfully(listImportArguments("--until-end"));
+    restartWithLog(inputTopic, removeFirstBatch(createLogOfOtherEvents(1, 2)));
+
+    assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
+  }
+
+  /** A cursor of an earlier release has no hash either. */
+  @Test
+  @ExpectedFailure("the cursor has no hash before the import has read a record of the partition")
+  void reportsAReplacedRecordBelowItsStartOffset() throws Exception {
+    sendEvent(0, 0);
+    runSuccessfully(listImportArguments("--until-end", "--from=latest"));
+    restartWithLog(inputTopic, createLogOfOtherEvents(1, 2));
+
+    assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
+  }
+
+  @Test
+  @ExpectedFailure("the import compares no aborted record and no transaction marker")
+  void reportsRecordsThatReplaceAnAbortedTransaction() throws Exception {
+    sendEvent(0, 0);
+    byte[] commonBytes = Files.readAllBytes(findSegmentFile(inputTopic, "log"));
+    try (var transactional = createTransactionalProducer()) {
+      transactional.beginTransaction();
+      transactional.send(createRecord(0, 1)).get();
+      transactional.abortTransaction();
+    }
+    runSuccessfully(listImportArguments("--until-end"));
+    byte[] otherBytes = removeFirstBatch(createLogOfOtherEvents(0, 2, 3, 4));
+    restartWithLog(inputTopic, Bytes.concat(commonBytes, otherBytes));
+
+    assertThat(runForFailure(listImportArguments("--until-end"))).contains("--skip-deleted");
+  }
+
+  private static byte[] removeFirstBatch(byte[] segment) {
+    int batchBytes = MemoryRecords.readableRecords(ByteBuffer.wrap(segment)).firstBatchSize();
+    return Arrays.copyOfRange(segment, batchBytes, segment.length);
   }
 
   /** Returns a segment of the first leader epoch. */
