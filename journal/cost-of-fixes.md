@@ -84,6 +84,16 @@ With the deferred runs and the growing responses, but before requests had an `ow
 | Longest gap, ms | 22, 20, 18 | 17, 17, 19 |
 | CPU of the nodes | 4.30, 4.01, 4.13 | 4.42, 4.06, 4.07 |
 
+With the owner tokens and the credit after a sink's pause. Every run of the later commit was slower, and only those runs had much steal time, so this comparison neither shows nor excludes a cost:
+
+| Figure | `b1ccc64b` | `feea7e49` |
+| --- | --- | --- |
+| p50, ms | 18, 18, 18 | 20, 25, 20 |
+| p99.9, ms | 32, 35, 32 | 66, 394, 180 |
+| Longest gap, ms | 17, 18, 18 | 21, 96, 47 |
+| CPU of the nodes | 4.79, 4.66, 4.39 | 4.86, 5.48, 5.09 |
+| Steal, cores | 0.07, 0.06, 0.02 | 1.15, 4.21, 3.22 |
+
 ## 4 sources and 40 processors, 4 million events/s
 
 | Figure | `b1ccc64b` | `91e53cdc` |
