@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.ProgressReporter;
+import io.ecstream.kafka.BrokerPoller;
 import io.ecstream.kafka.ExportOptions;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.KafkaExporter;
@@ -49,6 +50,7 @@ abstract class FormerLeaderCases extends KafkaFixture {
           new KafkaClients(
               Map.of(
                   "bootstrap.servers", brokers.first().address(), "metadata.max.age.ms", 300_000));
+      waitForTopicAtEachBroker(kafka, List.of(brokers.first().address()), outputTopic);
       var config = cluster.getCluster().getConfig();
       PrintWriter errors = new PrintWriter(System.err, true, UTF_8);
       ProgressReporter progress = new ProgressReporter(errors, "results exported");
@@ -70,7 +72,10 @@ abstract class FormerLeaderCases extends KafkaFixture {
       Thread.ofPlatform().start(export);
       closer.register(() -> export.cancel(true));
       produceEvents(1, ByteString.EMPTY);
-      await().atMost(TIMEOUT).until(() -> progress.getCount() == 1);
+      await().atMost(TIMEOUT).until(() -> progress.getCount() == 1 || export.isDone());
+      if (export.isDone()) {
+        throw new AssertionError("the export ended before the fault", export.exceptionNow());
+      }
       Thread.sleep(Duration.ofSeconds(3)); // The export stores its last sample of end offsets.
       brokers.replaceLeader();
 
@@ -138,6 +143,20 @@ abstract class FormerLeaderCases extends KafkaFixture {
   private void sendWithNewProducer(KafkaBroker target, long eventId) throws Exception {
     try (var writer = createProducer(Map.of("bootstrap.servers", target.address()))) {
       writer.send(createRecord(0, eventId)).get();
+    }
+  }
+
+  /** The controller confirms a new topic before the brokers list it. */
+  private static void waitForTopicAtEachBroker(
+      KafkaClients kafka, List<String> addresses, String topic) {
+    try (BrokerPoller poller = new BrokerPoller(kafka)) {
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> poller.fetchMetadata(addresses, addresses, List.of(topic)).values(),
+              responses ->
+                  responses.size() == 2
+                      && responses.stream().allMatch(response -> response.errors().isEmpty()));
     }
   }
 }
