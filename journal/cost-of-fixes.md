@@ -94,6 +94,15 @@ With the owner tokens and the credit after a sink's pause. Every run of the late
 | CPU of the nodes | 4.79, 4.66, 4.39 | 4.86, 5.48, 5.09 |
 | Steal, cores | 0.07, 0.06, 0.02 | 1.15, 4.21, 3.22 |
 
+The same fixes and later ones, with at most 0.05 cores of steal time. The later commit ran first, and its gap of 70 ms was outside the fault:
+
+| Figure | `b1ccc64b` | `5d5538f2` |
+| --- | --- | --- |
+| p50, ms | 19, 19, 18 | 18, 18, 18 |
+| p99.9, ms | 32, 32, 30 | 30, 29, 78 |
+| Longest gap, ms | 17, 19, 18 | 16, 16, 70 |
+| CPU of the nodes | 4.64, 4.70, 4.41 | 4.51, 4.41, 4.61 |
+
 ## 4 sources and 40 processors, 4 million events/s
 
 | Figure | `b1ccc64b` | `91e53cdc` |
