@@ -5,5 +5,6 @@
 - **Cause:** After 400 ms without scoring, `CreditWindow` sets no limit, so that the backlog absorbs an outage. The flood's waiting events are then committed at once, and results leave in one order.
   The queue shrinks by only an eighth of the scoring rate, so that producers continue meanwhile.
 - **Fix:** None. A short stall and an outage look the same at 400 ms, and a longer timeout would delay acknowledgements in every outage.
-- **Failed attempts:** None.
+- **Failed attempt:** In an outage, the limit doubled at 400 ms and then every 200 ms, instead of being lifted. The test's worst latency fell to 440 ms, so it still failed.
+  That only moves the threshold, since a stall of 2 s then admits 512 windows. It was not kept, because it also throttles producers for longer in every outage.
 - **Test:** `FloodTest.quietProducerRegainsItsLatencyAfterAStallOfScoring`, an expected failure.
