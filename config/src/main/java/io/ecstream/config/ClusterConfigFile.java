@@ -128,8 +128,10 @@ public final class ClusterConfigFile {
 
   /**
    * Throws {@link ConfigException} if the data directory of {@code node} does not exist, and
-   * depends on whether {@code file} is named through a symbolic link, because {@link #read} removes
-   * each {@code ..} lexically. The node's data may then be in the other location.
+   * depends on whether {@code file} is named through a symbolic link, because {@link #read}
+   * resolves paths lexically. The node's data may then be in the other location. If {@code file}
+   * itself is a link, that location must exist, since its target is often only a store of
+   * configuration files.
    */
   public static void requireUnambiguousDataDirectory(Path file, NodeConfig node) {
     if (Files.exists(node.dataDirectory())) {
@@ -154,6 +156,13 @@ public final class ClusterConfigFile {
             "%s: data_directory '%s' of %s is ambiguous, because '..' follows a symbolic link and can mean %s or %s; use an absolute path"
                 .formatted(
                     file, configuredPath, node.id(), ancestor.toRealPath(), ancestor.normalize()));
+      }
+      Path targetDataDirectory = file.toRealPath().resolveSibling(configuredPath).normalize();
+      if (Files.exists(targetDataDirectory)) {
+        throw new ConfigException(
+            "%s: data_directory '%s' of %s is ambiguous, because the file is a symbolic link, and %s exists but %s does not; use an absolute path"
+                .formatted(
+                    file, configuredPath, node.id(), targetDataDirectory, node.dataDirectory()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
