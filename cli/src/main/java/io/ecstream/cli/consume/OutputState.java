@@ -130,16 +130,24 @@ final class OutputState implements Closeable {
     }
   }
 
-  /** Ignores the state of another subscription, or of a cluster that was since restored. */
+  /** Ignores the state of another subscription, or one whose rows a restore has all discarded. */
   synchronized void selectOwner(@Nullable String clusterId, Subscription subscription) {
     long hash =
         hashText(
             clusterId + "\n" + subscription.getName() + "\n" + subscription.getCreationToken());
-    if (hash != ownerHash || subscription.getPosition() < committedOffset) {
+    long position = subscription.getPosition();
+    if (hash != ownerHash || hasDiscardedRowsFrom(position)) {
+      head = hash == ownerHash && hasRowsBelow(position) ? head : new byte[0];
       ownerHash = hash;
       historyToken = "";
-      head = new byte[0];
     }
+  }
+
+  /**
+   * Returns whether a restore of the cluster has moved the subscription back to {@code position}.
+   */
+  synchronized boolean hasDiscardedRowsFrom(long position) {
+    return position < committedOffset;
   }
 
   /** Returns a subscriber's token that names at least the results in the output. */

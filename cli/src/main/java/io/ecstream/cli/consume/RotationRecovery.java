@@ -100,6 +100,7 @@ final class RotationRecovery {
 
   private long attemptRecovery() throws IOException, InterruptedException {
     long position = subscription.getPosition();
+    boolean hasDiscardedRows = state.hasDiscardedRowsFrom(position);
     if (state.mayCopyHaveRowsFrom(position)) {
       archives.awaitCompression();
     }
@@ -119,7 +120,7 @@ final class RotationRecovery {
     }
     if (archive != null && isComplete(archive.layout())) {
       long archiveEnd = finishArchive(archive);
-      return isEmpty ? Math.max(position, archiveEnd) : position;
+      return isEmpty && !hasDiscardedRows ? Math.max(position, archiveEnd) : position;
     }
     if (missingRows != null && isErased && tryRestoreRows(missingRows)) {
       restoredRows = missingRows;
@@ -130,7 +131,7 @@ final class RotationRecovery {
     if (archive != null || (isErased && !mayBeIntact)) {
       throw saveRecentRows();
     }
-    if (isEmpty && !isErased && state.mayHaveRowsFrom(position)) {
+    if (isEmpty && !isErased && !hasDiscardedRows && state.mayHaveRowsFrom(position)) {
       throw new IOException(
           "%s was moved or deleted, and may have uncommitted rows from offset %d on, which a new file would repeat. Move it back and run the command again, or delete %s to write those rows again"
               .formatted(file, position, state.path));
@@ -198,6 +199,9 @@ final class RotationRecovery {
     }
     Range range = new Range(archive.completeBytes(), state.getValidEndBytes());
     try {
+      if (state.hasDiscardedRowsFrom(subscription.getPosition())) {
+        range = limitToCommittedRows(range);
+      }
       ResultFileLayout rows = archives.scanRows(openRows(range));
       boolean isWhole =
           !state.isAfterPowerLoss() || rows.nextOffset() >= archives.getCommittedEnd();
@@ -205,6 +209,17 @@ final class RotationRecovery {
     } catch (IllegalArgumentException _) {
       return null; // A kill during a write has left newer rows in place of the oldest ones.
     }
+  }
+
+  private Range limitToCommittedRows(Range rows) throws IOException {
+    ResultFileLayout layout =
+        ResultFileLayout.scanFile(
+            openRows(rows),
+            subscription.getPosition(),
+            subscription.hasFilter(),
+            state.getFormat());
+    return new Range(
+        rows.startBytes(), rows.startBytes() + layout.committedBytes() - header.length);
   }
 
   /** The output may have the start of {@code rows}, from a restoration that was killed. */

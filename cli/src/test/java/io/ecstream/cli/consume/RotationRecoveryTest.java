@@ -163,6 +163,47 @@ class RotationRecoveryTest extends RotationFixture {
     assertThat(completeRotation(0)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresOnlyTheRowsBelowThePositionOfARestoredCluster(boolean deletesFile) throws Exception {
+    writeCopy("results.csv.1", joinRows(1));
+    writeRows(
+        output -> {
+          output.recordCommit(4);
+          eraseFile(output, deletesFile);
+        });
+
+    assertThat(completeRotation(3)).isEqualTo(3);
+    assertThat(file).hasContent(joinRows(0) + ROWS.get(1) + ROWS.get(2));
+  }
+
+  @Test
+  void savesTheRecentRowsOfATruncatedFileAfterARestoreOfTheCluster() throws Exception {
+    writeRows(
+        output -> {
+          output.recordCommit(4);
+          eraseFile(output, /* deletesFile= */ false);
+        });
+
+    assertThatThrownBy(() -> completeRotation(3)).hasMessageContaining("recovered-");
+    assertThat(completeRotation(3)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"results.csv.1", "old/results.csv"})
+  void skipsNoResultForRowsThatARestoreOfTheClusterHasDiscarded(String archiveName)
+      throws Exception {
+    Files.createDirectory(directory.resolve("old"));
+    writeRows(
+        output -> {
+          output.recordCommit(4);
+          Files.move(file, directory.resolve(archiveName));
+        });
+
+    assertThat(completeRotation(3)).isEqualTo(3);
+    assertThat(file).doesNotExist();
+  }
+
   @Test
   void keepsTheStateOfAFileThatIsTruncatedWhileItIsOpened() throws Exception {
     writeCopy("results.csv.1", joinRows(3));
