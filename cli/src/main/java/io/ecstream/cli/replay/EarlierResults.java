@@ -19,12 +19,18 @@ final class EarlierResults implements Closeable {
   /** A slot has the hash of a key, or 0 if it is free, and then the count. */
   private static final int SLOT_LONGS = 2;
 
+  /** Set beside the count if a replayed result has the slot's key. */
+  private static final long REPLAYED_FLAG = Long.MIN_VALUE;
+
   private final Arena arena = Arena.ofConfined();
   private final long endOffset;
   private MemorySegment slots = MemorySegment.NULL;
   private long slotCount;
   private long nextOffset;
   private long absentCount;
+
+  /** The sum of the counts with {@link #REPLAYED_FLAG}. */
+  private long flaggedCount;
 
   /** The results have the offsets below {@code endOffset}. */
   EarlierResults(long endOffset) {
@@ -56,11 +62,33 @@ final class EarlierResults implements Closeable {
       return false;
     }
     long index = findSlot(hashKey(key));
-    long count = getValue(index + 1);
-    if (count > 0) {
-      slots.setAtIndex(ValueLayout.JAVA_LONG, index + 1, count - 1);
+    long value = getValue(index + 1);
+    if ((value & ~REPLAYED_FLAG) == 0) {
+      return false;
     }
-    return count > 0;
+    slots.setAtIndex(ValueLayout.JAVA_LONG, index + 1, value - 1);
+    if ((value & REPLAYED_FLAG) != 0) {
+      flaggedCount--;
+    }
+    return true;
+  }
+
+  /** Records that a replayed result has {@code key}. Call this after the last added result. */
+  void markReplayedKey(EventFinder.Key key) {
+    if (slotCount == 0) {
+      return;
+    }
+    long index = findSlot(hashKey(key));
+    long value = getValue(index + 1);
+    if (value != 0 && (value & REPLAYED_FLAG) == 0) {
+      slots.setAtIndex(ValueLayout.JAVA_LONG, index + 1, value | REPLAYED_FLAG);
+      flaggedCount += value;
+    }
+  }
+
+  /** Returns whether a result that has not been removed has the key of a replayed one. */
+  boolean hasResultWithReplayedKey() {
+    return flaggedCount > 0;
   }
 
   /** Removes one of the results that were not added, and returns whether there was one. */

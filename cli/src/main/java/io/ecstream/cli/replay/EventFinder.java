@@ -114,10 +114,13 @@ final class EventFinder {
   private final List<Input> inputs;
   private final Queue<Input> unfinishedInputs;
   private final boolean usesKeysOfRelease020;
+  private final long firstOffset;
   private @Nullable Input previousInput;
 
-  EventFinder(List<Input> inputs, boolean usesKeysOfRelease020) {
+  /** The replay starts at {@code firstOffset}, so an input can start that many events earlier. */
+  EventFinder(List<Input> inputs, long firstOffset, boolean usesKeysOfRelease020) {
     this.inputs = inputs;
+    this.firstOffset = firstOffset;
     this.usesKeysOfRelease020 = usesKeysOfRelease020;
     unfinishedInputs = new ArrayDeque<>(inputs);
   }
@@ -150,6 +153,15 @@ final class EventFinder {
       }
       candidates = listCandidates(key);
     }
+    for (Input input : inputs) {
+      if (mayStartAtUnreadEvent(input, key)
+          && candidates.stream().noneMatch(next -> givesResult.test(next.events().element()))) {
+        do {
+          readEvents(input);
+        } while (mayStartAtUnreadEvent(input, key));
+        candidates = listCandidates(key);
+      }
+    }
     candidates.sort(
         Comparator.comparing((Candidate next) -> !givesResult.test(next.events().element()))
             .thenComparing(next -> next.events().element().index() != next.input().nextIndex)
@@ -168,13 +180,15 @@ final class EventFinder {
   /**
    * Returns the key of an event that has not been taken, and for which {@code earlierResults} has
    * no result left. An absent result accounts only for an event above an input's first taken one.
-   * Call this last.
+   * An event below that one, as in an input that merges several producers, has an earlier result
+   * only if no omitted input reuses a replayed key. Call this last.
    */
   @Nullable Key findRemainingEvent(EarlierResults earlierResults) throws InterruptedException {
     Predicate<Key> removeAnyResult =
         key -> earlierResults.removeResult(key) || earlierResults.removeAbsentResult();
     // The events that need a result with their key get theirs first.
     List<Key> leadingKeys = new ArrayList<>();
+    Key interleavedKey = null;
     for (Input input :
         inputs.stream().sorted(Comparator.comparingLong(each -> each.minTakenIndex)).toList()) {
       do {
@@ -187,7 +201,9 @@ final class EventFinder {
               }
             } else if (event.index() < input.minTakenIndex) {
               leadingKeys.add(key);
-            } else if (!earlierResults.removeResult(key)) {
+            } else if (earlierResults.removeResult(key)) {
+              interleavedKey = key;
+            } else {
               return key;
             }
           }
@@ -201,7 +217,18 @@ final class EventFinder {
         return key;
       }
     }
-    return null;
+    return earlierResults.hasResultWithReplayedKey() ? interleavedKey : null;
+  }
+
+  /**
+   * Returns whether the first replayed event of {@code input} can be an unread one with {@code
+   * key}.
+   */
+  private boolean mayStartAtUnreadEvent(Input input, Key key) {
+    return input.nextIndex == 0
+        && input.readCount <= firstOffset
+        && !input.segments.isEmpty()
+        && !input.pendingEvents.containsKey(key);
   }
 
   private List<Candidate> listCandidates(Key key) {

@@ -32,7 +32,7 @@ final class ReplayChecker {
     maxBatchEvents = run.getJobsByEpoch().lastEntry().getValue().getBatchEventLimit();
   }
 
-  void addResult(Result result) throws InterruptedException {
+  void addResult(Result result, EventFinder.Key key) throws InterruptedException {
     if (result.offset() != nextOffset) {
       throw createMismatch(
           result,
@@ -49,7 +49,6 @@ final class ReplayChecker {
       throw createMismatch(
           result, "batch %d has more than %d events".formatted(result.batch(), results.size()));
     }
-    EventFinder.Key key = finder.createKey(result.stream(), result.formatId(), result.label());
     EventFinder.Event event =
         finder.takeEvent(key, candidate -> givesPrediction(candidate, result));
     if (event == null) {

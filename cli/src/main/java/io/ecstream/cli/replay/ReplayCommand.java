@@ -135,7 +135,7 @@ public final class ReplayCommand implements Callable<Integer> {
         }
         inputs.add(new EventFinder.Input(segments));
       }
-      checkResults(run, new EventFinder(inputs, hasResultsOfRelease020));
+      checkResults(run, new EventFinder(inputs, run.getFirstOffset(), hasResultsOfRelease020));
     } catch (IllegalArgumentException e) {
       if (e instanceof CsvException || readers.stream().noneMatch(EventCsvReader::hasEmptyRows)) {
         throw e;
@@ -248,13 +248,13 @@ public final class ReplayCommand implements Callable<Integer> {
             new ProgressReporter(spec.commandLine().getErr(), "results checked")) {
       ReplayChecker checker = new ReplayChecker(run, finder, results.hasServedPredictions());
       for (Result result = results.readResult(); result != null; result = results.readResult()) {
+        EventFinder.Key key = finder.createKey(result.stream(), result.formatId(), result.label());
         if (result.offset() >= run.getFirstOffset() || progress.getCount() > 0) {
-          checker.addResult(result);
+          checker.addResult(result, key);
+          earlierResults.markReplayedKey(key);
           progress.addCount(1);
         } else if (!isPartial) {
-          earlierResults.addResult(
-              result.offset(),
-              finder.createKey(result.stream(), result.formatId(), result.label()));
+          earlierResults.addResult(result.offset(), key);
         }
       }
       checker.checkBatch();

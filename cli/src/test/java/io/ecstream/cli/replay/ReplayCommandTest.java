@@ -32,6 +32,9 @@ class ReplayCommandTest {
   private static final String RESULT_HEADER = ResultFormat.DEFAULT.getHeaderLine();
   private static final String HEADER = "stream,event_id,label,x\n";
 
+  /** Exceeds the events of several blocks of a reader. */
+  private static final int LONG_FILE_ROW_COUNT = 20_000;
+
   // The first micro-batch has the error -2 at x = 2, which gives w = 1 and b = 0.5.
   private static final String RESULTS =
       """
@@ -307,10 +310,49 @@ class ReplayCommandTest {
   }
 
   @Test
-  @ExpectedFailure("the result of the omitted input accounts for the event with its key")
   void countsNoResultOfAnEarlierInputWithTheSameIds() throws IOException {
     assertThat(runAudit("12", 2, 0, IntStream.of(1, 2, 1, 2)).exitCode()).isZero();
     assertThat(runAudit("12", 2, 0, IntStream.of(1, 2, 1)).errors()).contains("has no result");
+  }
+
+  @Test
+  void acceptsAModelFromTheMiddleOfAnInputWhoseIdsAnOmittedOneHas() throws IOException {
+    assertThat(runAudit("123", 4, 0, IntStream.of(1, 2, 3, 1, 2, 3)).exitCode()).isZero();
+    assertThat(runAudit("123", 4, 0, IntStream.of(1, 2, 3, 1, 2)).errors())
+        .contains("has no result", "event_id 3,");
+  }
+
+  @Test
+  @ExpectedFailure("offset 0 may be the result of the input's event 1")
+  void requiresAResultForTheFirstEventAfterAnOmittedInputWithTheSameIds() throws IOException {
+    assertThat(runAudit("12", 2, 0, IntStream.of(1, 2, 2)).exitCode()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsTheInputOfTheFirstResultAmongFilesWithoutIds(boolean isListedInOrder)
+      throws IOException {
+    String first = "--input=" + writeFile("a.csv", "c\n" + "B\n".repeat(LONG_FILE_ROW_COUNT));
+    String second = "--input=" + writeFile("b.csv", "c\n" + "A\n".repeat(LONG_FILE_ROW_COUNT));
+
+    CommandResult result =
+        isListedInOrder ? auditLastTwoRows(first, second) : auditLastTwoRows(second, first);
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+    assertThat(auditLastTwoRows(first).errors()).contains("probability is 1.0, expected 0.0");
+  }
+
+  @Test
+  @ExpectedFailure("the first input that gives the first prediction counts as replayed")
+  void findsTheInputOfTheFirstResultIfAnEarlierFileHasAnEqualRow() throws IOException {
+    String rows = "c\n" + "A\n".repeat(LONG_FILE_ROW_COUNT - 1);
+
+    CommandResult result =
+        auditLastTwoRows(
+            "--input=" + writeFile("a.csv", rows + "B\n"),
+            "--input=" + writeFile("b.csv", rows + "A\n"));
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
   }
 
   @Test
@@ -356,6 +398,21 @@ class ReplayCommandTest {
       String inputIds, int modelOffset, int firstOffset, IntStream resultIds, String... options)
       throws IOException {
     Path input = writeFile("a.csv", "event_id,c\n" + inputIds.replaceAll("[0-9]", "$0,A\n"));
+    List<String> arguments = new ArrayList<>(List.of("--input=" + input));
+    arguments.addAll(List.of(options));
+    return runFromModel(modelOffset, firstOffset, resultIds, arguments);
+  }
+
+  /** Replays the last two rows, of category A, of the second of two long files. */
+  private CommandResult auditLastTwoRows(String... inputOptions) throws IOException {
+    int offset = 2 * LONG_FILE_ROW_COUNT - 2;
+    IntStream ids = IntStream.range(LONG_FILE_ROW_COUNT - 2, LONG_FILE_ROW_COUNT);
+    return runFromModel(offset, offset, ids, List.of(inputOptions));
+  }
+
+  private CommandResult runFromModel(
+      int modelOffset, int firstOffset, IntStream resultIds, List<String> options)
+      throws IOException {
     Path model =
         writeFile(
             "model.json",
@@ -371,8 +428,8 @@ class ReplayCommandTest {
     for (int id : resultIds.toArray()) {
       results.append("%1$d,%1$d,1,default,%2$d,,1.0\n".formatted(offset++, id));
     }
-    List<String> arguments = new ArrayList<>(List.of("--input=" + input, "--model=" + model));
-    arguments.addAll(List.of(options));
+    List<String> arguments = new ArrayList<>(List.of("--model=" + model));
+    arguments.addAll(options);
     return runJob(
         CATEGORY_JOB.formatted("A"), results.toString(), arguments.toArray(String[]::new));
   }
