@@ -16,6 +16,7 @@ import io.ecstream.launcher.ClusterSpec;
 import io.ecstream.launcher.CodeParameters;
 import io.ecstream.launcher.TemporaryCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,6 +79,21 @@ class ClientTlsTest {
       assertThatThrownBy(() -> admin.createSubscription("other", false))
           .isInstanceOf(ClientException.class)
           .hasMessageContaining("requires a certificate of kind admin");
+    }
+  }
+
+  @Test
+  void namesAnEmptyCertificateFile(@TempDir Path directory) throws IOException {
+    TlsFiles own = Objects.requireNonNull(clientConfig.tls());
+    Path emptyFile = Files.createFile(directory.resolve("empty.pem"));
+
+    for (TlsFiles files :
+        List.of(
+            new TlsFiles(emptyFile, own.certificate(), own.privateKey()),
+            new TlsFiles(own.caCertificate(), emptyFile, own.privateKey()))) {
+      assertThatThrownBy(() -> Producer.open(clientConfig.withTls(files), "empty").close())
+          .isInstanceOf(ClientException.class)
+          .hasMessageContaining(emptyFile + " is not a certificate: the file is empty");
     }
   }
 

@@ -104,8 +104,11 @@ public record CsvHeader(
     }
   }
 
+  /** Includes single letters, since {@code y} and {@code t} are booleans as well as usual names. */
   private long countTextNames() {
-    return names.stream().filter(NumberParser::isText).count();
+    return names.stream()
+        .filter(name -> NumberParser.isText(name) || name.matches("[A-Za-z]"))
+        .count();
   }
 
   void checkSkippedLines(List<String> skippedLines, EventLineMatcher matcher) {

@@ -70,6 +70,7 @@ class LabelColumnTest {
           x,late/7,1/8,0/9,1               | --label-column=1       | line 1: the header lacks the column 1
           x,y,kind/,,label/1,2,0/3,4,1     |                        | line 1: the header lacks the column label
           ,x,kind/0,5,label/1,2,0/2,4,1    |                        | line 1: the header lacks the column label
+          x,y/1,0/2,1                      |                        | line 1: the header lacks the column label
           1,2,a/3,4,label/5,6,b/7,8,a      |                        | found no header
           5.1,3.5,spam/4,3,ham/2,1,spam    | --label-column=spam    | line 1: this is a row of data
           1,2,yes/3,4,no                   | --label-column=yes     | line 1: this is a row of data

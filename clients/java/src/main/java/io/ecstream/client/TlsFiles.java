@@ -45,6 +45,9 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
               .limit(maxCertificateCount)
               .map(X509Certificate.class::cast)
               .toList();
+      if (certificates.isEmpty()) {
+        throw new CertificateException("the file is empty");
+      }
     } catch (CertificateException e) {
       throw new IOException(file + " is not a certificate: " + e.getMessage(), e);
     }

@@ -48,7 +48,7 @@ public final class CertificateGenerator {
               String name = entry.getKey().name();
               Path file = TlsFiles.locate(directory, name).certificateFile();
               return !(canSign && reissuedIds.contains(name))
-                  && Files.exists(file)
+                  && hasContent(file)
                   && CertificateHosts.coversHosts(file, entry.getValue());
             });
     if (missingIdentities.isEmpty()) {
@@ -70,6 +70,11 @@ public final class CertificateGenerator {
     }
   }
 
+  /** A full disk or a power loss can leave an empty file, which counts as missing. */
+  private static boolean hasContent(Path file) {
+    return file.toFile().length() > 0;
+  }
+
   private static Map<Identity, List<String>> listIdentitiesWithHosts(ClusterConfig config) {
     Map<Identity, List<String>> identities = new LinkedHashMap<>();
     identities.put(Identity.CLIENT, List.of());
@@ -89,7 +94,7 @@ public final class CertificateGenerator {
       Path directory, String clusterId, Map<Identity, List<String>> missingIdentities)
       throws IOException {
     TlsFiles files = TlsFiles.locate(directory, TlsFiles.AUTHORITY_NAME);
-    if (!Files.exists(files.certificateFile())) {
+    if (!hasContent(files.certificateFile())) {
       requireNoCredentials(directory, files);
       CertificateAuthority.createRootCredential(clusterId).write(files);
     } else if (!Files.exists(files.keyFile())) {

@@ -52,6 +52,29 @@ class CertificateGeneratorTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"source-0", "client"})
+  void replacesAnEmptyCertificateFile(String name) throws Exception {
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
+    Files.writeString(directory.resolve(name + ".pem"), "");
+
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
+
+    readCertificate(name).verify(readCertificate("ca").getPublicKey());
+  }
+
+  @Test
+  void keepsTheKeyOfAnAuthorityWithAnEmptyCertificateFile() throws Exception {
+    CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
+    String key = Files.readString(directory.resolve("ca.key"));
+    Files.writeString(directory.resolve("ca.pem"), "");
+
+    assertThatThrownBy(
+            () -> CertificateGenerator.writeCertificates(createConfig(directory, SOURCE, SINK)))
+        .hasMessageContaining("ca.pem: copy it from any node");
+    assertThat(directory.resolve("ca.key")).hasContent(key);
+  }
+
   @Test
   void addsOnlyMissingIdentitiesUnderTheSameAuthority() throws Exception {
     CertificateGenerator.writeCertificates(createConfig(directory, SOURCE));
