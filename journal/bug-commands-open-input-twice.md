@@ -6,4 +6,4 @@
 - **Cause.** Each pass opened the path, and `produce` resolved it after the header.
 - **Fix.** A command opens an `InputSource` once, and each pass reads that descriptor and verifies its first 64 KiB. `produce` resolves the path before and after it opens the file, and repeats that if they differ.
 - **Tests.** `RunCommandTest.scoresTheFileOfItsJobAfterARotation`, `ReplayCommandTest.readsEachSegmentFromTheOpenFileAfterARotation`, `InputIdentityTest.recordsThePathOfTheOpenFileAfterItsLinkWasChanged`.
-- **Cost.** One more read of 64 KiB. `bench --input` still opens its path twice; it checks the results against the job and rows that it has read, so they stay consistent.
+- **Cost.** One more read of 64 KiB. `bench --input` still opens its path twice; it checks the results against the job and rows that it has read, so they stay consistent. It refuses a pipe wherever it needs two passes.

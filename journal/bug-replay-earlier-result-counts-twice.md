@@ -9,5 +9,4 @@
 - **Cost.** 24 bytes in the temporary directory for each earlier result, unless `--partial` is given.
 - **No fix is possible without the earlier results.** Take a model at offset 1, the events 2, 3 and 4, and results for 3 and 4 from offset 1 on. Either offset 0 was event 2 and all is correct, or it was another producer's event and event 2 was lost.
   `replay` gets the same files in both cases, and the first is the documented use. Results from offset 0 decide it. `requiresAResultForTheFirstEventAfterTheEventsOfAnotherInput` is an expected failure.
-- **Open.** The two files still pass if only the second is an `--input`, since the first one's results account for events with the same keys. `countsNoResultOfAnEarlierInputWithTheSameIds` is an expected failure.
-  An attempt ignored the earlier results once a replayed one had the same key. It failed complete results of one input that repeats a key, in `countsAnEarlierResultForOnlyOneEventWithItsKey`.
+- **Later.** The two files still passed if only the second was an `--input`. [Another fix](bug-replay-counts-results-of-omitted-input.md) covers that.
