@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,9 +40,12 @@ final class LostResults {
 
   private final ResultStore store;
   private final TreeMap<Long, Gap> gapsByFirstOffset = new TreeMap<>();
+  private final Predicate<String> hasNeverStarted;
   private List<String> sourceIds;
 
-  LostResults(ResultStore store, List<String> sourceIds) {
+  /** {@code hasNeverStarted} accepts the ids of the sources that cannot have stored a copy. */
+  LostResults(ResultStore store, List<String> sourceIds, Predicate<String> hasNeverStarted) {
+    this.hasNeverStarted = hasNeverStarted;
     this.store = store;
     this.sourceIds = sourceIds;
   }
@@ -115,13 +119,18 @@ final class LostResults {
     return Optional.ofNullable(gapsByFirstOffset.floorEntry(offset))
         .map(Map.Entry::getValue)
         .filter(gap -> gap.isConfirmed && offset < gap.endOffset && store.isOffsetMissing(offset))
-        .filter(gap -> gap.lackingSourceIds.containsAll(sourceIds))
+        .filter(gap -> listSilentIds(gap).isEmpty())
         .map(gap -> Status.DATA_LOSS.withDescription(describeGap(gap)));
   }
 
+  private List<String> listSilentIds(Gap gap) {
+    return sourceIds.stream()
+        .filter(id -> !gap.lackingSourceIds.contains(id) && !hasNeverStarted.test(id))
+        .toList();
+  }
+
   private String describeGap(Gap gap) {
-    List<String> silentIds =
-        sourceIds.stream().filter(id -> !gap.lackingSourceIds.contains(id)).toList();
+    List<String> silentIds = listSilentIds(gap);
     if (silentIds.isEmpty()) {
       return "the results at offsets %d to %d are damaged or missing on both sinks, no source has a copy, and their input is released; restore one of the disks, or skip them by committing position %d or by recreating the subscription with --at-end"
           .formatted(gap.firstOffset, gap.endOffset - 1, gap.endOffset);

@@ -2,6 +2,7 @@ package io.ecstream.server.results;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.protocol.v1.Member;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
 import io.ecstream.server.metadata.MetadataReplica;
@@ -28,7 +29,7 @@ public final class ResultServer {
     announcer = new PairAnnouncer(config);
     this.replica = replica;
     fetchHandler = new ResultFetchHandler(environment.getNetwork(), replica, store);
-    lostResults = new LostResults(store, config.getNodeIds(NodeRole.SOURCE));
+    lostResults = new LostResults(store, config.getNodeIds(NodeRole.SOURCE), this::hasNeverStarted);
     repair = new ResultRepair(environment, store, lostResults, config.getNodeIds(NodeRole.SOURCE));
     feeds = new SubscriberFeeds(environment, store, lostResults);
     filteredFeeds = new FilteredFeeds(new ScanScheduler(environment, store), store, lostResults);
@@ -105,5 +106,12 @@ public final class ResultServer {
   /** Returns whether a retained result is missing on every running node. */
   public boolean hasConfirmedLoss() {
     return lostResults.hasConfirmedLoss();
+  }
+
+  /** A source copies results only while its session is open. */
+  private boolean hasNeverStarted(String sourceId) {
+    MetadataState state = replica.getState();
+    return state.getMembers().hasState(sourceId, Member.State.STATE_JOINING)
+        && state.getSession(sourceId).getIncarnation() == 0;
   }
 }

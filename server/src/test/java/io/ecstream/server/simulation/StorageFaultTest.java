@@ -12,6 +12,7 @@ import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.simulation.Scenario.Kind;
 import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
+import io.ecstream.testing.ExpectedFailure;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -162,6 +163,35 @@ final class StorageFaultTest {
     cluster.scheduler.schedule(
         FAULT_DURATION.toNanos(), () -> sources.forEach(SimulatedNode::start));
     assertThat(readResults(sinks.getFirst(), 0)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void reportsALossWhileAJoiningSourceHasNeverStarted() throws IOException {
+    storeResults();
+    String sourceId =
+        new MemberAdministrator(cluster)
+            .addNodes(NodeRole.SOURCE, 1, Long.MAX_VALUE / 2)
+            .getFirst();
+    waitUntil(() -> cluster.history.getState().getMembers().findMember(sourceId) != null);
+    for (SimulatedNode node : holders) {
+      damageFirstResults(node.getDisk());
+    }
+
+    assertThat(readResults(sinks.getFirst(), 0).getCode()).isEqualTo(Status.Code.DATA_LOSS);
+    assertThat(cluster.getNode(sourceId).findInstance()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("no node concludes that every copy of an input record is lost")
+  void reportsTheLossOfEveryCopyOfAnInputRecord() {
+    storePayload();
+    holders.forEach(SimulatedNode::crash);
+    holders.forEach(node -> node.replaceDisk(new SimulatedDisk(random, SimulatedNode.DISK_BYTES)));
+    holders.forEach(SimulatedNode::start);
+    startProcessors();
+    cluster.scheduler.runFor(FAULT_DURATION);
+
+    assertThat(readResults(sinks.getFirst(), 0).getCode()).isEqualTo(Status.Code.DATA_LOSS);
   }
 
   private void storeResultsOnRunningNodes() {
