@@ -8,4 +8,4 @@
 - **Rejected:** Taking every call's latest list. A lagging sink and a current one would then restart the readers in turn.
 - **Test:** the two traces "after a restore" in `clients/subscriber-traces.txt`.
 - **Cost:** After a controller's restart, a lagging sink's list can restart the readers once more.
-- **Open:** If every sink of the backup was removed after it, the subscriber has dropped their addresses, and waits until it is opened again (`test_restore_after_resize.py`). It skips nothing. No fix was tried.
+- **Related:** [a backup whose sinks were all removed after it](bug-clients-miss-restored-nodes.md).

@@ -20,7 +20,25 @@ def test_keeps_a_forwarded_address_until_its_node_leaves() -> None:
     assert directory.record_list("p:1", create_list(1, "a", "ab")) == ["p:1", "p:2", "b:1"]
     assert directory.record_list("p:2", create_list(1, "b", "ab")) == ["p:1", "p:2"]
     assert directory.record_list("p:2", create_list(3, "b", "bc")) == ["p:2", "c:1"]
-    assert directory.record_list("c:1", create_list(2, "c", "abc")) == ["p:2", "c:1"]
+    assert directory.record_list("c:1", create_list(2, "c", "c")) == ["p:2", "c:1"]
+
+
+def test_adds_the_nodes_of_a_lower_epoch_until_the_next_list_of_its_sender() -> None:
+    directory = NodeDirectory(["a:1"])
+    directory.record_list("a:1", create_list(3, "a", "ab"))
+
+    assert directory.record_list("a:1", create_list(1, "a", "ac")) == ["a:1", "b:1", "c:1"]
+    assert directory.record_list("b:1", create_list(3, "b", "ab")) == ["a:1", "b:1", "c:1"]
+    assert directory.record_list("a:1", create_list(3, "a", "ab")) == ["a:1", "b:1"]
+
+
+def test_adds_the_address_of_a_moved_node_from_a_list_of_the_same_epoch() -> None:
+    directory = NodeDirectory(["a:1", "b:1"])
+    directory.record_list("a:1", create_list(1, "a", "ab"))
+    node_list = create_list(1, "b", "ab")
+    node_list.nodes[0].api_address = "moved:1"
+
+    assert directory.record_list("b:1", node_list) == ["a:1", "b:1", "moved:1"]
 
 
 def test_idle_clients_follow_the_replacement_of_all_nodes(tmp_path: Path) -> None:

@@ -19,27 +19,36 @@ class NodeDirectory:
     def __init__(self, configured_addresses: Sequence[str]) -> None:
         self._configured_addresses = list(configured_addresses)
         self._ids_by_address: dict[str, str] = {}
+        self._advertised_addresses: dict[str, str] = {}
+        self._other_lists: dict[str, ActiveNodes] = {}
         self._latest_list = ActiveNodes()
 
     def record_list(self, sender_address: str, node_list: ActiveNodes) -> list[str]:
         """Returns the addresses to use from now on."""
-        ids = self._ids_by_address
-        if node_list.epoch > 0:
-            ids[sender_address] = node_list.sender_id
         if node_list.epoch > self._latest_list.epoch:
             self._latest_list = node_list
-            ids.update((node.api_address, node.id) for node in node_list.nodes)
+            self._other_lists.clear()
+        else:
+            self._other_lists[sender_address] = node_list
+        if node_list.epoch > 0:
+            self._ids_by_address[sender_address] = node_list.sender_id
+        for node in node_list.nodes:
+            self._ids_by_address[node.api_address] = node.id
+            if node.id == node_list.sender_id:
+                self._advertised_addresses[sender_address] = node.api_address
+        return self.list_addresses()
 
-        advertised = {node.id: node.api_address for node in self._latest_list.nodes}
+    def list_addresses(self) -> list[str]:
+        node_lists = [self._latest_list, *self._other_lists.values()]
+        nodes = [node for node_list in node_lists for node in node_list.nodes]
+        ids, active_ids = self._ids_by_address, {node.id for node in nodes}
         kept = [
             address
             for address in self._configured_addresses
-            if address not in ids or ids[address] in advertised
+            if address not in ids or ids[address] in active_ids
         ]
-        configured_ids = {ids.get(address) for address in kept}
-        added = [
-            address for node_id, address in advertised.items() if node_id not in configured_ids
-        ]
+        replaced = {self._advertised_addresses.get(address, address) for address in kept}
+        added = [node.api_address for node in nodes if node.api_address not in replaced]
         return list(dict.fromkeys(kept + added))
 
 
@@ -78,10 +87,12 @@ class SinkWatcher:
                     )
                     for index, address in enumerate(nodes.addresses)
                 }
+                is_reachable = False
                 for address, attempt in self._attempts.items():
                     with contextlib.suppress(grpc.RpcError, grpc.FutureCancelledError):
                         node_list = ActiveNodes.FromString(attempt.result())
                         self.addresses = directory.record_list(address, node_list)
+                        is_reachable = True
                 if self._is_closed.wait(_POLL_INTERVAL_SECONDS):
                     return
-                nodes.set_nodes(self.addresses)
+                nodes.set_nodes(self.addresses if is_reachable else nodes.list_fallback_addresses())

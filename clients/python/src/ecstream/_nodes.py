@@ -45,6 +45,8 @@ _CHANNEL_OPTIONS = (
     ("grpc.max_reconnect_backoff_ms", 100),
     # Despite its name, this is the timeout of a connection attempt.
     ("grpc.min_reconnect_backoff_ms", 2000),
+    # A restarted node can have a new IP address. The default is 30 s.
+    ("grpc.dns_min_time_between_resolutions_ms", 500),
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.enable_retries", 0),
     # By default gRPC sends even loopback connections to the http_proxy of the environment.
@@ -102,6 +104,7 @@ class Nodes:
             raise ValueError(f"{role}_addresses is empty")
         self._role = role
         self.addresses: list[str] = []
+        self._known_addresses: list[str] = []
         self._timeout_seconds = config.timeout_seconds
         self.call_metadata = (
             () if config.cluster_id is None else ((_CLUSTER_ID_HEADER, config.cluster_id),)
@@ -124,9 +127,18 @@ class Nodes:
     def describe_node(self, index: int) -> str:
         return f"{self._role} {self.addresses[index]}"
 
+    def list_fallback_addresses(self) -> list[str]:
+        """Returns the addresses to try while every current node is unreachable.
+
+        A restore from a backup can undo the removal of nodes. Their addresses are used only with a
+        cluster id, because another cluster may have taken them.
+        """
+        return self._known_addresses if self.call_metadata else self.addresses
+
     def set_nodes(self, addresses: Sequence[str]) -> None:
         """Replaces the nodes and their indexes, and keeps the connections of those that stay."""
         self.addresses = list(addresses)
+        self._known_addresses = list(dict.fromkeys([*self._known_addresses, *addresses]))
         self._first_index = 0
         self._mismatched_indexes.clear()
         for key in [key for key in self._channels if key[0] not in addresses]:

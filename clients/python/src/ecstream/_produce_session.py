@@ -203,6 +203,9 @@ class ProduceSession:
         self._clock.advance_time()
         now = self._get_clock_nanos()
         addresses = self._nodes.addresses
+        calls, known_addresses = self._sender.calls, self._streams.addresses
+        if all(calls[known_addresses.index(address)].is_reconnecting() for address in addresses):
+            addresses = self._nodes.list_fallback_addresses()
         for index, response in responses:
             if self._failure is None:
                 self._sender.handle_response(index, response, now)

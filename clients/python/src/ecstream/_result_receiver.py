@@ -74,6 +74,7 @@ class ResultReceiver:
 
     def handle_response(self, endpoint: Endpoint, response: SubscribeResponse, now: int) -> None:
         reader, call = self._routes[endpoint]
+        was_unreachable = self._is_every_sink_unreachable()
         call.record_response(response, self.request.HasField("first_offset"), now)
         if call.is_unavailable:
             self._session.on_problem(endpoint.address, _UNHEALTHY, is_failover=False)
@@ -87,7 +88,15 @@ class ResultReceiver:
             self._is_filtered = response.HasField("filtered")
             self.accepted_offset = self.request.first_offset = call.offset
             self.request.expected_creation_token = response.creation_token
-        if has_new_history or (not had_token and self.request.history_token.end_offset > 0):
+        has_first_token = not had_token and self.request.history_token.end_offset > 0
+        has_restored_pair = (
+            was_unreachable
+            and not call.is_unavailable
+            and len(response.sink_pairs) > 0
+            and response.sink_pair != reader.pair.number
+            and response.sink_pairs_version < self._directory.version
+        )
+        if has_new_history or has_first_token or has_restored_pair:
             has_new_pairs = self._directory.replace_pairs(endpoint.address, call.pair_list)
         else:
             has_new_pairs = self._directory.update_pairs(endpoint.address, response)
@@ -122,13 +131,16 @@ class ResultReceiver:
 
         The calls are read only while the application polls, so they can end before their last list.
         """
-        if not all(reader.is_unreachable() for reader in self._readers):
+        if not self._is_every_sink_unreachable():
             return
         known_addresses = self._directory.list_addresses()
         if not set(addresses) <= set(known_addresses):
             self._directory = SinkDirectory([*known_addresses, *addresses])
             self._restart_readers()
             self._session.set_sinks(self._directory.list_addresses())
+
+    def _is_every_sink_unreachable(self) -> bool:
+        return all(reader.is_unreachable() for reader in self._readers)
 
     def _update_history_token(self, call: SinkCall, response: SubscribeResponse) -> bool:
         """Returns whether the readers must restart."""

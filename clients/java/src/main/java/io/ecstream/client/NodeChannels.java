@@ -19,8 +19,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Open channels to the nodes of one role, and the I/O thread that runs their callbacks. */
+/**
+ * Open channels to the nodes of one role, and the I/O thread that runs their callbacks.
+ *
+ * <p>A restore from a backup can undo the removal of nodes. So while every current node is
+ * unreachable, the configured and the former nodes have channels too. That needs a cluster id,
+ * because another cluster may have taken their addresses.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Tasks report through their own futures.
 final class NodeChannels implements AutoCloseable {
   private static final long RECONNECT_INTERVAL_MILLIS = 100;
@@ -31,6 +38,7 @@ final class NodeChannels implements AutoCloseable {
   private final List<String> configuredAddresses;
   private final ChannelCredentials credentials;
   private final ClusterIdCheck clusterIdCheck;
+  private final boolean hasClusterId;
   private final EventLoopGroup eventLoopGroup;
   private final EventLoop eventLoop;
 
@@ -42,6 +50,7 @@ final class NodeChannels implements AutoCloseable {
 
   private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
   private final TickClock clock = new TickClock();
+  private List<String> currentAddresses;
   private volatile boolean isClosed;
   private Runnable tickListener = () -> {};
 
@@ -54,10 +63,12 @@ final class NodeChannels implements AutoCloseable {
     this.roleName = roleName;
     this.configuredAddresses = addresses;
     this.clusterIdCheck = new ClusterIdCheck(config.clusterId(), this::listNodeIndexes);
+    this.hasClusterId = config.clusterId() != null;
+    this.currentAddresses = LearnedAddresses.getAddresses(addresses);
     this.eventLoopGroup = createEventLoops("ecstream-client", 1);
     this.eventLoop = eventLoopGroup.next();
     try {
-      LearnedAddresses.getAddresses(addresses).forEach(this::addNode);
+      currentAddresses.forEach(this::addNode);
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -73,7 +84,7 @@ final class NodeChannels implements AutoCloseable {
     return nodes.size();
   }
 
-  /** Returns the indexes of the current nodes. */
+  /** Returns the indexes of the nodes that have channels. */
   List<Integer> listNodeIndexes() {
     return IntStream.range(0, nodes.size())
         .filter(index -> !nodes.get(index).listChannels().isEmpty())
@@ -83,6 +94,13 @@ final class NodeChannels implements AutoCloseable {
 
   List<String> listAddresses() {
     return listNodeIndexes().stream().map(index -> nodes.get(index).getAddress()).toList();
+  }
+
+  List<String> listConnectedAddresses() {
+    return nodes.stream()
+        .filter(node -> node.isConnected(0))
+        .map(NodeConnections::getAddress)
+        .toList();
   }
 
   int getNodeIndex(String address) {
@@ -95,20 +113,8 @@ final class NodeChannels implements AutoCloseable {
    */
   void setNodes(List<String> addresses) {
     LearnedAddresses.recordAddresses(configuredAddresses, addresses);
-    if (isClosed) {
-      return;
-    }
-    for (NodeConnections node : nodes) {
-      if (!addresses.contains(node.getAddress())) {
-        node.removeChannels();
-      }
-    }
-    for (String address : addresses) {
-      if (getNodeIndex(address) < 0) {
-        addNode(address);
-      }
-      nodes.get(getNodeIndex(address)).getChannel(0);
-    }
+    replaceChannels(addresses);
+    currentAddresses = addresses;
   }
 
   String getAddress(int nodeIndex) {
@@ -250,6 +256,35 @@ final class NodeChannels implements AutoCloseable {
     }
   }
 
+  private void replaceChannels(List<String> addresses) {
+    if (isClosed) {
+      return;
+    }
+    for (NodeConnections node : nodes) {
+      if (!addresses.contains(node.getAddress())) {
+        node.removeChannels();
+      }
+    }
+    for (String address : addresses) {
+      if (getNodeIndex(address) < 0) {
+        addNode(address);
+      }
+      nodes.get(getNodeIndex(address)).getChannel(0);
+    }
+  }
+
+  private List<String> listDialedAddresses() {
+    boolean isEveryNodeUnreachable =
+        nodes.stream()
+            .filter(node -> currentAddresses.contains(node.getAddress()))
+            .allMatch(NodeConnections::isUnreachable);
+    return hasClusterId && isEveryNodeUnreachable
+        ? Stream.concat(
+                nodes.stream().map(NodeConnections::getAddress), configuredAddresses.stream())
+            .toList()
+        : currentAddresses;
+  }
+
   private void addNode(String address) {
     NodeConnections node = new NodeConnections(address, credentials, eventLoop, socketLoops);
     node.getChannel(0);
@@ -267,6 +302,7 @@ final class NodeChannels implements AutoCloseable {
 
   /** Connects idle channels, and overrides gRPC's reconnect backoff of 1 s to 2 minutes. */
   private void connectChannels() {
+    replaceChannels(listDialedAddresses());
     for (ManagedChannel channel : listChannels()) {
       if (channel.getState(true) == ConnectivityState.TRANSIENT_FAILURE) {
         channel.resetConnectBackoff();

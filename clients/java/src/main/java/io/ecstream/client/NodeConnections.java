@@ -64,6 +64,12 @@ final class NodeConnections {
     return channel != null && channel.getState(false) == ConnectivityState.READY;
   }
 
+  /** gRPC keeps this state during the reconnection attempts, until one succeeds. */
+  boolean isUnreachable() {
+    ManagedChannel channel = channels.get(0);
+    return channel != null && channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE;
+  }
+
   /** Closes each connection once its calls have ended. */
   void removeChannels() {
     channels.values().forEach(ManagedChannel::shutdown);

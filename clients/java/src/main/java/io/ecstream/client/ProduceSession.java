@@ -36,6 +36,7 @@ final class ProduceSession
   private final RequestSender<PendingRequest> sender;
   private final NodeDirectory directory;
   private final int preferredIndex;
+  private Set<Integer> sourceIndexes;
   private long progressMillis;
   private boolean isRefused;
   private boolean isPollScheduled;
@@ -63,14 +64,12 @@ final class ProduceSession
     this.streams = new SourceStreams(channels, this);
     this.preferredIndex = preferredIndex;
     this.directory = new NodeDirectory(channels.listAddresses());
+    List<Integer> nodeIndexes = channels.listNodeIndexes();
+    this.sourceIndexes = Set.copyOf(nodeIndexes);
     // The clock of the channels starts at 0, and only the I/O thread may read it.
     this.sender =
         new RequestSender<>(
-            orderSources(channels.listNodeIndexes()),
-            template.getFirstSequence(),
-            streams,
-            this,
-            0);
+            orderSources(nodeIndexes), template.getFirstSequence(), streams, this, 0);
   }
 
   SendWindow getWindow() {
@@ -98,6 +97,9 @@ final class ProduceSession
   }
 
   void handleTick() {
+    if (isSending) {
+      replaceSources(channels.listNodeIndexes());
+    }
     pollSender();
     if (!sender.hasRequests()) {
       progressMillis = channels.getClockMillis();
@@ -133,7 +135,10 @@ final class ProduceSession
   public void onResponse(int sourceIndex, ProduceResponse response) {
     sender.handleResponse(sourceIndex, response, channels.getClockNanos());
     if (response.hasSources() && isSending) {
-      replaceSources(directory.recordList(channels.getAddress(sourceIndex), response.getSources()));
+      List<String> addresses =
+          directory.recordList(channels.getAddress(sourceIndex), response.getSources());
+      channels.setNodes(addresses);
+      replaceSources(addresses.stream().map(channels::getNodeIndex).toList());
     }
     schedulePoll();
   }
@@ -203,18 +208,16 @@ final class ProduceSession
     }
   }
 
-  private void replaceSources(List<String> addresses) {
-    if (!Set.copyOf(addresses).equals(Set.copyOf(channels.listAddresses()))) {
-      channels.setNodes(addresses);
-      sender.replaceSources(
-          orderSources(addresses.stream().map(channels::getNodeIndex).toList()),
-          channels.getClockNanos());
+  private void replaceSources(List<Integer> indexes) {
+    if (!Set.copyOf(indexes).equals(sourceIndexes)) {
+      sourceIndexes = Set.copyOf(indexes);
+      sender.replaceSources(orderSources(indexes), channels.getClockNanos());
     }
   }
 
   /** With a random order, the producers of a failed source spread over all others. */
-  private List<Integer> orderSources(List<Integer> sourceIndexes) {
-    List<Integer> order = new ArrayList<>(sourceIndexes);
+  private List<Integer> orderSources(List<Integer> indexes) {
+    List<Integer> order = new ArrayList<>(indexes);
     Collections.swap(order, 0, preferredIndex % order.size());
     Collections.shuffle(order.subList(1, order.size()));
     return order;

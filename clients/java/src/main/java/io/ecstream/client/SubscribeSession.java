@@ -86,6 +86,7 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
     }
     if (!isStopped) {
       receiver.addSinks(activeSinks);
+      receiver.addSinks(channels.listConnectedAddresses());
     }
     pollReceiver();
     unreachableSinks = receiver.listUnreachableSinks();

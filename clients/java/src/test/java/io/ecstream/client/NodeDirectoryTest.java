@@ -17,8 +17,30 @@ class NodeDirectoryTest {
         .containsExactly("b:1", "a:1", "c:1");
     assertThat(directory.recordList("a:1", createList(3, "a", "c", "d")))
         .containsExactly("c:1", "d:1");
-    assertThat(directory.recordList("c:1", createList(2, "c", "a", "c")))
-        .containsExactly("c:1", "d:1");
+    assertThat(directory.recordList("c:1", createList(2, "c", "c"))).containsExactly("c:1", "d:1");
+  }
+
+  @Test
+  void addsTheNodesOfALowerEpochUntilTheNextListOfItsSender() {
+    NodeDirectory directory = new NodeDirectory(List.of("a:1"));
+    directory.recordList("a:1", createList(3, "a", "a", "b"));
+
+    assertThat(directory.recordList("a:1", createList(1, "a", "a", "c")))
+        .containsExactly("a:1", "b:1", "c:1");
+    assertThat(directory.recordList("b:1", createList(3, "b", "a", "b")))
+        .containsExactly("a:1", "b:1", "c:1");
+    assertThat(directory.recordList("a:1", createList(3, "a", "a", "b")))
+        .containsExactly("a:1", "b:1");
+  }
+
+  @Test
+  void addsTheAddressOfAMovedNodeFromAListOfTheSameEpoch() {
+    NodeDirectory directory = new NodeDirectory(List.of("a:1", "b:1"));
+    directory.recordList("a:1", createList(1, "a", "a", "b"));
+    ActiveNodes.Builder list = createList(1, "b", "a", "b").toBuilder();
+    list.getNodesBuilder(0).setApiAddress("moved:1");
+
+    assertThat(directory.recordList("b:1", list.build())).containsExactly("a:1", "b:1", "moved:1");
   }
 
   @Test

@@ -149,6 +149,7 @@ public final class ResultReceiver {
     Route route = Objects.requireNonNull(routes.get(endpoint));
     PairReader reader = route.reader();
     SinkCall call = route.call();
+    boolean wasUnreachable = isEverySinkUnreachable();
     call.recordResponse(response, request.hasFirstOffset(), nowMillis);
     if (call.isUnavailable) {
       listener.onProblem(endpoint.address(), UNHEALTHY, false);
@@ -162,8 +163,15 @@ public final class ResultReceiver {
     // The first token may also be of another history than the list, which a restore has discarded.
     boolean hasFirstToken =
         previousToken.getEndOffset() == 0 && request.getHistoryToken().getEndOffset() > 0;
+    // No pair of the list is reachable, and a restore has returned this sink to a removed pair.
+    boolean hasRestoredPair =
+        wasUnreachable
+            && !call.isUnavailable
+            && response.getSinkPairsCount() > 0
+            && response.getSinkPair() != reader.getPairNumber()
+            && response.getSinkPairsVersion() < directory.getVersion();
     boolean hasNewPairs =
-        (hasNewHistory || hasFirstToken)
+        (hasNewHistory || hasFirstToken || hasRestoredPair)
             ? directory.replacePairs(endpoint.address(), call.pairList)
             : directory.updatePairs(endpoint.address(), response);
     if (hasNewPairs || hasNewHistory || (isAccepting && readers.size() > 1)) {
@@ -219,8 +227,7 @@ public final class ResultReceiver {
 
   /** Asks {@code addresses} for the pairs if one of them is new, and no known sink is reachable. */
   public void addSinks(List<String> addresses) {
-    if (readers.stream().allMatch(reader -> reader.isFinished() || reader.isUnreachable())
-        && !listSinks().containsAll(addresses)) {
+    if (isEverySinkUnreachable() && !listSinks().containsAll(addresses)) {
       directory =
           new SinkDirectory(Stream.concat(listSinks().stream(), addresses.stream()).toList());
       restartReaders();
@@ -236,6 +243,10 @@ public final class ResultReceiver {
         .map(call -> call.endpoint.address())
         .distinct()
         .toList();
+  }
+
+  private boolean isEverySinkUnreachable() {
+    return readers.stream().allMatch(reader -> reader.isFinished() || reader.isUnreachable());
   }
 
   /** The results below a rejected offset are delivered first, if any sink can supply them. */

@@ -45,6 +45,10 @@ final class SinkDirectory {
     return version > 0;
   }
 
+  long getVersion() {
+    return version;
+  }
+
   List<String> listAddresses() {
     return pairs.stream().flatMap(pair -> pair.getAddressesList().stream()).toList();
   }
