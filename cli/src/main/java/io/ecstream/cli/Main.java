@@ -15,6 +15,7 @@ import io.ecstream.cli.producer.ProducerCommand;
 import io.ecstream.cli.replay.ReplayCommand;
 import io.ecstream.cli.run.RunCommand;
 import io.ecstream.cli.subscription.SubscriptionCommand;
+import io.ecstream.config.DnsCache;
 import io.ecstream.launcher.CodeParameters;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,7 @@ public final class Main {
   boolean printsStackTrace;
 
   public static void main(String[] arguments) {
+    DnsCache.limitTimeToLive();
     CompletableFuture<Void> preloading = ClientPreloader.startPreloading(List.of(arguments));
     CommandLine commandLine = createCommandLine(selectSubcommands(List.of(arguments)));
     preloading.join();

@@ -2,6 +2,7 @@ package io.ecstream.server.node;
 
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.ClusterConfigFile;
+import io.ecstream.config.DnsCache;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.Credential;
@@ -11,7 +12,6 @@ import io.ecstream.server.runtime.NodeRemovedException;
 import io.ecstream.server.runtime.Role;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.Security;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -34,9 +34,6 @@ public final class NodeMain {
   // Created before any other thread logs, which SLF4J would report as a warning.
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
   private static final int USAGE_EXIT_CODE = 2;
-
-  /** A restarted peer can have a new IP address. The JDK's defaults are 30 s, and 10 s for none. */
-  private static final String DNS_CACHE_SECONDS = "1";
 
   private NodeMain() {}
 
@@ -61,9 +58,7 @@ public final class NodeMain {
 
   /** Starts the node and never returns. An uncaught exception on any thread halts the process. */
   public static void run(Path configFile, String nodeId) {
-    // The JDK reads them once, at the first lookup.
-    Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_SECONDS);
-    Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_SECONDS);
+    DnsCache.limitTimeToLive();
     FailureHandler failureHandler = new FailureHandler();
     Thread.setDefaultUncaughtExceptionHandler(failureHandler);
     LogRotator.startIfConfigured();
