@@ -65,7 +65,7 @@ public final class KafkaExporter implements AutoCloseable {
   public void exportResults() throws InterruptedException {
     KafkaClients.describeTopic(admin, options.topic());
     new CompactionCheck(admin, options.topic()).checkTopic();
-    selector.getDefaultPositionTopic().prepareTopic(admin, listener);
+    selector.getDefaultPositionTopic().prepareTopic(kafka, admin, listener);
     PositionTopic positionTopic =
         selector.selectPositionTopic(kafka, admin, client.listSubscriptions());
     long token =

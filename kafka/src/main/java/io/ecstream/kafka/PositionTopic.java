@@ -46,10 +46,14 @@ final class PositionTopic {
   }
 
   /** Creates the topic, or checks that the existing one keeps its records. */
-  void prepareTopic(Admin admin, ConnectorListener listener) throws InterruptedException {
+  void prepareTopic(KafkaClients kafka, Admin admin, ConnectorListener listener)
+      throws InterruptedException {
     int resultReplicaCount =
         KafkaClients.countReplicas(KafkaClients.describeTopic(admin, resultTopic));
-    if (createIfAbsent(admin, resultReplicaCount)) {
+    boolean isCreated = createIfAbsent(admin, resultReplicaCount);
+    // Another process can have created it just now.
+    TopicPropagation.waitForTopic(kafka, partition.topic());
+    if (isCreated) {
       return;
     }
     String policy = KafkaClients.fetchCleanupPolicy(admin, partition.topic());

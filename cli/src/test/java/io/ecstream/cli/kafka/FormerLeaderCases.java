@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.ProgressReporter;
-import io.ecstream.kafka.BrokerPoller;
 import io.ecstream.kafka.ExportOptions;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.KafkaExporter;
@@ -26,10 +26,11 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,15 +43,12 @@ abstract class FormerLeaderCases extends KafkaFixture {
       var brokers =
           PartitionedBrokers.startBrokers(
               closer, brokerDirectory, outputTopic + ".position", "compact");
-      try (Admin client = brokers.createAdmin()) {
-        client.createTopics(List.of(new NewTopic(outputTopic, Map.of(0, List.of(1))))).all().get();
-      }
+      brokers.createTopics(List.of(1), outputTopic);
       // A periodic refresh of the metadata can reach either broker, and so avoid the former leader.
       var kafka =
           new KafkaClients(
               Map.of(
                   "bootstrap.servers", brokers.first().address(), "metadata.max.age.ms", 300_000));
-      waitForTopicAtEachBroker(kafka, List.of(brokers.first().address()), outputTopic);
       var config = cluster.getCluster().getConfig();
       PrintWriter errors = new PrintWriter(System.err, true, UTF_8);
       ProgressReporter progress = new ProgressReporter(errors, "results exported");
@@ -63,27 +61,30 @@ abstract class FormerLeaderCases extends KafkaFixture {
               new ExportOptions(outputTopic, outputTopic, false, Long.MAX_VALUE, false),
               new ReportingListener(progress, errors, new SimpleMeterRegistry()));
       closer.register(exporter::close);
+      var runner = new ConnectorRunner(new BootstrapServers(brokers.first().address()), errors);
       FutureTask<Boolean> export =
           new FutureTask<>(
               () -> {
-                exporter.exportResults();
+                runner.runConnector(exporter::exportResults);
                 return true;
               });
       Thread.ofPlatform().start(export);
       closer.register(() -> export.cancel(true));
       produceEvents(1, ByteString.EMPTY);
-      await().atMost(TIMEOUT).until(() -> progress.getCount() == 1 || export.isDone());
+      await().atMost(TIMEOUT).until(() -> export.isDone() || hasStoredLastSample(brokers.first()));
       if (export.isDone()) {
         throw new AssertionError("the export ended before the fault", export.exceptionNow());
       }
-      Thread.sleep(Duration.ofSeconds(3)); // The export stores its last sample of end offsets.
       brokers.replaceLeader();
 
       brokers.fenceProducer("ecstream-export:" + outputTopic + ":" + outputTopic);
       produceEvents(1, ByteString.EMPTY);
 
       assertThatThrownBy(() -> export.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+          .hasCauseInstanceOf(KafkaException.class)
           .hasMessageContaining("stop or reconnect that broker");
+      assertThat(readRecords(brokers.first(), List.of(new TopicPartition(outputTopic, 0))))
+          .hasSize(1);
     }
   }
 
@@ -135,6 +136,7 @@ abstract class FormerLeaderCases extends KafkaFixture {
 
       sendWithNewProducer(brokers.first(), 1);
 
+      // By then, the import must have sent the record, and must not have repeated one.
       Thread.sleep(Duration.ofSeconds(15));
       assertThat(importer.fetchMetric("records_total")).isEqualTo(2);
     }
@@ -146,17 +148,15 @@ abstract class FormerLeaderCases extends KafkaFixture {
     }
   }
 
-  /** The controller confirms a new topic before the brokers list it. */
-  private static void waitForTopicAtEachBroker(
-      KafkaClients kafka, List<String> addresses, String topic) {
-    try (BrokerPoller poller = new BrokerPoller(kafka)) {
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () -> poller.fetchMetadata(addresses, addresses, List.of(topic)).values(),
-              responses ->
-                  responses.size() == 2
-                      && responses.stream().allMatch(response -> response.errors().isEmpty()));
-    }
+  /**
+   * Returns whether the position has the offsets after the first result and its marker. The export
+   * then writes nothing until the next result.
+   */
+  private boolean hasStoredLastSample(KafkaBroker source) {
+    int offsetIndex = 18; // After the cursor's format, topic id and partition count.
+    return readRecords(source, List.of(new TopicPartition(outputTopic + ".position", 0))).stream()
+        .flatMap(record -> Streams.stream(record.headers().headers("ecstream.stable-offsets")))
+        .map(Header::value)
+        .anyMatch(cursor -> cursor.length > offsetIndex && cursor[offsetIndex] == 2);
   }
 }

@@ -1,5 +1,6 @@
 package io.ecstream.cli.kafka;
 
+import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,13 +15,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,10 +48,7 @@ abstract class IsolatedBrokerCases extends JoinFixture {
       brokers.replaceLeader();
       brokers.sendRecord(createRecord(0, 1));
 
-      runSuccessfully(
-          Stream.of(listImportArguments("--until-end"))
-              .map(argument -> argument.toString().replace(broker.address(), isolatedAddress))
-              .toArray());
+      runSuccessfully(replaceAddress(listImportArguments("--until-end"), isolatedAddress));
 
       assertThat(cluster.countEvents() - firstOffset).isEqualTo(2);
     }
@@ -127,6 +128,38 @@ abstract class IsolatedBrokerCases extends JoinFixture {
     }
   }
 
+  /** Another export has just created that topic. The second broker lags, but is not fenced. */
+  @Test
+  void exportsAfterEachBrokerListsThePositionTopic(@TempDir Path brokerDirectory) throws Exception {
+    try (Closer closer = Closer.create()) {
+      var brokers = PartitionedBrokers.startBrokers(closer, brokerDirectory, outputTopic, "delete");
+      brokers.blackholeRequests(Set.of(ApiKeys.FETCH));
+      try (Admin client = brokers.createAdmin()) {
+        // The first topic completes the second broker's pending fetch.
+        for (String topic : List.of(inputTopic, outputTopic + ".position")) {
+          NewTopic definition =
+              new NewTopic(topic, Map.of(0, List.of(1)))
+                  .configs(Map.of("cleanup.policy", "compact"));
+          client.createTopics(List.of(definition)).all().get();
+        }
+      }
+      produceEvents(1, ByteString.EMPTY);
+      Files.writeString(propertiesFile, "default.api.timeout.ms=10000\n");
+      String count = "--count=" + cluster.countEvents();
+
+      String errors =
+          runForFailure(
+              replaceAddress(
+                  listExportArguments(count, "--kafka-config=" + propertiesFile),
+                  brokers.first().address()));
+      brokers.blackholeRequests(Set.of());
+      runSuccessfully(replaceAddress(listExportArguments(count), brokers.first().address()));
+
+      assertThat(errors).contains("have not listed topic '%s.position'".formatted(outputTopic));
+      assertThat(readFirstPartition(brokers, outputTopic)).hasSize(1);
+    }
+  }
+
   /** With the state on broker 1, only the end offset of the events is outdated. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -168,6 +201,12 @@ abstract class IsolatedBrokerCases extends JoinFixture {
       writer.send(new ProducerRecord<>(outputTopic, prefix + ",\"probability\":0.5}")).get();
       writer.send(new ProducerRecord<>(labelsTopic, prefix + ",\"label\":1}")).get();
     }
+  }
+
+  private static Object[] replaceAddress(Object[] arguments, String bootstrapAddress) {
+    return Stream.of(arguments)
+        .map(argument -> argument.toString().replace(broker.address(), bootstrapAddress))
+        .toArray();
   }
 
   private static List<String> readFirstPartition(PartitionedBrokers brokers, String topic) {

@@ -1,9 +1,11 @@
 package io.ecstream.cli.kafka;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import io.ecstream.kafka.BrokerPoller;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.server.transport.PartitionProxy;
 import java.nio.file.Files;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -20,6 +21,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.MetadataResponse.TopicMetadata;
 
 /** Two brokers. {@code first} is also the controller, which the second reaches through a proxy. */
 record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
@@ -46,15 +48,8 @@ record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
         new KafkaBroker(brokers.first.process(), stopped.address(), proxy.getAddress(), directory)
                 .startSecondBroker(Files.createDirectory(directory.resolve("second")))
             ::close);
-    try (Admin admin = brokers.createAdmin()) {
-      await().atMost(KafkaFixture.TIMEOUT).until(() -> brokers.countBrokers() == 2);
-      NewTopic definition =
-          new NewTopic(topic, Map.of(0, List.of(2, 1)))
-              .configs(Map.of("cleanup.policy", cleanupPolicy));
-      admin.createTopics(List.of(definition)).all().get();
-    }
-    // The controller answers before the second broker serves the partition.
-    KafkaFixture.readRecords(brokers.first, List.of(new TopicPartition(topic, 0)));
+    await().atMost(KafkaFixture.TIMEOUT).until(() -> brokers.countBrokers() == 2);
+    brokers.createTopic(topic, List.of(2, 1), Map.of("cleanup.policy", cleanupPolicy));
     return brokers;
   }
 
@@ -66,13 +61,17 @@ record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
 
   /** Like {@link #replaceLeader}, but the second broker still forwards its clients' requests. */
   void replaceForwardingLeader() throws Exception {
-    Set<Short> apiKeys = Set.of(ApiKeys.FETCH.id, ApiKeys.BROKER_HEARTBEAT.id);
+    blackholeRequests(Set.of(ApiKeys.FETCH, ApiKeys.BROKER_HEARTBEAT));
+    await().atMost(KafkaFixture.TIMEOUT).until(() -> countBrokers() == 1);
+  }
+
+  /** Drops only the second broker's requests to the controller that have one of {@code apiKeys}. */
+  void blackholeRequests(Set<ApiKeys> apiKeys) {
     // A request starts with its size and its API key.
     proxy.blackholeRequests(
         request ->
             request.limit() >= Integer.BYTES + Short.BYTES
-                && apiKeys.contains(request.getShort(Integer.BYTES)));
-    await().atMost(KafkaFixture.TIMEOUT).until(() -> countBrokers() == 1);
+                && apiKeys.stream().anyMatch(key -> key.id == request.getShort(Integer.BYTES)));
   }
 
   /** Returns the address of the second broker, before {@link #replaceLeader}. */
@@ -89,11 +88,8 @@ record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
 
   /** Creates topics with one partition. The first of {@code replicaIds} is its leader. */
   void createTopics(List<Integer> replicaIds, String... topics) throws Exception {
-    try (Admin admin = createAdmin()) {
-      for (String topic : topics) {
-        admin.createTopics(List.of(new NewTopic(topic, Map.of(0, replicaIds)))).all().get();
-        KafkaFixture.readRecords(first, List.of(new TopicPartition(topic, 0)));
-      }
+    for (String topic : topics) {
+      createTopic(topic, replicaIds, Map.of());
     }
   }
 
@@ -105,15 +101,8 @@ record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
           .alterPartitionReassignments(Map.of(new TopicPartition(topic, 0), reassignment))
           .all()
           .get();
-      await()
-          .atMost(KafkaFixture.TIMEOUT)
-          .until(
-              () ->
-                  KafkaClients.describeTopic(admin, topic).partitions().getFirst().isr().stream()
-                      .map(Node::id)
-                      .collect(Collectors.toSet())
-                      .equals(Set.copyOf(replicaIds)));
     }
+    waitForInSyncReplicas(topic, replicaIds);
   }
 
   void sendRecord(ProducerRecord<String, String> record) throws Exception {
@@ -135,6 +124,37 @@ record PartitionedBrokers(KafkaBroker first, PartitionProxy proxy) {
    */
   Admin createAdmin() {
     return Admin.create(Map.of("bootstrap.servers", first.address()));
+  }
+
+  private void createTopic(String topic, List<Integer> replicaIds, Map<String, String> settings)
+      throws Exception {
+    NewTopic definition = new NewTopic(topic, Map.of(0, replicaIds)).configs(settings);
+    try (Admin admin = createAdmin()) {
+      admin.createTopics(List.of(definition)).all().get();
+    }
+    waitForInSyncReplicas(topic, replicaIds);
+    // A broker lists a partition before it serves it.
+    KafkaFixture.readRecords(first, List.of(new TopicPartition(topic, 0)));
+  }
+
+  /** The controller confirms a change before the brokers list it, and a client asks either one. */
+  private void waitForInSyncReplicas(String topic, List<Integer> replicaIds) {
+    List<String> addresses = List.of(first.address());
+    try (BrokerPoller poller =
+        new BrokerPoller(new KafkaClients(Map.of("bootstrap.servers", first.address())))) {
+      await()
+          .atMost(KafkaFixture.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(poller.fetchMetadata(addresses, addresses, List.of(topic)).values())
+                      .hasSize(2)
+                      .allSatisfy(
+                          response ->
+                              assertThat(response.topicMetadata())
+                                  .flatMap(TopicMetadata::partitionMetadata)
+                                  .flatMap(partition -> partition.inSyncReplicaIds)
+                                  .containsExactlyInAnyOrderElementsOf(replicaIds)));
+    }
   }
 
   private int countBrokers() throws Exception {

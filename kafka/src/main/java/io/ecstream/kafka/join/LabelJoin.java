@@ -111,7 +111,7 @@ public final class LabelJoin {
     DeadLetters deadLetters =
         DeadLetters.openTopic(
             admin, deadLetterTopic, topics, JoinSettings.getMaxRecordBytes(config));
-    boolean isFirstStart = new StartCheck(admin, applicationId, options).checkTopics();
+    boolean isFirstStart = new StartCheck(kafka, admin, applicationId, options).checkTopics();
     GroupInputs inputs =
         new GroupInputsTopic(
                 kafka, admin, applicationId, options.skipsDeletedRecords(), listener::onSkip)

@@ -1,6 +1,7 @@
 package io.ecstream.kafka.join;
 
 import io.ecstream.kafka.KafkaClients;
+import io.ecstream.kafka.TopicPropagation;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -11,7 +12,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** Detects the situations that Kafka Streams reports obscurely or not at all. */
-record StartCheck(Admin admin, String applicationId, JoinOptions options) {
+record StartCheck(KafkaClients kafka, Admin admin, String applicationId, JoinOptions options) {
   /** Returns whether the application has neither offsets nor state. */
   boolean checkTopics() throws InterruptedException {
     Map<TopicPartition, OffsetAndMetadata> nextOffsets =
@@ -19,6 +20,7 @@ record StartCheck(Admin admin, String applicationId, JoinOptions options) {
             admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata());
     String topic = JoinTopology.getRepartitionTopic(applicationId);
     if (KafkaClients.awaitResult(admin.listTopics().names()).contains(topic)) {
+      TopicPropagation.waitForTopic(kafka, topic); // Another process can have created it just now.
       checkRepartitionTopic(topic, !nextOffsets.isEmpty());
       return false;
     }
