@@ -120,6 +120,7 @@ public final class HistoryRequests {
       reader.accept(saved.get());
       return;
     }
+    long nextBatch = replica.getState().getOrder().getNextBatch();
     Consumer<KeptModels> selector =
         models -> {
           Optional<Checkpoint> selected = models.findModel(request);
@@ -127,10 +128,14 @@ public final class HistoryRequests {
             failure.accept(createNotFoundStatus(request));
             return;
           }
+          if (request.hasTimeMillis() && models.mayLackSuccessor(selected.get(), nextBatch)) {
+            failure.accept(createLagStatus(selected.get(), request));
+            return;
+          }
           findClockError(models, selected.get(), request)
               .ifPresentOrElse(failure, () -> reader.accept(selected.get()));
         };
-    // The versions that scoring has yet to compute get later times than a past time_millis.
+    // A past time before this sink's latest version needs no further scoring.
     if (request.hasTimeMillis() && request.getTimeMillis() <= environment.getUnixTimeMillis()) {
       awaitScoringOrTimeout(selector);
     } else {
@@ -211,6 +216,14 @@ public final class HistoryRequests {
                 Status.INVALID_ARGUMENT.withDescription(
                     "a sink's clock was wrong: model version %d has a later time than a newer version, so the version at %s is unknown; select a version from 'ecstream model list' by its number"
                         .formatted(version, Instant.ofEpochMilli(request.getTimeMillis()))));
+  }
+
+  private Status createLagStatus(Checkpoint selected, ExportModelRequest request) {
+    return Status.INVALID_ARGUMENT.withDescription(
+        "scoring is behind at this sink, so the version at %s may be newer than version %d; repeat the call later, or select a version from 'ecstream model list' by its number"
+            .formatted(
+                Instant.ofEpochMilli(request.getTimeMillis()),
+                ModelCodec.readModel(selected, jobs.getLearner(0)).getVersion()));
   }
 
   private static Status createNotFoundStatus(ExportModelRequest request) {

@@ -28,6 +28,7 @@ final class KeptModels {
 
   private final Learner initialLearner;
   private final long clusterUptimeMillis;
+  private final long scoredBatchCount;
 
   /** Of the entries of one next_batch, that with the highest reason. */
   private final NavigableMap<Long, SavedModel> modelsByBatch = new TreeMap<>();
@@ -35,6 +36,7 @@ final class KeptModels {
   /** {@code latest} is the sink's latest state, and must not precede the cluster's checkpoint. */
   KeptModels(MetadataState state, Checkpoint latest, Learner initialLearner, long nowMillis) {
     this.initialLearner = initialLearner;
+    scoredBatchCount = latest.getNextBatch();
     Checkpoint checkpoint = state.getOrder().getCheckpoint();
     clusterUptimeMillis =
         checkpoint.getNextBatch() == 0 ? 0 : findUptimeMillis(checkpoint, Long.MAX_VALUE);
@@ -97,6 +99,14 @@ final class KeptModels {
         .filter(saved -> saved.getState().getTimeMillis() > selected.getTimeMillis())
         .findFirst()
         .map(this::readVersion);
+  }
+
+  /**
+   * Returns whether another sink may have computed a version after {@code selected}, from the
+   * entries below {@code nextBatch}, whose time this sink cannot bound.
+   */
+  boolean mayLackSuccessor(Checkpoint selected, long nextBatch) {
+    return selected.getNextBatch() >= scoredBatchCount && selected.getNextBatch() < nextBatch;
   }
 
   /**

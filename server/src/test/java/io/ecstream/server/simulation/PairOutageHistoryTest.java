@@ -58,6 +58,30 @@ final class PairOutageHistoryTest {
         .isEqualTo(exported.getNextBatch());
   }
 
+  @Test
+  void aLaggingSinkSelectsNoOlderVersionThanItsPeerHasComputed() {
+    // The cluster's checkpoint stops, so sink-1 cannot adopt it.
+    Stream.of("sink-2", "sink-3").map(run.cluster::getNode).forEach(SimulatedNode::crash);
+    run.cluster.network.addPartition(
+        (senderId, receiverId) ->
+            receiverId.equals("sink-1") && senderId.matches("(sink|source|processor).*"));
+    run.runForMillis(1000);
+    run.finishInput();
+    run.runForMillis(2000);
+    ExportModelRequest.Builder request =
+        ExportModelRequest.newBuilder().setTimeMillis(readClockMillis() - 500);
+
+    List<Object> outcomes = new ArrayList<>();
+    ClientCall<ExportModelResponse> call =
+        new ClientCall<>(run.cluster, run.cluster.getNode("sink-1"), outcomes::add, outcomes::add);
+    call.sendToServer(
+        SinkRole.class, role -> role.getHistoryRequests().exportModel(request.build(), call));
+    run.waitUntil("the response", () -> !outcomes.isEmpty());
+
+    assertThat(exportModel(request).getNextBatch()).isEqualTo(run.getOrder().getNextBatch());
+    assertThat(outcomes.getFirst().toString()).contains("scoring is behind");
+  }
+
   private long readClockMillis() {
     return runningSink.findInstance().orElseThrow().process().getUnixTimeMillis();
   }

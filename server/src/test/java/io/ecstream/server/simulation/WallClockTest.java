@@ -127,7 +127,8 @@ final class WallClockTest {
     assertThat(run.getOrder().getNextBatch()).isGreaterThan(last.getNextBatch());
 
     assertThat(exportModel(first.getTimeMillis())).isEqualTo(first.getNextBatch());
-    assertThat(exportModel(last.getTimeMillis() + 1_000)).isEqualTo(last.getNextBatch());
+    assertThat(exportModel(last.getTimeMillis() + 1_000).toString())
+        .contains("INVALID_ARGUMENT", "scoring is behind", "by its number");
   }
 
   @Test
