@@ -5,6 +5,8 @@ import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -253,3 +255,18 @@ def assert_model_needs_job_epoch(cluster: LocalCluster, job_epoch: int) -> None:
             admin.import_model(weights, 0)
         admin.import_model(weights, 0, job_epoch=job_epoch)
         np.testing.assert_array_equal(admin.export_model(job_epoch=job_epoch).weights, weights)
+
+
+@pytest.mark.parametrize("field_name", ["ca_certificate", "certificate", "private_key"])
+@pytest.mark.parametrize("byte_count", [0, 100])
+def test_names_an_empty_or_truncated_tls_file(
+    cluster: LocalCluster, tmp_path: Path, field_name: str, byte_count: int
+) -> None:
+    config = cluster.read_config()
+    assert config.tls is not None
+    path = tmp_path / "truncated.pem"
+    path.write_bytes(getattr(config.tls, field_name).read_bytes()[:byte_count])
+    tls = replace(config.tls, **{field_name: path})
+
+    with pytest.raises(ClientError, match=r"truncated\.pem"):
+        Producer(replace(config, tls=tls), "truncated")

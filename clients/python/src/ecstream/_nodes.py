@@ -11,6 +11,7 @@ import grpc
 from google.protobuf.message import Message
 
 from ecstream._forks import check_process, record_close, record_open
+from ecstream._tls import load_credentials
 from ecstream.config import ClientConfig
 from ecstream.errors import ClientError, UnknownOutcomeError
 
@@ -110,12 +111,7 @@ class Nodes:
             () if config.cluster_id is None else ((_CLUSTER_ID_HEADER, config.cluster_id),)
         )
         self._mismatched_indexes: set[int] = set()
-        tls = config.tls
-        self._credentials = tls and grpc.ssl_channel_credentials(
-            tls.ca_certificate.read_bytes(),
-            tls.private_key.read_bytes(),
-            tls.certificate.read_bytes(),
-        )
+        self._credentials = config.tls and load_credentials(config.tls)
         self._channels: dict[tuple[str, int], grpc.Channel] = {}
         self._first_index = 0
         self.set_nodes(addresses)
