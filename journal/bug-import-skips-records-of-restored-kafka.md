@@ -8,5 +8,5 @@
 - **Test:** `ImportLossCases.reportsReplacedRecordsOfTheSameLeaderEpoch` and `reportsRecordsThatAreReplacedWhileItRuns`.
 - **Cost:** About 11 bytes of cursor per partition, a CRC of one record per poll and per request, and one fetch per partition after each new connection.
 - **Limits, from reading the code:** Nothing is compared before the import has read a record of the partition with this release, or if Kafka has deleted or compacted that record.
-  A replacement also passes if it starts after that record, among markers and aborted records, or within records that the consumer had fetched but not yet returned.
-  `ImportLossCases` has an expected failure for each, except the last, which needs a restore between a fetch and its poll.
+  A replacement also passes if it starts after that record, among markers and aborted records.
+  `ImportLossCases` has an expected failure for each. [Prefetched records](bug-import-keeps-prefetched-records-of-restored-kafka.md) are compared too.

@@ -175,8 +175,12 @@ public final class KafkaClients {
   /** Like {@link #createConsumer()}, but a value is a view of the fetched bytes, not a copy. */
   Consumer<byte[], ByteBuffer> createImportConsumer() {
     Map<String, Object> settings = createSettings();
-    settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, IMPORT_POLL_RECORD_COUNT);
+    settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, getImportPollRecordCount());
     return createConsumer(settings, new ByteBufferDeserializer());
+  }
+
+  int getImportPollRecordCount() {
+    return getIntSetting(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, IMPORT_POLL_RECORD_COUNT);
   }
 
   /** Returns a consumer that only reads the offsets of {@code groupId}, and never joins it. */
@@ -265,10 +269,12 @@ public final class KafkaClients {
   }
 
   int getMaxCopyBytes() {
-    String name = ProducerConfig.MAX_REQUEST_SIZE_CONFIG;
+    return getIntSetting(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_COPY_BYTES);
+  }
+
+  private int getIntSetting(String name, int defaultValue) {
     return (Integer)
-        ConfigDef.parseType(
-            name, properties.getOrDefault(name, MAX_COPY_BYTES), ConfigDef.Type.INT);
+        ConfigDef.parseType(name, properties.getOrDefault(name, defaultValue), ConfigDef.Type.INT);
   }
 
   /** Aborts an open transaction. */

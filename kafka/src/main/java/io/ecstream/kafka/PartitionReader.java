@@ -48,6 +48,7 @@ final class PartitionReader implements AutoCloseable {
   private final GapInspector gapInspector;
   private final ReplacementCheck replacementCheck;
   private final StepQueue queue;
+  private final int maxPollRecordCount;
   private final Queue<List<Assignment>> newAssignments = new ConcurrentLinkedQueue<>();
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("kafka-reader").factory());
@@ -75,6 +76,7 @@ final class PartitionReader implements AutoCloseable {
     this.gapInspector = new GapInspector(kafka, topic);
     this.replacementCheck = new ReplacementCheck(consumer, gapInspector);
     this.queue = queue;
+    this.maxPollRecordCount = kafka.getImportPollRecordCount();
     newAssignments.add(assignments);
     executor.execute(this::readRecords);
   }
@@ -143,18 +145,31 @@ final class PartitionReader implements AutoCloseable {
           GapInspector.listGaps(
               nextOffsets[index], polled.records(partition), next.getValue().offset());
       try {
-        if (next.getValue().offset() > nextOffsets[index]
-            && replacementCheck.isLastRecordReplaced(index)) {
-          losses.reportReplacement(index, nextOffsets[index]);
+        if (next.getValue().offset() > nextOffsets[index]) {
+          ReplacementCheck.Verdict verdict =
+              replacementCheck.checkPoll(
+                  index, polled.records(partition), polled.count() >= maxPollRecordCount);
+          if (verdict.isLastRecordReplaced()) {
+            losses.reportReplacement(index, nextOffsets[index]);
+          }
+          if (verdict.needsRefetch()) {
+            discardFetchedRecords(partition);
+            continue;
+          }
         }
         compactedGaps.putAll(index, gapInspector.findCompactedGaps(index, gaps));
         records.put(partition, polled.records(partition));
       } catch (RetriableException _) {
-        consumer.seek(partition, Objects.requireNonNull(pollPositions.get(partition)));
+        discardFetchedRecords(partition);
       }
     }
     return new ConsumerRecords<>(
         records, Maps.filterKeys(polled.nextOffsets(), records::containsKey));
+  }
+
+  /** The consumer drops a buffered fetch that does not continue at its position. */
+  private void discardFetchedRecords(TopicPartition partition) {
+    consumer.seek(partition, Objects.requireNonNull(pollPositions.get(partition)));
   }
 
   private void queueRecords(ConsumerRecords<byte[], ByteBuffer> polled)

@@ -1,8 +1,11 @@
 package io.ecstream.kafka;
 
+import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.errors.RetriableException;
 
@@ -13,6 +16,14 @@ import org.apache.kafka.common.errors.RetriableException;
  * the consumer. For one thread.
  */
 final class ReplacementCheck {
+  /**
+   * The result of a poll's check.
+   *
+   * @param isLastRecordReplaced the log has another record in place of the last accepted one
+   * @param needsRefetch the polled or still buffered records may be those of a replaced log
+   */
+  record Verdict(boolean isLastRecordReplaced, boolean needsRefetch) {}
+
   private final GapInspector inspector;
   private final Metric connectionCount;
   private final Map<Integer, RecordFingerprint> lastRecords = new HashMap<>();
@@ -39,18 +50,27 @@ final class ReplacementCheck {
   }
 
   /**
-   * Call it after each poll that has advanced {@code partition}.
+   * Call it after each poll that has advanced {@code partition}. The consumer may have fetched
+   * {@code records} before its new connection.
    *
+   * @param isPollFull the poll has max.poll.records records, so more can remain in the buffer
    * @throws RetriableException after a delay, if the partition's leader does not serve the offset
    */
-  boolean isLastRecordReplaced(int partition) throws InterruptedException {
+  Verdict checkPoll(
+      int partition, List<ConsumerRecord<byte[], ByteBuffer>> records, boolean isPollFull)
+      throws InterruptedException {
     Object count = connectionCount.metricValue();
+    if (count.equals(verifiedConnectionCounts.get(partition))) {
+      return new Verdict(false, false);
+    }
+    boolean needsRefetch =
+        isPollFull
+            || (!records.isEmpty()
+                && inspector.hasOtherRecord(
+                    partition, RecordFingerprint.hashRecord(records.getLast())));
     RecordFingerprint lastRecord = lastRecords.get(partition);
-    boolean isReplaced =
-        lastRecord != null
-            && !count.equals(verifiedConnectionCounts.get(partition))
-            && inspector.hasOtherRecord(partition, lastRecord);
+    boolean isReplaced = lastRecord != null && inspector.hasOtherRecord(partition, lastRecord);
     verifiedConnectionCounts.put(partition, count);
-    return isReplaced;
+    return new Verdict(isReplaced, needsRefetch);
   }
 }

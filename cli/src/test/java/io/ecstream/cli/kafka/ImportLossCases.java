@@ -18,6 +18,7 @@ import io.ecstream.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports and joins of a topic from which Kafka has removed records. */
 abstract class ImportLossCases extends KafkaFixture {
@@ -218,6 +221,43 @@ abstract class ImportLossCases extends KafkaFixture {
     }
 
     assertThat(log).content().contains("partition 0: Kafka replaced records below offset 1");
+  }
+
+  /** With group.protocol=consumer, the consumer reconnects while it holds the fetched records. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void readsTheRecordsThatReplacePrefetchedOnes(int maxPollRecordCount) throws Exception {
+    byte[] otherBytes = createLogOfOtherEvents(2, 3, 4);
+    sendEvent(0, 0);
+    sendEvent(0, 1);
+    Path pauseFile = Files.createFile(directory.resolve(inputTopic + ".pause"));
+    Path resumeFile = directory.resolve(inputTopic + ".resume");
+    Path properties =
+        Files.write(
+            directory.resolve(inputTopic + ".properties"),
+            List.of(
+                "group.protocol=consumer",
+                "max.poll.records=" + maxPollRecordCount,
+                "reconnect.backoff.max.ms=100",
+                "metadata.recovery.strategy=none", // One connection serves metadata and fetches.
+                "interceptor.classes=" + PausingInterceptor.class.getName(),
+                "pause.file=" + pauseFile,
+                "resume.file=" + resumeFile));
+    try (var importer =
+        JavaProcess.startCommand(
+            directory.resolve(inputTopic + ".log"),
+            listImportArguments("--kafka-config=" + properties))) {
+      await().atMost(TIMEOUT).until(() -> Files.notExists(pauseFile));
+      restartWithLog(inputTopic, otherBytes);
+      Thread.sleep(Duration.ofSeconds(2)); // The consumer reconnects.
+      Files.createFile(resumeFile);
+
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> !importer.process().isAlive() || cluster.countEvents() == firstOffset + 3);
+    }
+
+    assertThat(listEventIds(exportRemainingResults())).containsExactly(2L, 3L, 4L);
   }
 
   @Test
