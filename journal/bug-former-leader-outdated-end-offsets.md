@@ -5,4 +5,4 @@
 - **Cause:** A former leader lists its old end offset without an error. The join had committed that offset, so it released its barriers and expired the label before it had read the event.
 - **Fix:** `LeaderVerifyingAdmin` returns an end offset only if every live replica answers afterwards, and no broker has a higher leader epoch. Otherwise it retries for a minute.
 - **Test:** `IsolatedBrokerCases.listsNoEndOffsetOfAFormerLeader` and `joinsTheEventsOfTheNewLeader`. `importsUntilTheEndOfTheNewLeader` can pass without the fix, since a new client selects a random broker.
-- **Cost:** One metadata request to each broker per request for end offsets, a few per second. An import or join must now reach each live replica of its inputs, not only the leader. If it cannot reach a live follower, an import starts no shard, and exits after a minute with a message that names the leader; a join applies no label. After a follower fails, the join applies no label until Kafka has fenced it, which takes 9 s.
+- **Cost:** One metadata request to each broker per request for end offsets, a few per second. An import or join must now reach each live replica of its inputs, not only the leader. If it cannot reach a live follower, an import starts no shard, and exits after a minute with a message that [names it](bug-import-blames-leader-for-follower.md); a join applies no label. After a follower fails, the join applies no label until Kafka has fenced it, which takes 9 s.

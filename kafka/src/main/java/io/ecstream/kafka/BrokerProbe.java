@@ -3,15 +3,18 @@ package io.ecstream.kafka;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether this process reaches the brokers that its work needs. A partition without a leader
@@ -25,6 +28,9 @@ final class BrokerProbe {
   private static final int TIMEOUT_PROBE_COUNT = 10;
 
   private static final int EXIT_PROBE_COUNT = 60;
+
+  /** A request fails with its cause well before {@link #EXIT_PROBE_COUNT} is reached. */
+  private static final int OFFSET_TIMEOUT_MILLIS = 30_000;
 
   private final Admin admin;
   private final List<String> topics;
@@ -72,7 +78,9 @@ final class BrokerProbe {
             "broker %s:%d".formatted(leader.getValue().host(), leader.getValue().port()),
             _ ->
                 admin
-                    .listOffsets(Map.of(partition, OffsetSpec.latest()))
+                    .listOffsets(
+                        Map.of(partition, OffsetSpec.latest()),
+                        new ListOffsetsOptions().timeoutMs(OFFSET_TIMEOUT_MILLIS))
                     .partitionResult(partition));
       }
     }
@@ -88,9 +96,14 @@ final class BrokerProbe {
   private static final class Target {
     private final AtomicInteger unansweredCount = new AtomicInteger();
     private volatile boolean hasAnswered;
+    private volatile @Nullable Throwable lastFailure;
 
     void addRequest(String name, KafkaFuture<?> request) {
       if (unansweredCount.incrementAndGet() > EXIT_PROBE_COUNT) {
+        // The leader itself has then answered.
+        if (lastFailure instanceof UnverifiedOffsetException unverified) {
+          throw unverified;
+        }
         throw new TimeoutException(
             "%s has not answered for a minute; check that this host can reach every Kafka broker"
                 .formatted(name));
@@ -98,8 +111,11 @@ final class BrokerProbe {
       var _ =
           request.whenComplete(
               (_, failure) -> {
+                Throwable cause =
+                    failure instanceof CompletionException ? failure.getCause() : failure;
+                lastFailure = cause;
                 // A refusal, such as that of an unused transactional id, is an answer too.
-                if (!(failure instanceof RetriableException)) {
+                if (!(cause instanceof RetriableException)) {
                   unansweredCount.set(0);
                   hasAnswered = true;
                 }

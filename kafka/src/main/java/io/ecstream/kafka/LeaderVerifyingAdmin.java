@@ -2,7 +2,6 @@ package io.ecstream.kafka;
 
 import com.google.common.collect.Maps;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,9 +21,9 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists only the end offsets of current leaders. A former leader that cannot reach Kafka's
@@ -36,7 +35,11 @@ final class LeaderVerifyingAdmin extends ForwardingAdmin {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** The metadata of a partition at one broker. */
-  private record PartitionView(int leaderEpoch, boolean hasEveryLiveReplicaAnswered) {}
+  private record PartitionView(int leaderEpoch, List<String> silentReplicaAddresses) {
+    boolean hasEveryLiveReplicaAnswered() {
+      return silentReplicaAddresses.isEmpty();
+    }
+  }
 
   private final Duration verificationTimeout;
   private final BrokerPoller poller;
@@ -92,10 +95,12 @@ final class LeaderVerifyingAdmin extends ForwardingAdmin {
       Map<TopicPartition, OffsetSpec> request, ListOffsetsOptions options)
       throws InterruptedException {
     request.keySet().forEach(partition -> topics.add(partition.topic()));
+    Duration timeout =
+        options.timeoutMs() == null ? verificationTimeout : Duration.ofMillis(options.timeoutMs());
     long startNanos = System.nanoTime();
     while (true) {
       // A pause of this process must not end the last attempt.
-      boolean isLastAttempt = System.nanoTime() - startNanos > verificationTimeout.toNanos();
+      boolean isLastAttempt = System.nanoTime() - startNanos > timeout.toNanos();
       var offsets = KafkaClients.awaitResult(super.listOffsets(request, options).all());
       Map<TopicPartition, PartitionView> views = newestViews.fetchValue();
       Optional<TopicPartition> unverified =
@@ -108,12 +113,19 @@ final class LeaderVerifyingAdmin extends ForwardingAdmin {
         return offsets;
       }
       if (isLastAttempt) {
-        throw new TimeoutException(
-            "cannot verify the end offset of %s: a replica does not answer, or Kafka has replaced the leader that lists it; check that this host and Kafka's controller reach every broker"
-                .formatted(unverified.get()));
+        throw new UnverifiedOffsetException(
+            "cannot verify the end offset of %s: %s"
+                .formatted(unverified.get(), describeCause(views.get(unverified.get()))));
       }
       Thread.sleep(RETRY_DELAY);
     }
+  }
+
+  private static String describeCause(@Nullable PartitionView newestView) {
+    return newestView == null || newestView.hasEveryLiveReplicaAnswered()
+        ? "Kafka may have replaced the leader that lists it; check that this host and Kafka's controller reach every broker"
+        : "Kafka lists its replica on broker %s as live, but that broker does not answer; check that this host can reach every Kafka broker"
+            .formatted(String.join(" and ", newestView.silentReplicaAddresses));
   }
 
   private static boolean isVerified(ListOffsetsResultInfo end, Optional<PartitionView> newestView) {
@@ -131,10 +143,9 @@ final class LeaderVerifyingAdmin extends ForwardingAdmin {
             Comparator.comparingInt(PartitionView::leaderEpoch)
                 .thenComparing(PartitionView::hasEveryLiveReplicaAnswered));
     for (MetadataResponse response : responses.values()) {
-      List<Integer> silentIds =
+      List<Node> silentBrokers =
           response.brokers().stream()
               .filter(broker -> !responses.containsKey(BrokerPoller.formatAddress(broker)))
-              .map(Node::id)
               .toList();
       for (MetadataResponse.TopicMetadata topic : response.topicMetadata()) {
         for (MetadataResponse.PartitionMetadata partition : topic.partitionMetadata()) {
@@ -142,7 +153,10 @@ final class LeaderVerifyingAdmin extends ForwardingAdmin {
               partition.topicPartition,
               new PartitionView(
                   partition.leaderEpoch.orElse(-1),
-                  Collections.disjoint(silentIds, partition.replicaIds)),
+                  silentBrokers.stream()
+                      .filter(broker -> partition.replicaIds.contains(broker.id()))
+                      .map(BrokerPoller::formatAddress)
+                      .toList()),
               selectNewer);
         }
       }
