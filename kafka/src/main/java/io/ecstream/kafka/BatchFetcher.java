@@ -10,7 +10,6 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -25,6 +24,12 @@ import org.apache.kafka.common.utils.internals.LogContext;
 final class BatchFetcher implements AutoCloseable {
   /** A broker returns the first batch even if that is larger. */
   private static final int FETCH_BYTES = 256 << 10;
+
+  /**
+   * The last version that only a leader serves. A former leader would serve a later one as a
+   * follower, and each replica compacts its log independently.
+   */
+  private static final short FETCH_VERSION = 10;
 
   private static final long POLL_TIMEOUT_MILLIS = 100;
 
@@ -76,7 +81,7 @@ final class BatchFetcher implements AutoCloseable {
             Optional.empty());
     var request =
         FetchRequest.Builder.forConsumer(
-            ApiKeys.FETCH.latestVersion(false), 0, 1, Map.of(partition.topicPartition(), range));
+            FETCH_VERSION, 0, 1, Map.of(partition.topicPartition(), range));
     long nowMillis = Time.SYSTEM.milliseconds();
     client.send(client.newClientRequest(leader.idString(), request, nowMillis, true), nowMillis);
     List<ClientResponse> responses = List.of();
