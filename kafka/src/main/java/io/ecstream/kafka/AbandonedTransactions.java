@@ -20,6 +20,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /**
  * Ends the hanging transactions of a join's ids that no {@link MarkerCheckingProducer} uses any
@@ -31,10 +32,12 @@ public final class AbandonedTransactions {
 
   private final Admin admin;
   private final WrittenTopics topics;
+  private final OffsetMarkerCheck offsetCheck;
   private final Map<String, Object> producerSettings;
   private final Pattern idPattern;
   private final Multiset<String> failureCounts = ConcurrentHashMultiset.create();
   private Set<TransactionStart> previousTransactions = Set.of();
+  private Set<String> previousPendingIds = Set.of();
 
   public AbandonedTransactions(
       Admin admin,
@@ -43,6 +46,7 @@ public final class AbandonedTransactions {
       Map<String, Object> producerSettings) {
     this.admin = admin;
     this.topics = topics;
+    this.offsetCheck = new OffsetMarkerCheck(admin, applicationId);
     this.producerSettings = producerSettings;
     // Kafka Streams appends the UUID of the process and the index of the thread.
     this.idPattern = Pattern.compile(Pattern.quote(applicationId) + "-[0-9a-f-]{36}-[0-9]+");
@@ -50,6 +54,33 @@ public final class AbandonedTransactions {
 
   /** Ends the transactions that were hanging at the previous call too. */
   public void endTransactions() throws InterruptedException {
+    endHangingRecords();
+    endHangingOffsets();
+  }
+
+  private void endHangingOffsets() throws InterruptedException {
+    Set<String> previous = previousPendingIds;
+    previousPendingIds = new HashSet<>();
+    Collection<TransactionListing> endedTransactions;
+    try {
+      endedTransactions =
+          listTransactions(
+              new ListTransactionsOptions().filterStates(TransactionInspector.ENDED_STATES));
+    } catch (UnsupportedVersionException _) {
+      return; // Each producer reports that such brokers allow no check.
+    }
+    for (TransactionListing ended : endedTransactions) {
+      String id = ended.transactionalId();
+      if (idPattern.matcher(id).matches() && offsetCheck.hasPendingOffsets(id)) {
+        previousPendingIds.add(id);
+        if (previous.contains(id)) {
+          initializeId(id);
+        }
+      }
+    }
+  }
+
+  private void endHangingRecords() throws InterruptedException {
     Set<TransactionStart> previous = previousTransactions;
     previousTransactions = new HashSet<>();
     List<TransactionStart> open = topics.fetchOpenTransactions(topics.fetchPartitions());
@@ -88,7 +119,7 @@ public final class AbandonedTransactions {
     Map<String, Object> settings = new HashMap<>(producerSettings);
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     Producer<byte[], byte[]> producer =
-        new MarkerCheckingProducer(settings, admin, topics, failureCounts);
+        new MarkerCheckingProducer(settings, admin, topics, offsetCheck, failureCounts);
     try {
       producer.initTransactions();
     } catch (KafkaException | IllegalStateException e) {

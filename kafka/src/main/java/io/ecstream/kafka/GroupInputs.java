@@ -26,11 +26,17 @@ public final class GroupInputs {
   record Input(Uuid topicId, List<Long> startOffsets) {}
 
   private final Admin admin;
+  private final OffsetMarkerCheck offsetCheck;
   private final Map<String, Input> inputsByTopic;
 
-  GroupInputs(Admin admin, Map<String, Input> inputsByTopic) {
+  GroupInputs(Admin admin, String groupId, Map<String, Input> inputsByTopic) {
     this.admin = admin;
+    this.offsetCheck = new OffsetMarkerCheck(admin, groupId);
     this.inputsByTopic = Map.copyOf(inputsByTopic);
+  }
+
+  public OffsetMarkerCheck getOffsetCheck() {
+    return offsetCheck;
   }
 
   public boolean containsTopic(String topic) {

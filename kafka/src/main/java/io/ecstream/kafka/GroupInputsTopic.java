@@ -52,9 +52,13 @@ public final class GroupInputsTopic {
     this.kafka = kafka;
     this.admin = admin;
     this.groupId = groupId;
-    this.partition = new TopicPartition(groupId + "-inputs", 0);
+    this.partition = getPartition(groupId);
     this.skipsDeletedRecords = skipsDeletedRecords;
     this.onSkip = onSkip;
+  }
+
+  static TopicPartition getPartition(String groupId) {
+    return new TopicPartition(groupId + "-inputs", 0);
   }
 
   /**
@@ -93,7 +97,7 @@ public final class GroupInputsTopic {
         inputs.put(topic.name(), writeInput(topic, List.of()));
       }
     }
-    return new GroupInputs(admin, inputs);
+    return new GroupInputs(admin, groupId, inputs);
   }
 
   /** A member may have committed an offset of the former topic after its deletion. */

@@ -12,6 +12,8 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -34,11 +36,23 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
   /** No id, stream name or key of a state store is this byte alone. */
   private static final byte TOMBSTONE_KEY = (byte) 0xff;
 
+  /** The locations at which the last transaction lacks its marker. */
+  private record MissingMarkers(List<TopicPartition> partitions, boolean includesOffsets) {
+    static final MissingMarkers NONE = new MissingMarkers(List.of(), false);
+  }
+
   private final Admin admin;
   private final WrittenTopics topics;
+  private final OffsetMarkerCheck offsetCheck;
+
+  /** Spares the wait for other producers in the topics that the join may not read. */
+  private final LeaderChangeDetector leaderChanges;
 
   /** The partitions that may lack a marker of the last transaction. */
   private final Set<TopicPartition> uncheckedPartitions = ConcurrentHashMap.newKeySet();
+
+  /** Whether Kafka's offsets topic may lack a marker of the last transaction. */
+  private boolean hasUncheckedOffsets = true;
 
   /** Null until the coordinator was asked, which forgets the outcome at the initialization. */
   private @Nullable Boolean isLastCommitted;
@@ -49,10 +63,13 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
       Map<String, Object> settings,
       Admin admin,
       WrittenTopics topics,
+      OffsetMarkerCheck offsetCheck,
       Multiset<String> failureCounts) {
     super(settings, failureCounts);
     this.admin = admin;
     this.topics = topics;
+    this.offsetCheck = offsetCheck;
+    this.leaderChanges = new LeaderChangeDetector(new KafkaClients(settings));
   }
 
   /** Returns a record that changes no state store. */
@@ -66,7 +83,7 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
     if (isLastCommitted == null) {
       // A kill after the initialization would lose the outcome, so first wait for the leaders.
       uncheckedPartitions.addAll(retryCall(topics::fetchPartitions));
-      var _ = retryCall(this::fetchHangingPartitions);
+      var _ = retryCall(this::fetchMissingMarkers);
       isLastCommitted =
           retryCall(this::fetchSettledTransaction)
               .filter(last -> last.state() == TransactionState.COMPLETE_COMMIT)
@@ -86,8 +103,22 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
       uncheckedPartitions.addAll(retryCall(topics::fetchPartitions));
     }
     writeMissingMarkers();
+    try {
+      leaderChanges.sampleLeaders(topics.listUnreadableTopics());
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
     super.beginTransaction();
     isLastCommitted = false;
+  }
+
+  @Override
+  public void sendOffsetsToTransaction(
+      Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
+    if (!offsets.isEmpty()) {
+      sendSentinelOffset();
+    }
+    super.sendOffsetsToTransaction(offsets, group);
   }
 
   @Override
@@ -112,19 +143,38 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
     writeMissingMarkers();
   }
 
-  /** A transaction covers only the partitions that it writes, so each gets a tombstone. */
+  @Override
+  public void close(Duration timeout) {
+    try (leaderChanges) {
+      super.close(timeout);
+    }
+  }
+
+  private void sendSentinelOffset() {
+    hasUncheckedOffsets = true;
+    super.sendOffsetsToTransaction(
+        offsetCheck.createSentinelOffsets(), offsetCheck.createSentinelGroup(transactionalId));
+  }
+
+  /**
+   * A transaction covers only the partitions that it writes, so each gets a tombstone or the
+   * sentinel offset.
+   */
   private void writeMissingMarkers() {
-    if (uncheckedPartitions.isEmpty()) {
+    if (uncheckedPartitions.isEmpty() && !hasUncheckedOffsets) {
       return;
     }
-    for (List<TopicPartition> partitions = retryCall(this::fetchHangingPartitions);
-        !partitions.isEmpty();
-        partitions = retryCall(this::fetchHangingPartitions)) {
+    for (MissingMarkers missing = retryCall(this::fetchMissingMarkers);
+        !missing.equals(MissingMarkers.NONE);
+        missing = retryCall(this::fetchMissingMarkers)) {
       super.beginTransaction();
-      for (TopicPartition partition : partitions) {
+      for (TopicPartition partition : missing.partitions) {
         ParallelSender.sendRecord(this, createTombstone(partition));
       }
       flush();
+      if (missing.includesOffsets) {
+        sendSentinelOffset();
+      }
       if (Boolean.TRUE.equals(isLastCommitted)) {
         super.commitTransaction();
       } else {
@@ -132,17 +182,26 @@ public final class MarkerCheckingProducer extends TransactionalProducer {
       }
     }
     uncheckedPartitions.clear();
+    hasUncheckedOffsets = false;
   }
 
-  private List<TopicPartition> fetchHangingPartitions() throws InterruptedException {
+  private MissingMarkers fetchMissingMarkers() throws InterruptedException {
     Optional<TransactionDescription> last = fetchSettledTransaction();
     // An ongoing transaction is that of an earlier or a later producer with this id.
     if (last.isEmpty() || last.get().state() == TransactionState.ONGOING) {
-      return List.of();
+      return MissingMarkers.NONE;
     }
+    return new MissingMarkers(
+        fetchHangingPartitions(last.get().producerId()),
+        hasUncheckedOffsets && offsetCheck.hasPendingOffsets(transactionalId));
+  }
+
+  private List<TopicPartition> fetchHangingPartitions(long producerId) throws InterruptedException {
+    List<String> markedTopics = leaderChanges.fetchUnchangedTopics();
+    uncheckedPartitions.removeIf(partition -> markedTopics.contains(partition.topic()));
     try {
       return topics.fetchOpenTransactions(uncheckedPartitions).stream()
-          .filter(start -> start.producerId() == last.get().producerId())
+          .filter(start -> start.producerId() == producerId)
           .map(TransactionStart::partition)
           .toList();
     } catch (RetriableException e) {

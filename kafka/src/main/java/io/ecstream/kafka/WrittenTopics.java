@@ -31,6 +31,10 @@ public final class WrittenTopics {
     this.onSkip = onSkip;
   }
 
+  List<String> listUnreadableTopics() {
+    return List.copyOf(unreadableTopics);
+  }
+
   List<TopicPartition> fetchPartitions() throws InterruptedException {
     List<String> names =
         KafkaClients.awaitResult(admin.listTopics().names()).stream()

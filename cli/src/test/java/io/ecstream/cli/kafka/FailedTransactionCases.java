@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.ecstream.kafka.MarkerCheckingProducer;
+import io.ecstream.kafka.OffsetMarkerCheck;
 import io.ecstream.kafka.WrittenTopics;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Transactions that the broker fails with an error code for which Kafka's client has no type. */
@@ -22,6 +24,11 @@ abstract class FailedTransactionCases extends KafkaFixture {
   private static final String OVERSIZED_METADATA = "x".repeat(5000);
 
   private final Multiset<String> failureCounts = ConcurrentHashMultiset.create();
+
+  @BeforeEach
+  void createSentinelTopic() throws Exception {
+    createTopic(inputTopic + "-inputs");
+  }
 
   @Test
   void reportsUpToTenConsecutiveFailuresAsAFencing() {
@@ -50,7 +57,9 @@ abstract class FailedTransactionCases extends KafkaFixture {
             "group.id",
             inputTopic);
     WrittenTopics topics = new WrittenTopics(admin, List.of(), TIMEOUT, _ -> {});
-    try (var writer = new MarkerCheckingProducer(settings, admin, topics, failureCounts);
+    try (var writer =
+            new MarkerCheckingProducer(
+                settings, admin, topics, new OffsetMarkerCheck(admin, inputTopic), failureCounts);
         var member =
             new KafkaConsumer<>(
                 settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {

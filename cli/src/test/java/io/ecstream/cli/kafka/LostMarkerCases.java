@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Futures;
@@ -20,7 +19,6 @@ import io.ecstream.cli.Main;
 import io.ecstream.client.Result;
 import io.ecstream.kafka.KafkaClients;
 import io.ecstream.kafka.MarkerCheckingProducer;
-import io.ecstream.kafka.WrittenTopics;
 import io.ecstream.kafka.format.ResultJson;
 import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
@@ -30,11 +28,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -42,13 +37,9 @@ import java.util.concurrent.FutureTask;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeProducersOptions;
-import org.apache.kafka.clients.admin.DescribeProducersResult;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.DescribeTransactionsResult;
 import org.apache.kafka.clients.admin.ForwardingAdmin;
-import org.apache.kafka.clients.admin.ListTransactionsOptions;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -60,41 +51,26 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.utils.Utils;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that end while a partition has no leader, so that Kafka omits their marker. */
-@SuppressWarnings("NullAway.Init") // startSecondBroker sets the fields.
-abstract class LostMarkerCases extends JoinFixture {
+@SuppressWarnings("NullAway.Init") // produceResults sets the field.
+abstract class LostMarkerCases extends SecondBrokerFixture {
   private static final List<Long> EVENT_IDS = List.of(0L, 1L, 2L, 3L);
 
-  private KafkaBroker secondBroker;
   private List<Result> results;
 
   @BeforeEach
-  void startSecondBroker(@TempDir Path secondDirectory) throws Exception {
-    createTransactionalProducer().close(); // Creates the transaction log on the first broker.
-    admin.listConsumerGroupOffsets(applicationId).all().get(); // Likewise for the groups' offsets.
-    secondBroker = broker.startSecondBroker(secondDirectory);
-    waitForBrokerCount(2);
+  void produceResults() throws Exception {
     produceEvents(EVENT_IDS.size(), ByteString.EMPTY);
     results = readResults(EVENT_IDS.size());
-  }
-
-  @AfterEach
-  void stopSecondBroker() throws Exception {
-    secondBroker.shutDown();
-    admin.unregisterBroker(2).all().get();
-    waitForBrokerCount(1);
   }
 
   @Test
@@ -398,8 +374,10 @@ abstract class LostMarkerCases extends JoinFixture {
 
   /** During a rebalance, the other thread commits only after this one has polled again. */
   @Test
-  @ExpectedFailure("without Read, an open transaction of another thread looks like a hanging one")
   void commitsBesideAnOpenTransactionWithoutReadPermission() throws Exception {
+    // Every broker must have the topic's metadata, and the second one has just started.
+    moveTopic(labelledTopic, 2);
+    waitForPartitions(labelledTopic);
     try (Admin unauthorized = createAdminWithoutRead();
         var writer = createJoinProducer(unauthorized);
         var otherWriter = createInitializedProducer(applicationId + "-other")) {
@@ -413,25 +391,12 @@ abstract class LostMarkerCases extends JoinFixture {
     }
   }
 
-  private Admin createAdminWithoutRead() {
-    return new ForwardingAdmin(Map.of("bootstrap.servers", broker.address())) {
-      @Override
-      public DescribeProducersResult describeProducers(
-          Collection<TopicPartition> partitions, DescribeProducersOptions options) {
-        if (!partitions.isEmpty()) {
-          throw new TopicAuthorizationException(Set.of(labelledTopic));
-        }
-        return super.describeProducers(partitions, options);
-      }
-    };
-  }
-
   @Test
-  @ExpectedFailure("the join does not check the markers of Kafka's offsets topic")
   void keepsTheJoinsGroupOffsetWhoseCommitMarkerIsLost() throws Exception {
     TopicPartition partition = new TopicPartition(inputTopic, 0);
     Map<String, Object> settings =
         Map.of("bootstrap.servers", broker.address(), "group.id", applicationId);
+    createTopic(applicationId + "-inputs");
     moveTopic("__consumer_offsets", 2);
     try (var member =
         new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
@@ -508,18 +473,8 @@ abstract class LostMarkerCases extends JoinFixture {
     }
   }
 
-  private MarkerCheckingProducer createJoinProducer(Admin joinAdmin) {
-    return new MarkerCheckingProducer(
-        Map.of("bootstrap.servers", broker.address(), "transactional.id", applicationId),
-        joinAdmin,
-        new WrittenTopics(joinAdmin, List.of(labelledTopic), Duration.ofSeconds(1), _ -> {}),
-        ConcurrentHashMultiset.create());
-  }
-
   private boolean isJoinTransactionCommitted() {
-    var description = admin.describeTransactions(List.of(applicationId)).description(applicationId);
-    return Objects.requireNonNull(Futures.getUnchecked(description)).state()
-        == TransactionState.COMPLETE_COMMIT;
+    return fetchTransactionState(applicationId) == TransactionState.COMPLETE_COMMIT;
   }
 
   @Test
@@ -672,11 +627,6 @@ abstract class LostMarkerCases extends JoinFixture {
     }
   }
 
-  private ProducerRecord<byte[], byte[]> createLabelledRecord(int eventId) {
-    return new ProducerRecord<>(
-        labelledTopic, 0, new byte[0], "{\"event_id\":%d}".formatted(eventId).getBytes(UTF_8));
-  }
-
   private static void waitForTransactionMarkers(List<TopicPartition> partitions) {
     try (var committed = createConsumer("read_committed");
         var uncommitted = createConsumer("read_uncommitted")) {
@@ -684,19 +634,6 @@ abstract class LostMarkerCases extends JoinFixture {
           .atMost(TIMEOUT)
           .until(() -> committed.endOffsets(partitions).equals(uncommitted.endOffsets(partitions)));
     }
-  }
-
-  private static void moveTopic(String topic, Integer... brokerIds) throws Exception {
-    Map<TopicPartition, Optional<NewPartitionReassignment>> reassignments = new HashMap<>();
-    for (var info : KafkaClients.describeTopic(admin, topic).partitions()) {
-      reassignments.put(
-          new TopicPartition(topic, info.partition()),
-          Optional.of(new NewPartitionReassignment(List.of(brokerIds))));
-    }
-    admin.alterPartitionReassignments(reassignments).all().get();
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> admin.listPartitionReassignments().reassignments().get().isEmpty());
   }
 
   /** Creates a subscription, and {@code topic} on the second broker. Returns the position topic. */
@@ -739,30 +676,6 @@ abstract class LostMarkerCases extends JoinFixture {
       }
     }
     return writer;
-  }
-
-  private void runWithoutSecondBroker(List<Runnable> actions) throws Exception {
-    secondBroker.shutDown();
-    waitForBrokerCount(1);
-    actions.forEach(Runnable::run);
-    var preparedStates = List.of(TransactionState.PREPARE_ABORT, TransactionState.PREPARE_COMMIT);
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                admin
-                    .listTransactions(new ListTransactionsOptions().filterStates(preparedStates))
-                    .all()
-                    .get()
-                    .isEmpty());
-    secondBroker = secondBroker.restart();
-    waitForBrokerCount(2);
-  }
-
-  private static void waitForBrokerCount(int brokerCount) {
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> admin.describeCluster().nodes().get().size() == brokerCount);
   }
 
   private String getCountOption() {

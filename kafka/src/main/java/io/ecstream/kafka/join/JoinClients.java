@@ -45,7 +45,9 @@ record JoinClients(
 
   @Override
   public Producer<byte[], byte[]> getProducer(Map<String, Object> settings) {
-    var producer = new MarkerCheckingProducer(settings, admin, writtenTopics, failureCounts);
+    var producer =
+        new MarkerCheckingProducer(
+            settings, admin, writtenTopics, inputs.getOffsetCheck(), failureCounts);
     producers.add(producer);
     return producer;
   }
