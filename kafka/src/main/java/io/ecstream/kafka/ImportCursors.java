@@ -129,20 +129,17 @@ public final class ImportCursors implements AutoCloseable {
   }
 
   /** Returns empty if a new origin may replace the cursor of {@code state}. */
-  private Optional<ImportOrigin> findOrigin(CommittedState state) throws InterruptedException {
+  private Optional<ImportOrigin> findOrigin(CommittedState state) {
     Optional<ImportOrigin> origin = ImportOrigin.parseCursor(state.cursor());
     if (new TopicPosition(topic.getTopicId())
         .loadCursor(origin.map(ImportOrigin::startCursor).orElse(state.cursor()))) {
       return origin;
     }
-    long eventCount = state.committedSequence();
-    for (int shard = 0; origin.isPresent() && shard < SHARD_COUNT; shard++) {
-      eventCount += fetchShardState(origin.get(), shard).committedSequence();
-    }
-    if (eventCount > 0) {
+    // Even an origin without events can have a running import, whose shards only its token names.
+    if (origin.isPresent() || state.committedSequence() > 0) {
       throw new IllegalArgumentException(
-          "the producer id has committed %d events of another input, or of an earlier topic named '%s'; pass an unused --producer-id"
-              .formatted(eventCount, topic.getName()));
+          "producer id '%s' is used for the events of another input, such as an earlier topic named '%s' or one of another Kafka cluster; pass an unused --producer-id"
+              .formatted(producerId, topic.getName()));
     }
     return Optional.empty();
   }

@@ -20,6 +20,22 @@ import org.junit.jupiter.api.Test;
 
 /** Where an import starts, and where its invalid records go. */
 abstract class ImportOptionCases extends KafkaFixture {
+  /** A running import of the first topic would commit offsets that no restart finds. */
+  @Test
+  void refusesTheProducerIdOfAnotherTopicWithoutEvents() throws Exception {
+    runSuccessfully(listImportArguments("--until-end", "--from=latest"));
+
+    assertThat(
+            runForFailure(
+                listArguments(
+                    "import", outputTopic, "--until-end", "--producer-id=kafka-" + inputTopic)))
+        .contains("pass an unused --producer-id");
+
+    sendEvent(0, 1);
+    runSuccessfully(listImportArguments("--until-end", "--from=latest"));
+    assertThat(cluster.countEvents()).isEqualTo(firstOffset + 1);
+  }
+
   @Test
   void startsAnUnusedProducerIdAtTheGivenPosition() throws Exception {
     Instant time = Instant.now().minusSeconds(60);
