@@ -1,9 +1,10 @@
 package io.ecstream.cli.kafka;
 
+import com.google.common.base.CharMatcher;
 import io.ecstream.kafka.KafkaClients;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Reader;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -52,9 +53,9 @@ final class KafkaOptions implements AutoCloseable {
     Map<String, Object> settings = new HashMap<>();
     if (propertiesFile != null) {
       Properties properties = new Properties();
-      try (Reader reader = Files.newBufferedReader(propertiesFile)) {
-        properties.load(reader);
-      }
+      // A byte-order mark would become part of the first key, which Kafka then ignores.
+      String text = CharMatcher.is('\ufeff').trimLeadingFrom(Files.readString(propertiesFile));
+      properties.load(new StringReader(text));
       properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
     }
     servers = new BootstrapServers(bootstrapServers);

@@ -20,6 +20,15 @@ import org.junit.jupiter.api.Test;
 
 /** Where an import starts, and where its invalid records go. */
 abstract class ImportOptionCases extends KafkaFixture {
+  @Test
+  void readsTheFirstKafkaSettingAfterAByteOrderMark() throws Exception {
+    Path properties =
+        Files.writeString(directory.resolve("marked.properties"), "\ufeffsecurity.protocol=TLS\n");
+
+    assertThat(runForFailure(listImportArguments("--until-end", "--kafka-config=" + properties)))
+        .contains("security.protocol");
+  }
+
   /** A running import of the first topic would commit offsets that no restart finds. */
   @Test
   void refusesTheProducerIdOfAnotherTopicWithoutEvents() throws Exception {
