@@ -10,7 +10,11 @@ import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import io.ecstream.client.Result;
 import io.ecstream.testing.ExpectedFailure;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 
 /** Which subscription an export reads, and which position it continues. */
@@ -76,6 +80,25 @@ abstract class ExportOwnerCases extends KafkaFixture {
     }
 
     assertThat(readEventIds()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  @ExpectedFailure("the id of the exports' group does not name their Kafka cluster")
+  void keepsItsShardsBesideAnExportToAnotherKafkaCluster() throws Exception {
+    try (var otherBroker = KafkaBroker.start(Files.createTempDirectory(directory, "broker"));
+        Admin otherAdmin = Admin.create(Map.of("bootstrap.servers", otherBroker.address()));
+        var first = MonitoredProcess.startCommand(listExportArguments())) {
+      otherAdmin.createTopics(List.of(new NewTopic(outputTopic, 1, (short) 1))).all().get();
+      first.waitForMetric("shards", "8");
+      try (var second = MonitoredProcess.startConnector(otherBroker, listExportArguments())) {
+        Process secondProcess = second.process().process();
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> !secondProcess.isAlive() || first.fetchMetric("processes") > 1);
+
+        assertThat(first.fetchMetric("shards")).isEqualTo(8);
+      }
+    }
   }
 
   @Test
