@@ -138,7 +138,9 @@ final class ResultProducer {
       recentNextBatches.remove();
       recentNextBatches.add(checkpoint.getNextBatch());
     }
+    // Only the controllers can verify that no restore has discarded the history of these results.
     if (peer != null
+        && services.getReplica().isConnected()
         && peer.getNextBatch() < recentNextBatches.element()
         && (isPeriodOver || finished.isPresent())) {
       shipResults(finished.orElse(ResultShipment.newBuilder().setCheckpoint(checkpoint).build()));
