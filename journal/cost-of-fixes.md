@@ -103,6 +103,16 @@ The same fixes and later ones, with at most 0.05 cores of steal time. The later 
 | Longest gap, ms | 17, 19, 18 | 16, 16, 70 |
 | CPU of the nodes | 4.64, 4.70, 4.41 | 4.51, 4.41, 4.61 |
 
+The last comparison before 0.4.0, with at most 0.02 cores of steal time, shows no cost in latency or CPU time. Only the later commit hedged:
+
+| Figure | `b1ccc64b` | `9571d8b3` |
+| --- | --- | --- |
+| p50, ms | 17, 16, 17 | 17, 17, 17 |
+| p99.9, ms | 30, 29, 29 | 32, 29, 29 |
+| Longest gap, ms | 18, 16, 17 | 17, 18, 19 |
+| CPU of the nodes | 4.27, 4.08, 4.30 | 4.26, 4.11, 4.19 |
+| Hedged micro-batches | 0, 0, 0 | 12, 39, 16 |
+
 ## 4 sources and 40 processors, 4 million events/s
 
 | Figure | `b1ccc64b` | `91e53cdc` |
