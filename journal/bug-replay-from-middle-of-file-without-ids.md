@@ -5,6 +5,6 @@
 - **Cause.** The inputs are read in rotation until one has the result's key. Every file without ids has that key, so the event came from the file that reached it first.
 - **Fix.** If no event that has been read gives the prediction, each input without a replayed event is read up to that key. Its first replayed event has at most the model's offset as its index, which bounds the search.
 - **Test.** `ReplayCommandTest.findsTheInputOfTheFirstResultAmongFilesWithoutIds`.
-- **Cost.** With `--model`, each prediction is computed twice while such an input has unread events. Before it reports a real mismatch, `replay` can hold those events in memory.
+- **Cost.** With `--model`, each prediction is computed twice while such an input has unread events. Before it reports a real mismatch, `replay` can hold those events in memory. [A later fix](bug-replay-reads-earlier-inputs-into-memory.md) limits that.
 - **Open.** If a file from before the model gives the same first prediction at the same row, it counts as replayed from there on, and its later events need results. The replay then fails, unless the results include
   those of that file or it is omitted. `findsTheInputOfTheFirstResultIfAnEarlierFileHasAnEqualRow` is an expected failure. No fix was attempted.

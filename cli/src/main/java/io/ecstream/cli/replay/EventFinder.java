@@ -111,6 +111,9 @@ final class EventFinder {
 
   private record Candidate(Input input, Queue<Event> events) {}
 
+  /** By how many events the reading of an input may lag behind that of a concurrent one. */
+  private static final long MAX_CONCURRENT_LAG_EVENTS = 20_000;
+
   private final List<Input> inputs;
   private final Queue<Input> unfinishedInputs;
   private final boolean usesKeysOfRelease020;
@@ -154,11 +157,12 @@ final class EventFinder {
       candidates = listCandidates(key);
     }
     for (Input input : inputs) {
-      if (mayStartAtUnreadEvent(input, key)
+      long maxIndex = computeMaxStartIndex(input, candidates);
+      if (mayStartAtUnreadEvent(input, key, maxIndex)
           && candidates.stream().noneMatch(next -> givesResult.test(next.events().element()))) {
         do {
           readEvents(input);
-        } while (mayStartAtUnreadEvent(input, key));
+        } while (mayStartAtUnreadEvent(input, key, maxIndex));
         candidates = listCandidates(key);
       }
     }
@@ -221,12 +225,30 @@ final class EventFinder {
   }
 
   /**
-   * Returns whether the first replayed event of {@code input} can be an unread one with {@code
-   * key}.
+   * Returns the highest index at which to search {@code input} for its first replayed event, or -1.
+   * A candidate that is the next event of its input can give another prediction until {@link
+   * RestartSearch} backtracks. The search retains what it reads, so it then covers only a
+   * concurrent input without ids, which has the key at the same index.
    */
-  private boolean mayStartAtUnreadEvent(Input input, Key key) {
+  private long computeMaxStartIndex(Input input, List<Candidate> candidates) {
+    for (Candidate candidate : candidates) {
+      long index = candidate.events().element().index();
+      if (index == candidate.input().nextIndex) {
+        return index - input.readCount <= MAX_CONCURRENT_LAG_EVENTS
+            ? Math.min(index, firstOffset)
+            : -1;
+      }
+    }
+    return firstOffset;
+  }
+
+  /**
+   * Returns whether the first replayed event of {@code input} can be an unread one with {@code key}
+   * and an index of at most {@code maxIndex}.
+   */
+  private static boolean mayStartAtUnreadEvent(Input input, Key key, long maxIndex) {
     return input.nextIndex == 0
-        && input.readCount <= firstOffset
+        && input.readCount <= maxIndex
         && !input.segments.isEmpty()
         && !input.pendingEvents.containsKey(key);
   }

@@ -343,6 +343,37 @@ class ReplayCommandTest {
   }
 
   @Test
+  void readsNoEarlierInputToItsEndIfTheNextEventGivesAnotherPrediction() throws IOException {
+    String rows = "event_id,c\n" + "1,A\n".repeat(10 * LONG_FILE_ROW_COUNT) + "too,many,fields\n";
+    List<String> inputs =
+        List.of(
+            "--input=" + writeFile("a.csv", rows),
+            "--input=" + writeFile("b.csv", "event_id,c\n2,A\n3,B\n"));
+    int offset = 10 * LONG_FILE_ROW_COUNT + 1;
+
+    assertThat(runFromModel(offset, offset, IntStream.of(2, 3), inputs).errors())
+        .contains("probability is 1.0, expected 0.0");
+  }
+
+  @Test
+  void findsTheFirstResultOfAConcurrentInputAtTheNextRowOfAnother() throws IOException {
+    // The longer rows of b.csv make the rotation read fewer of them.
+    String firstRows = "c\n" + "A\n".repeat(LONG_FILE_ROW_COUNT - 1) + "B\n";
+    String secondRows = "c,note\n" + ("A," + "x".repeat(100) + "\n").repeat(LONG_FILE_ROW_COUNT);
+    List<String> options =
+        List.of(
+            "--input=" + writeFile("a.csv", firstRows),
+            "--input=" + writeFile("b.csv", secondRows),
+            "--partial");
+    IntStream ids = IntStream.range(LONG_FILE_ROW_COUNT - 2, LONG_FILE_ROW_COUNT);
+    int offset = 2 * LONG_FILE_ROW_COUNT - 3;
+
+    CommandResult result = runFromModel(offset, offset, ids, options);
+
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+  }
+
+  @Test
   @ExpectedFailure("the first input that gives the first prediction counts as replayed")
   void findsTheInputOfTheFirstResultIfAnEarlierFileHasAnEqualRow() throws IOException {
     String rows = "c\n" + "A\n".repeat(LONG_FILE_ROW_COUNT - 1);
