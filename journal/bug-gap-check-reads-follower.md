@@ -7,4 +7,4 @@
 - **Fix:** `BatchFetcher` uses version 10, which only a leader serves. It names the topic instead of its id, which the import and the join verify separately.
 - **Test:** `SecondBrokerCases.inspectsNoGapAtAFormerLeaderThatIsNowAFollower`.
 - **Cost:** One retry after 100 ms per change of a leader.
-- **Limit, from the code:** With `client.rack`, or across a change of the leader, the consumer and the check can still read different replicas.
+- **Limit, from the code:** Across a change of the leader, the consumer and the check can still read different replicas. For `client.rack`, see [bug-client-rack-hides-compaction.md](bug-client-rack-hides-compaction.md).

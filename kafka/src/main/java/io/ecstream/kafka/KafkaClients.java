@@ -176,6 +176,8 @@ public final class KafkaClients {
   Consumer<byte[], ByteBuffer> createImportConsumer() {
     Map<String, Object> settings = createSettings();
     settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, getImportPollRecordCount());
+    // A follower can have compacted a record that the GapInspector still finds at the leader.
+    settings.remove(ConsumerConfig.CLIENT_RACK_CONFIG);
     return createConsumer(settings, new ByteBufferDeserializer());
   }
 

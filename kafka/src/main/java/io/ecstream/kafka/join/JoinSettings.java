@@ -13,10 +13,14 @@ import org.apache.kafka.streams.StreamsConfig;
  * The join's settings of Kafka Streams. Those that its guarantees depend on override the user's.
  */
 final class JoinSettings {
-  /** Kafka Streams' defaults of these read every record, partition by id and fail on an error. */
+  /**
+   * Kafka Streams' defaults of these read every record from its leader, partition by id and fail on
+   * an error.
+   */
   private static final List<String> IGNORED_SETTINGS =
       List.of(
           ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+          ConsumerConfig.CLIENT_RACK_CONFIG,
           ConsumerConfig.ISOLATION_LEVEL_CONFIG,
           ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG,
           ProducerConfig.ACKS_CONFIG,

@@ -38,6 +38,20 @@ class JoinSettingsTest {
   }
 
   @Test
+  void fetchesOnlyFromLeaders() {
+    KafkaClients kafka =
+        new KafkaClients(
+            Map.of(
+                "bootstrap.servers", "localhost:1",
+                "client.rack", "rack1",
+                "main.consumer.client.rack", "rack1"));
+
+    StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 1);
+
+    assertThat(config.getMainConsumerConfigs("join", "client", 0)).doesNotContainKey("client.rack");
+  }
+
+  @Test
   void givesEachClientARequestTimeoutOfTenSeconds() {
     KafkaClients kafka = new KafkaClients(Map.of("bootstrap.servers", "unused:1"));
     StreamsConfig config = JoinSettings.createConfig(kafka, "join", Path.of("state"), 1, 1);
