@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -141,9 +142,7 @@ record ArchiveFinder(OutputState state, Subscription subscription) {
    */
   private boolean isCandidate(Path path, byte[] head) {
     try {
-      if (!Files.isRegularFile(path)
-          || !(path.getFileName().toString().startsWith(state.output.getFileName().toString())
-              || state.hasInodeOf(path))) {
+      if (!Files.isRegularFile(path) || !(hasCopyName(path) || state.hasInodeOf(path))) {
         return false;
       }
       try (InputStream content = openContent(path)) {
@@ -154,6 +153,21 @@ record ArchiveFinder(OutputState state, Subscription subscription) {
     } catch (IOException _) {
       return false; // It is unreadable or damaged, or was deleted after its compression.
     }
+  }
+
+  /**
+   * Returns whether the name of {@code path} starts with the output's. Another output, such as
+   * out-b beside out, and its archives, such as out-b.1, can have the same rows but are no copies.
+   */
+  private boolean hasCopyName(Path path) {
+    String name = path.getFileName().toString();
+    String outputName = state.output.getFileName().toString();
+    return name.startsWith(outputName)
+        && IntStream.rangeClosed(outputName.length() + 1, name.length())
+            .filter(length -> length == name.length() || ".-_".indexOf(name.charAt(length)) >= 0)
+            .mapToObj(length -> path.resolveSibling(name.substring(0, length)))
+            .map(OutputState::getStatePath)
+            .noneMatch(Files::exists);
   }
 
   private List<Path> listFiles() throws IOException {

@@ -108,6 +108,10 @@ final class OutputState implements Closeable {
     fields.get(head);
   }
 
+  static Path getStatePath(Path output) {
+    return output.resolveSibling("." + output.getFileName() + ".state");
+  }
+
   /** Opens or creates the state of the output {@code file}, and locks it. */
   static OutputState open(Path file) throws IOException {
     Path output = file;
@@ -115,7 +119,7 @@ final class OutputState implements Closeable {
     for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(output); count++) {
       output = output.resolveSibling(Files.readSymbolicLink(output));
     }
-    Path path = output.resolveSibling("." + output.getFileName() + ".state");
+    Path path = getStatePath(output);
     FileChannel channel =
         FileChannel.open(
             path,

@@ -41,6 +41,22 @@ class RotationRecoveryTest extends RotationFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "results.csv-b, results.csv-b",
+    "results.csv-b, results.csv-b.1.gz",
+    "results.csv-2, results.csv-2-20270108"
+  })
+  void ignoresTheFilesOfAnotherOutput(String otherOutput, String otherFile) throws Exception {
+    OutputState.open(directory.resolve(otherOutput)).close();
+    writeCopy(otherFile, COMPLETE);
+    writeCopy("results.csv-20270108", joinRows(2));
+    writeRows(_ -> Files.writeString(file, ""));
+
+    assertThat(completeRotation(4)).isEqualTo(4);
+    assertThat(file).hasContent(joinRows(0) + ROWS.get(2) + ROWS.get(3));
+  }
+
   @Test
   void repeatsARestorationThatWasKilled() throws Exception {
     String expected = joinRows(0) + ROWS.get(2) + ROWS.get(3);
