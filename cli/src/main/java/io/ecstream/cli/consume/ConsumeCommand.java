@@ -162,7 +162,9 @@ public final class ConsumeCommand implements Callable<Integer> {
       try (OutputState state = OutputState.open(path)) {
         state.selectOwner(config.clusterId(), subscription);
         subscription = completeRotation(config, subscription, state);
-        try (Subscriber subscriber = openSubscriber(config, subscription, historyToken);
+        try (Subscriber subscriber =
+                openSubscriber(
+                    config, subscription, initialSubscription.getCreationToken(), historyToken);
             StopSignal stopSignal = new StopSignal();
             ResultFile file = ResultFile.tryOpen(path, state, subscription, getFormat())) {
           if (file != null) {
@@ -224,11 +226,23 @@ public final class ConsumeCommand implements Callable<Integer> {
     return subscription;
   }
 
-  private static Subscriber openSubscriber(
-      ClientConfig config, Subscription subscription, String historyToken)
+  /** A subscriber opens any subscription of its name, and is bound to that one only afterwards. */
+  private Subscriber openSubscriber(
+      ClientConfig config, Subscription subscription, long creationToken, String historyToken)
       throws InterruptedException {
-    return Subscriber.open(
-        config, subscription.getName(), subscription.getPosition(), historyToken);
+    Subscriber subscriber =
+        Subscriber.open(config, subscription.getName(), subscription.getPosition(), historyToken);
+    try {
+      if (fetchSubscription(config).getCreationToken() != creationToken) {
+        throw new IllegalArgumentException(
+            "subscription '%s' was deleted and created again, so its position may not follow the written rows; run the command again to read the new one"
+                .formatted(subscription.getName()));
+      }
+      return subscriber;
+    } catch (RuntimeException | InterruptedException e) {
+      subscriber.close();
+      throw e;
+    }
   }
 
   /** Once the cluster has answered a call, a timeout means an outage and not a wrong address. */

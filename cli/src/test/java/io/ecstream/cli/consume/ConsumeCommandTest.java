@@ -27,12 +27,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -279,6 +281,49 @@ class ConsumeCommandTest {
 
     assertRows(Files.readString(archive), firstOffset);
     assertRows(Files.readString(file), firstOffset + ROW_COUNT, firstOffset + ROW_COUNT + 1);
+  }
+
+  /** The message of a rotation is printed while the command has no subscriber. */
+  @Test
+  void failsIfTheSubscriptionIsCreatedAgainDuringARotation() throws Exception {
+    Path file = directory.resolve("results.csv");
+    CompletableFuture<Void> rotation = new CompletableFuture<>();
+    CompletableFuture<Void> creation = new CompletableFuture<>();
+    StringWriter errors =
+        new StringWriter() {
+          @Override
+          public void write(String text, int offset, int length) {
+            super.write(text, offset, length);
+            if (text.contains("reopening")) {
+              rotation.complete(null);
+              creation.join();
+            }
+          }
+        };
+    CommandLine command = new CommandLine(new ConsumeCommand()).setErr(new PrintWriter(errors));
+    String count = "--count=" + (firstOffset + 2 * ROW_COUNT);
+    FutureTask<Integer> consume =
+        new FutureTask<>(
+            () -> command.execute(config, "--subscription=replaced", "--output=" + file, count));
+    runSuccessfully("subscription", "create", config, "--at-end", "replaced");
+    Thread.ofPlatform().daemon().start(consume);
+    try {
+      produceEvents();
+      await().atMost(TIMEOUT).until(() -> cluster.getPosition("replaced") > firstOffset);
+      Files.move(file, directory.resolve("results.csv.1"));
+      rotation.get();
+      runSuccessfully("subscription", "delete", config, "replaced");
+      runSuccessfully("subscription", "create", config, "replaced");
+      creation.complete(null);
+      produceEvents();
+
+      assertThat(consume.get()).isOne();
+      assertThat(errors.toString()).contains("was deleted and created again");
+    } finally {
+      creation.complete(null);
+      consume.cancel(true);
+      runSuccessfully("subscription", "delete", config, "replaced");
+    }
   }
 
   @Test
