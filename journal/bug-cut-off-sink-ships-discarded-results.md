@@ -16,7 +16,6 @@ That entry was committed, so every replay of the log failed.
 **Test.** `LaggingSinkTest.receivesNoResultsFromASinkWithoutControllers`.
 
 **Cost.** A lagging sink whose partner lacks the controllers recomputes the missed results, after up to 200 ms, instead of receiving them.
+It starts only once that partner has stopped advancing: 4.5 s in a simulation with a backlog, during which the partner served the subscriber.
 
-**Not covered.** Messages between sources, sinks and processors name no history. By the code, a node that runs through a restore can still answer
-`FetchResults` for a gap, or send the pieces of micro-batches that it had not finished. Neither was reproduced. A complete check needs a
-history token in those messages, which is a change of the protocol.
+**Not covered.** A node that runs through a restore can still [supply discarded data](bug-running-node-supplies-discarded-data.md) in other messages.
