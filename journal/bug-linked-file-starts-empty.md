@@ -9,3 +9,5 @@
   So data that was created beside a link stays there, and a start by the target's path does not find it, as with a copy of the file.
 - **Test:** `ClusterConfigFileTest.refusesANewDataDirectoryIfTheTargetOfALinkedFileHasOne`.
 - **Cost:** Two more file system calls at the start of a node without a data directory.
+- **Still open:** That start by the target's path, `NodeMainTest.theTargetOfALinkedFileFindsTheDataBesideTheLink`. A file does not show its links, so a node would have to leave a marker beside the target,
+  which can be read-only, or refuse every new relative directory beside a link. Neither was tried.

@@ -157,6 +157,31 @@ class NodeMainTest {
   }
 
   @Test
+  @ExpectedFailure("the target of a symbolic link does not show the link's directory")
+  void theTargetOfALinkedFileFindsTheDataBesideTheLink() throws Exception {
+    Path root = directory;
+    directory = Files.createDirectory(root.resolve("etc"));
+    Path link = directory.resolve("cluster.yaml");
+    Files.createSymbolicLink(link, root.resolve("cluster.yaml"));
+    Process first = startNode("s0");
+    SocketFixtures.waitUntil(
+        "s0 has exited or created a segment",
+        () -> !first.isAlive() || Files.exists(link.resolveSibling("s0/payload-1.segment")));
+    first.destroyForcibly().onExit().join();
+    Path storedLock = link.resolveSibling("s0/storage.lock");
+    Files.deleteIfExists(storedLock);
+    Path newDirectory = root.resolve("s0");
+
+    directory = root;
+    Process second = startNode("s0");
+    SocketFixtures.waitUntil(
+        "s0 has exited or opened a data directory",
+        () -> !second.isAlive() || Files.exists(storedLock) || Files.exists(newDirectory));
+
+    assertThat(newDirectory).doesNotExist();
+  }
+
+  @Test
   void anUnknownNodeIdFailsWithAMessage() throws Exception {
     assertFails(startNode("p9"), "ecstream: the configuration has no node with id 'p9'");
   }

@@ -119,16 +119,20 @@ final class WallClockTest {
   void aPastTimeSelectsAVersionWhileScoringIsStopped() {
     run.runForMillis(2 * INTERVAL_MILLIS);
     Checkpoint first = listPeriodicVersions().getFirst();
-    run.cluster.getAllNodes().stream()
-        .filter(node -> node.config.role() == NodeRole.PROCESSOR)
-        .forEach(SimulatedNode::crash);
-    run.runForMillis(3_000);
-    Checkpoint last = run.getOrder().getCheckpoint();
-    assertThat(run.getOrder().getNextBatch()).isGreaterThan(last.getNextBatch());
+    Checkpoint last = stopScoring();
 
     assertThat(exportModel(first.getTimeMillis())).isEqualTo(first.getNextBatch());
     assertThat(exportModel(last.getTimeMillis() + 1_000).toString())
         .contains("INVALID_ARGUMENT", "scoring is behind", "by its number");
+  }
+
+  @Test
+  @ExpectedFailure("a sink cannot distinguish stopped scoring from its own lag")
+  void aTimeAfterTheLatestVersionSelectsItWhileScoringIsStopped() {
+    run.runForMillis(2 * INTERVAL_MILLIS);
+    Checkpoint last = stopScoring();
+
+    assertThat(exportModel(last.getTimeMillis() + 1_000)).isEqualTo(last.getNextBatch());
   }
 
   @Test
@@ -143,6 +147,17 @@ final class WallClockTest {
         .satisfiesAnyOf(
             outcome -> assertThat(outcome).isEqualTo(first.getNextBatch()),
             outcome -> assertThat(outcome.toString()).contains("a sink's clock was wrong"));
+  }
+
+  /** Crashes every processor, and returns the checkpoint, which unscored entries follow. */
+  private Checkpoint stopScoring() {
+    run.cluster.getAllNodes().stream()
+        .filter(node -> node.config.role() == NodeRole.PROCESSOR)
+        .forEach(SimulatedNode::crash);
+    run.runForMillis(3_000);
+    Checkpoint last = run.getOrder().getCheckpoint();
+    assertThat(run.getOrder().getNextBatch()).isGreaterThan(last.getNextBatch());
+    return last;
   }
 
   private Stream<SimulatedNode> streamSinks() {
