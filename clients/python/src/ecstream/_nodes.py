@@ -105,6 +105,8 @@ class Nodes:
             raise ValueError(f"{role}_addresses is empty")
         self._role = role
         self.addresses: list[str] = []
+        # Once set, the part of `addresses` that is not only a fallback.
+        self.current_addresses: list[str] = []
         self._known_addresses: list[str] = []
         self._timeout_seconds = config.timeout_seconds
         self.call_metadata = (
@@ -163,13 +165,14 @@ class Nodes:
         """Records that `call` to node `index` has ended, and returns whether a retry can help.
 
         One stale address must not stop a client whose cluster still runs. So a mismatch of the
-        cluster id or the role is retryable until every node has answered with one since
+        cluster id or the role is retryable until every current node has answered with one since
         `record_success`.
         """
         if call.code() != _CLUSTER_MISMATCH_CODE and not _is_unknown_method(call):
             return call.code() in _RETRYABLE_CODES
         self._mismatched_indexes.add(index)
-        return len(self._mismatched_indexes) < len(self)
+        mismatched_addresses = {self.addresses[item] for item in self._mismatched_indexes}
+        return not mismatched_addresses.issuperset(self.current_addresses or self.addresses)
 
     def record_success(self) -> None:
         self._mismatched_indexes.clear()

@@ -212,6 +212,7 @@ class ProduceSession:
             if response.HasField("sources"):
                 sender_address = self._streams.addresses[index]
                 addresses = self._directory.record_list(sender_address, response.sources)
+                self._nodes.current_addresses = addresses
         if set(addresses) != set(self._nodes.addresses):
             self._sender.replace_sources(self._order_sources(addresses), now)
             self._nodes.set_nodes(addresses)
