@@ -68,7 +68,7 @@ final class NodeChannels implements AutoCloseable {
     this.eventLoopGroup = createEventLoops("ecstream-client", 1);
     this.eventLoop = eventLoopGroup.next();
     try {
-      currentAddresses.forEach(this::addNode);
+      currentAddresses.stream().distinct().forEach(this::addNode);
     } catch (RuntimeException e) {
       close();
       throw e;

@@ -50,6 +50,19 @@ class NodeChannelsTest {
     }
   }
 
+  /** A producer would add the second index at each tick, and remove it at each list of sources. */
+  @Test
+  void aRepeatedAddressHasOneIndex() throws Exception {
+    try (FakeSink sink = new FakeSink()) {
+      sink.start();
+      String address = sink.getAddress();
+      ClientConfig config = new ClientConfig(List.of(), List.of(address, address));
+      try (NodeChannels channels = new NodeChannels("sink", config.sinkAddresses(), config)) {
+        assertThat(channels.listNodeIndexes()).containsExactly(channels.getNodeIndex(address));
+      }
+    }
+  }
+
   @Test
   void aPauseOfTheClientDoesNotCountAsInactivity() throws Exception {
     try (FakeSink sink = new FakeSink()) {
