@@ -7,6 +7,7 @@ Without the mark, it refused that broker.
 
 **Cause.** `Properties.load` keeps the mark as a part of the first key, and Kafka's clients ignore unknown keys.
 
-**Fix.** `KafkaOptions` removes the mark. It adds no cost.
+**Fix.** `KafkaOptions` removes the mark. It adds no cost. It also refuses a file that is not UTF-8 by name: UTF-16 and Latin-1 had failed with "Input length = 1",
+and every key of UTF-16 without a mark was ignored.
 
-**Test.** `ImportOptionCases.readsTheFirstKafkaSettingAfterAByteOrderMark`.
+**Test.** `ImportOptionCases.readsTheFirstKafkaSettingAfterAByteOrderMark` and `KafkaOptionsTest`.

@@ -1,10 +1,13 @@
 package io.ecstream.cli.kafka;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Bytes;
 import io.ecstream.kafka.KafkaClients;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -53,9 +56,7 @@ final class KafkaOptions implements AutoCloseable {
     Map<String, Object> settings = new HashMap<>();
     if (propertiesFile != null) {
       Properties properties = new Properties();
-      // A byte-order mark would become part of the first key, which Kafka then ignores.
-      String text = CharMatcher.is('\ufeff').trimLeadingFrom(Files.readString(propertiesFile));
-      properties.load(new StringReader(text));
+      properties.load(new StringReader(readPropertiesText(propertiesFile)));
       properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
     }
     servers = new BootstrapServers(bootstrapServers);
@@ -63,6 +64,16 @@ final class KafkaOptions implements AutoCloseable {
     KafkaClients clients = new KafkaClients(settings);
     discoveryThread = servers.startDiscovery(clients);
     return clients;
+  }
+
+  /** Kafka ignores a key that includes a byte-order mark, or the NUL characters of UTF-16. */
+  private static String readPropertiesText(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    if (!Utf8.isWellFormed(bytes) || Bytes.contains(bytes, (byte) 0)) {
+      throw new IOException(
+          "--kafka-config %s is not UTF-8 text; save it as UTF-8".formatted(file));
+    }
+    return CharMatcher.is('\ufeff').trimLeadingFrom(new String(bytes, StandardCharsets.UTF_8));
   }
 
   /** Follows {@link #createClients}. */
