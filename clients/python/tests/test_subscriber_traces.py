@@ -65,7 +65,7 @@ class TraceRunner:
 
     def __init__(self) -> None:
         self.lines: list[str] = []
-        self._receiver = ResultReceiver(
+        self.receiver = ResultReceiver(
             ["0", "1"], messages.SubscribeRequest(), StripePolicy(500, 8), self
         )
         self._next_fields = messages.SubscribeResponse()
@@ -87,7 +87,7 @@ class TraceRunner:
             case "close":
                 status = Status(grpc.StatusCode[words[0]], "")
                 is_retryable = words[0] in ("UNAVAILABLE", "RESOURCE_EXHAUSTED")
-                self._receiver.handle_close(endpoint, status, is_retryable)
+                self.receiver.handle_close(endpoint, status, is_retryable)
             case "pairs":
                 self._next_fields.sink_pairs_version = number
                 self._next_fields.sink_pair = int(words[0])
@@ -99,7 +99,7 @@ class TraceRunner:
             case _:
                 response, self._next_fields = self._next_fields, messages.SubscribeResponse()
                 response.MergeFrom(create_response(command, list(map(int, words))))
-                self._receiver.handle_response(endpoint, response, self._millis)
+                self.receiver.handle_response(endpoint, response, self._millis)
         self._poll_receiver()
 
     def set_sinks(self, addresses: list[str]) -> None:
@@ -137,7 +137,7 @@ class TraceRunner:
 
     def _poll_receiver(self) -> None:
         if not self._is_stopped:
-            self._receiver.poll(self._millis, self._is_full)
+            self.receiver.poll(self._millis, self._is_full)
 
     def _write_output(self, output: str) -> None:
         self.lines.append(f"  {self._millis} ms: {output}")
@@ -153,3 +153,28 @@ def test_the_trace_has_the_expected_outputs(trace: str) -> None:
             runner.run_line(line)
 
     assert runner.lines == lines
+
+
+@pytest.mark.xfail(reason="add_sinks ignores the listed sinks of a pair that has no reader")
+def test_the_receiver_returns_to_a_leaving_pair_after_a_restore() -> None:
+    """Pair 0 is leaving at offset 1, and a restore then discards pair 1 and that removal."""
+    runner = TraceRunner()
+    for line in (
+        "wait 5",
+        "pairs 1 0 0:0,1",
+        "results 0 0 1",
+        "pairs 3 0 0:0,1:1 1:2,3",
+        "results 0 1 1",
+        "close 2 UNAVAILABLE",
+        "close 3 UNAVAILABLE",
+    ):
+        runner.run_line(line)
+    runner.lines.clear()
+
+    runner.receiver.add_sinks(["0", "1"])
+    runner.run_line("wait 1000")
+
+    assert any("open 0 at 1" in line for line in runner.lines)
+    for line in ("pairs 1 0 0:0,1", "results 0 1 1", "results 0 1 2"):
+        runner.run_line(line)
+    assert any("deliver [1] up to 2" in line for line in runner.lines)
