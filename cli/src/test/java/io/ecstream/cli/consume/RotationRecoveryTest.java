@@ -58,6 +58,30 @@ class RotationRecoveryTest extends RotationFixture {
   }
 
   @Test
+  @ExpectedFailure("a redirected output has no state file, and looks like a later copy")
+  void ignoresTheRedirectedOutputOfAnotherSubscription() throws Exception {
+    writeCopy("results.csv-b", COMPLETE);
+    writeCopy("results.csv.1", joinRows(2));
+    writeRows(_ -> Files.writeString(file, ""));
+
+    assertThat(completeRotation(4)).isEqualTo(4);
+    assertThat(file).hasContent(joinRows(0) + ROWS.get(2) + ROWS.get(3));
+  }
+
+  @Test
+  @ExpectedFailure("the state file of a symbolic link is beside its target")
+  void ignoresAnotherOutputThatIsASymbolicLink() throws Exception {
+    writeCopy("target.csv", COMPLETE);
+    Path link = Files.createSymbolicLink(directory.resolve("results.csv-b"), Path.of("target.csv"));
+    OutputState.open(link).close();
+    writeCopy("results.csv.1", joinRows(2));
+    writeRows(_ -> Files.writeString(file, ""));
+
+    assertThat(completeRotation(4)).isEqualTo(4);
+    assertThat(file).hasContent(joinRows(0) + ROWS.get(2) + ROWS.get(3));
+  }
+
+  @Test
   void repeatsARestorationThatWasKilled() throws Exception {
     String expected = joinRows(0) + ROWS.get(2) + ROWS.get(3);
     writeCopy("results.csv.1", joinRows(2));
