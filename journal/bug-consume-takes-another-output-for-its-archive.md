@@ -5,4 +5,4 @@
 - **Cause:** `ArchiveFinder` selects the longest file whose name starts with the output's and which has the same first rows. That was `out-b`.
 - **Fix:** A file is no copy if its name, or a longer prefix of it than the output's that ends before `.`, `-` or `_`, has a state file of its own. A file of that name that a redirection of standard output writes has no state, and [still counts as a copy](bug-consume-takes-redirected-output-for-its-archive.md).
 - **Test:** `RotationRecoveryTest.ignoresTheFilesOfAnotherOutput`.
-- **Cost:** If a copy has the name of a former output whose state file remains, `consume` saves the recent rows and exits 1 once, as without an archive.
+- **Cost:** If a copy has the name of a former output whose state file remains, `consume` saves the recent rows and exits 1, as without an archive.

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -159,15 +158,19 @@ record ArchiveFinder(OutputState state, Subscription subscription) {
    * Returns whether the name of {@code path} starts with the output's. Another output, such as
    * out-b beside out, and its archives, such as out-b.1, can have the same rows but are no copies.
    */
-  private boolean hasCopyName(Path path) {
+  private boolean hasCopyName(Path path) throws IOException {
     String name = path.getFileName().toString();
     String outputName = state.output.getFileName().toString();
-    return name.startsWith(outputName)
-        && IntStream.rangeClosed(outputName.length() + 1, name.length())
-            .filter(length -> length == name.length() || ".-_".indexOf(name.charAt(length)) >= 0)
-            .mapToObj(length -> path.resolveSibling(name.substring(0, length)))
-            .map(OutputState::getStatePath)
-            .noneMatch(Files::exists);
+    if (!name.startsWith(outputName)) {
+      return false;
+    }
+    for (int length = outputName.length() + 1; length <= name.length(); length++) {
+      if ((length == name.length() || ".-_".indexOf(name.charAt(length)) >= 0)
+          && OutputState.hasStateFile(path.resolveSibling(name.substring(0, length)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private List<Path> listFiles() throws IOException {

@@ -108,17 +108,27 @@ final class OutputState implements Closeable {
     fields.get(head);
   }
 
-  static Path getStatePath(Path output) {
-    return output.resolveSibling("." + output.getFileName() + ".state");
+  /** Returns whether {@code file} is, or links to, an output that has a state. */
+  static boolean hasStateFile(Path file) throws IOException {
+    return Files.exists(getStatePath(resolveLinks(file)));
   }
 
-  /** Opens or creates the state of the output {@code file}, and locks it. */
-  static OutputState open(Path file) throws IOException {
+  private static Path resolveLinks(Path file) throws IOException {
     Path output = file;
     // Unlike toRealPath, this also resolves a link whose target was renamed.
     for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(output); count++) {
       output = output.resolveSibling(Files.readSymbolicLink(output));
     }
+    return output;
+  }
+
+  private static Path getStatePath(Path output) {
+    return output.resolveSibling("." + output.getFileName() + ".state");
+  }
+
+  /** Opens or creates the state of the output {@code file}, and locks it. */
+  static OutputState open(Path file) throws IOException {
+    Path output = resolveLinks(file);
     Path path = getStatePath(output);
     FileChannel channel =
         FileChannel.open(

@@ -69,7 +69,6 @@ class RotationRecoveryTest extends RotationFixture {
   }
 
   @Test
-  @ExpectedFailure("the state file of a symbolic link is beside its target")
   void ignoresAnotherOutputThatIsASymbolicLink() throws Exception {
     writeCopy("target.csv", COMPLETE);
     Path link = Files.createSymbolicLink(directory.resolve("results.csv-b"), Path.of("target.csv"));
