@@ -3,6 +3,7 @@ package io.ecstream.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.ClientException;
@@ -10,11 +11,13 @@ import io.ecstream.client.OffsetReleasedException;
 import io.ecstream.client.ProducerInspector;
 import io.ecstream.client.Subscriber;
 import io.ecstream.kafka.sharing.Assignment;
+import io.ecstream.kafka.sharing.DestinationConflictException;
 import io.ecstream.kafka.sharing.GroupId;
 import io.ecstream.kafka.sharing.ShardScheduler;
 import io.ecstream.kafka.sharing.ShardedTask;
 import io.ecstream.protocol.v1.ListSubscriptionsResponse;
 import io.ecstream.protocol.v1.Subscription;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +27,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 
 /**
  * One process of an export. The processes with the same topic and subscription share the shards of
@@ -63,7 +67,7 @@ public final class KafkaExporter implements AutoCloseable {
 
   /** Returns once the results below the end offset are in Kafka. */
   public void exportResults() throws InterruptedException {
-    KafkaClients.describeTopic(admin, options.topic());
+    Uuid topicId = KafkaClients.describeTopic(admin, options.topic()).topicId();
     new CompactionCheck(admin, options.topic()).checkTopic();
     selector.getDefaultPositionTopic().prepareTopic(kafka, admin, listener);
     PositionTopic positionTopic =
@@ -72,8 +76,9 @@ public final class KafkaExporter implements AutoCloseable {
         Hashing.farmHashFingerprint64()
             .hashString(options.topic() + ":" + positionTopic.getName(), UTF_8)
             .asLong();
-    GroupId group = new GroupId("kafka-export-" + options.topic(), token);
+    GroupId group = new GroupId("kafka-export-" + options.topic(), token, encodeTopicId(topicId));
     try (PositionReader reader = new PositionReader(kafka, admin, positionTopic)) {
+      ShardScheduler.checkDestination(cluster, group);
       ExportServices services =
           new ExportServices(
               kafka, admin, cluster, client, selector, positionTopic, reader, hasHeartbeat(group));
@@ -85,6 +90,10 @@ public final class KafkaExporter implements AutoCloseable {
       } else {
         new ShardScheduler(new Shards(services), listener).runShards(cluster, group);
       }
+    } catch (DestinationConflictException _) {
+      throw new IllegalArgumentException(
+          "a running export writes to a topic '%s' of another Kafka cluster, or to a deleted one: its topic id is not %s. To write both topics, run 'ecstream subscription create NAME' and pass --subscription NAME; to move the export, stop all of its processes first"
+              .formatted(options.topic(), topicId));
     }
   }
 
@@ -102,6 +111,17 @@ public final class KafkaExporter implements AutoCloseable {
     try (client) {
       admin.close(Duration.ZERO);
     }
+  }
+
+  /** Two Kafka clusters can have one cluster id, but a topic id is random. Zero means unknown. */
+  private static ByteString encodeTopicId(Uuid topicId) {
+    return topicId.equals(Uuid.ZERO_UUID)
+        ? ByteString.EMPTY
+        : ByteString.copyFrom(
+            ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(topicId.getMostSignificantBits())
+                .putLong(topicId.getLeastSignificantBits())
+                .flip());
   }
 
   private boolean hasHeartbeat(GroupId group) throws InterruptedException {

@@ -83,12 +83,9 @@ abstract class ExportOwnerCases extends KafkaFixture {
   }
 
   @Test
-  @ExpectedFailure("the id of the exports' group does not name their Kafka cluster")
   void keepsItsShardsBesideAnExportToAnotherKafkaCluster() throws Exception {
-    try (var otherBroker = KafkaBroker.start(Files.createTempDirectory(directory, "broker"));
-        Admin otherAdmin = Admin.create(Map.of("bootstrap.servers", otherBroker.address()));
+    try (var otherBroker = startOtherBroker();
         var first = MonitoredProcess.startCommand(listExportArguments())) {
-      otherAdmin.createTopics(List.of(new NewTopic(outputTopic, 1, (short) 1))).all().get();
       first.waitForMetric("shards", "8");
       try (var second = MonitoredProcess.startConnector(otherBroker, listExportArguments())) {
         Process secondProcess = second.process().process();
@@ -97,8 +94,43 @@ abstract class ExportOwnerCases extends KafkaFixture {
             .until(() -> !secondProcess.isAlive() || first.fetchMetric("processes") > 1);
 
         assertThat(first.fetchMetric("shards")).isEqualTo(8);
+        assertThat(secondProcess.exitValue()).isEqualTo(1);
+        assertThat(second.logFile()).content().contains("another Kafka cluster", "--subscription");
       }
+      assertThat(
+              runForFailure(
+                  MonitoredProcess.replaceBroker(otherBroker, listExportArguments("--reconcile"))))
+          .contains("another Kafka cluster", "--subscription");
     }
+  }
+
+  @Test
+  void movesToAnotherKafkaClusterAfterItHasStopped() throws Exception {
+    consumeResults("default");
+    produceEvents(1, ByteString.EMPTY);
+    exportWithoutSubscription();
+    produceEvents(2, ByteString.EMPTY);
+    try (var otherBroker = startOtherBroker()) {
+      runSuccessfully(MonitoredProcess.replaceBroker(otherBroker, listCountingArguments()));
+    }
+
+    assertThat(cluster.getPosition(getOwnName())).isEqualTo(firstOffset + 3);
+  }
+
+  @Test
+  @ExpectedFailure("an export to another Kafka cluster after a stop looks like a move")
+  void continuesAfterAnExportToAnotherKafkaClusterRanWhileItWasStopped() throws Exception {
+    consumeResults("default");
+    produceEvents(1, ByteString.EMPTY);
+    exportWithoutSubscription();
+    produceEvents(2, ByteString.EMPTY);
+    try (var otherBroker = startOtherBroker()) {
+      runCommand(MonitoredProcess.replaceBroker(otherBroker, listCountingArguments()));
+    }
+
+    runCommand(listCountingArguments());
+
+    assertThat(readEventIds()).containsExactly(0L, 0L, 1L);
   }
 
   @Test
@@ -128,6 +160,21 @@ abstract class ExportOwnerCases extends KafkaFixture {
     runCommand(listCountingArguments());
 
     assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
+  }
+
+  /** Starts another Kafka cluster, which has a topic with the name {@code outputTopic}. */
+  private KafkaBroker startOtherBroker() throws Exception {
+    KafkaBroker otherBroker = KafkaBroker.start(Files.createTempDirectory(directory, "broker"));
+    try (Admin otherAdmin = Admin.create(Map.of("bootstrap.servers", otherBroker.address()))) {
+      otherAdmin.createTopics(List.of(new NewTopic(outputTopic, 1, (short) 1))).all().get();
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> otherAdmin.listTopics().names().get().contains(outputTopic));
+      return otherBroker;
+    } catch (Exception e) {
+      otherBroker.close();
+      throw e;
+    }
   }
 
   private String getOwnName() {

@@ -33,12 +33,15 @@ record MonitoredProcess(JavaProcess process, String address, Path logFile)
   /** Replaces the address of the shared broker in {@code arguments}. */
   static MonitoredProcess startConnector(KafkaBroker ownBroker, Object[] arguments)
       throws IOException {
-    return startCommand(
-        Stream.of(arguments)
-            .map(
-                argument ->
-                    argument.toString().replace(KafkaFixture.broker.address(), ownBroker.address()))
-            .toArray());
+    return startCommand(replaceBroker(ownBroker, arguments));
+  }
+
+  static Object[] replaceBroker(KafkaBroker ownBroker, Object[] arguments) {
+    return Stream.of(arguments)
+        .map(
+            argument ->
+                argument.toString().replace(KafkaFixture.broker.address(), ownBroker.address()))
+        .toArray();
   }
 
   HttpResponse<String> fetchPath(String path) throws IOException, InterruptedException {

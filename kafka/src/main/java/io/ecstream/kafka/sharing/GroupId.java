@@ -1,14 +1,22 @@
 package io.ecstream.kafka.sharing;
 
+import com.google.protobuf.ByteString;
+
 /**
  * Names the producer ids of the processes that share a task.
  *
  * @param name lets an operator recognize the ids
  * @param token distinguishes the group from every other
+ * @param destinationId identifies where this process writes, or is empty if that is unknown. The
+ *     live members must agree on it
  */
-public record GroupId(String name, long token) {
+public record GroupId(String name, long token, ByteString destinationId) {
   /** With 4 bytes per code point, an id stays within the limit of 256 bytes. */
   private static final int MAX_NAME_CODE_POINTS = 55;
+
+  public GroupId(String name, long token) {
+    this(name, token, ByteString.EMPTY);
+  }
 
   public String getShardProducerId(int shard) {
     return createProducerId("shard", shard);
