@@ -67,11 +67,15 @@ public final class KafkaExporter implements AutoCloseable {
 
   /** Returns once the results below the end offset are in Kafka. */
   public void exportResults() throws InterruptedException {
-    Uuid topicId = KafkaClients.describeTopic(admin, options.topic()).topicId();
+    KafkaClients.describeTopic(admin, options.topic());
     new CompactionCheck(admin, options.topic()).checkTopic();
     selector.getDefaultPositionTopic().prepareTopic(kafka, admin, listener);
     PositionTopic positionTopic =
         selector.selectPositionTopic(kafka, admin, client.listSubscriptions());
+    // A running export continues if options.topic() is created again, so that topic's id can
+    // change.
+    String positionTopicName = positionTopic.getPartition().topic();
+    Uuid topicId = KafkaClients.describeTopic(admin, positionTopicName).topicId();
     long token =
         Hashing.farmHashFingerprint64()
             .hashString(options.topic() + ":" + positionTopic.getName(), UTF_8)
@@ -92,8 +96,8 @@ public final class KafkaExporter implements AutoCloseable {
       }
     } catch (DestinationConflictException _) {
       throw new IllegalArgumentException(
-          "a running export writes to a topic '%s' of another Kafka cluster, or to a deleted one: its topic id is not %s. To write both topics, run 'ecstream subscription create NAME' and pass --subscription NAME; to move the export, stop all of its processes first"
-              .formatted(options.topic(), topicId));
+          "a running export writes to a topic '%s' of another Kafka cluster, or its position topic was deleted: the id of its '%s' is not %s. To write both topics, run 'ecstream subscription create NAME' and pass --subscription NAME; to move the export, stop all of its processes first"
+              .formatted(options.topic(), positionTopicName, topicId));
     }
   }
 

@@ -83,6 +83,22 @@ abstract class ExportOwnerCases extends KafkaFixture {
   }
 
   @Test
+  void sharesItsShardsAfterItsTopicWasCreatedAgain() throws Exception {
+    try (var first = MonitoredProcess.startCommand(listExportArguments())) {
+      produceEvents(1, ByteString.EMPTY);
+      await().atMost(TIMEOUT).until(() -> cluster.getPosition(outputTopic) == firstOffset + 1);
+      sendSignal(first.process(), "STOP");
+      admin.deleteTopics(List.of(outputTopic)).all().get();
+      createTopic(outputTopic);
+      sendSignal(first.process(), "CONT");
+
+      try (var second = MonitoredProcess.startCommand(listExportArguments())) {
+        second.waitForMetric("shards", "4");
+      }
+    }
+  }
+
+  @Test
   void keepsItsShardsBesideAnExportToAnotherKafkaCluster() throws Exception {
     try (var otherBroker = startOtherBroker();
         var first = MonitoredProcess.startCommand(listExportArguments())) {
