@@ -6,6 +6,21 @@
 | 0.2.0 | 1f107bb |
 | 0.3.0 | ce81a15; later commits of this release change only documents |
 
+## Checks of 0.4.0
+
+Later commits than those named fix the bugs that these checks and their reviews found.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| 53 planted bugs | ab5764a8 | All detected |
+| Simulation seeds 0 to 1,999 | 9571d8b3 | Passed |
+| An independent model tester's record of requests, with the codes 2+1, 8+2 and 1+2 | ab5764a8 | No violation in 1.5 million events and 97 faults. Time limits were not checked, and the checker missed 2 of 52 altered records |
+| Upgrades of running clusters from 0.2.0, 0.3.0 and b1ccc64b | ab5764a8 | Same bits |
+| Installation of both clients, and the README's first steps | ab5764a8 | Passed |
+| The main job against b1ccc64b | 9571d8b3 | [No measured cost](cost-of-fixes.md) |
+
+These commits had no `chaos` run of 30 minutes, and no run on separate machines.
+
 ## Checks of 0.3.0
 
 The code was frozen at 0063438. The [independent check](release-check.md) then found a model change that applied twice,
