@@ -18,4 +18,4 @@ That entry was committed, so every replay of the log failed.
 **Cost.** A lagging sink whose partner lacks the controllers recomputes the missed results, after up to 200 ms, instead of receiving them.
 It starts only once that partner has stopped advancing: 4.5 s in a simulation with a backlog, during which the partner served the subscriber.
 
-**Not covered.** A node that runs through a restore can still [supply discarded data](bug-running-node-supplies-discarded-data.md) in other messages.
+**Related.** A node that runs through a restore could also [supply discarded data](bug-running-node-supplies-discarded-data.md) in other messages.

@@ -1,4 +1,4 @@
-# A source or sink that runs through a restore supplies discarded data (open)
+# A source or sink that runs through a restore supplies discarded data
 
 **Found by** an independent model tester of the core.
 
@@ -17,7 +17,15 @@ two runs with a paused processor did not show that.
 `RepairProgressTest.copiesTheResultsOfASinkWithoutControllersIfTheOtherSinkIsEmpty`, which needs no restore, so it was not kept.
 The same condition on unasked dispatches was not tried: the sinks would have to hedge a whole backlog of a source that lacks only the controllers.
 
-**Remaining fix.** The receiver must verify the history: the record's checksum in each manifest and reply, and a history token in `FetchedResults`.
-That changes the protocol.
+**Fix.** Dispatch requests, manifests, pieces, handoffs, trained models, shipments and fetched results carry the entry count and last segment token of the
+sender's replica (`HistoryNetwork`), and a processor repeats them in its replies. A source or sink handles such a message only if that position is a prefix of its
+own history or has the token of its last segment (`HistoryFilter`). So a sender needs no controller. Any other message waits in a bounded queue for the
+receiver's next segment, since after an election the sender may only be ahead. Payload records were already verified by their committed checksums.
 
-**Test.** `DiscardedHistoryTest`, as expected failures.
+**Test.** `DiscardedHistoryTest`, whose three expected failures now pass, and `HistoryFilterTest`.
+
+**Cost.** About 16 bytes and one shallow copy for each of those messages, and a comparison at the receiver. The field is new in protocol version 4.
+A source or sink that is cut off from the controllers while a controller leads for the first time since its start
+ignores those messages until it reconnects: it serves no dispatch request, and scores nothing more.
+
+**Not covered.** `SinkProgress` and `CopyReport` name no history. By the code they enter no result; their effect on dispatches and copies was not tested.

@@ -4,6 +4,7 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.membership.MemberReporter;
+import io.ecstream.server.metadata.HistoryEnvironment;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.NodeLiveness;
@@ -37,10 +38,10 @@ public final class NodeServices {
   private final CopyReports copyReports;
   private final CopyCounter copyCounter;
 
-  public NodeServices(Environment environment, ClusterConfig config, NodeStorage storage) {
-    this.environment = environment;
+  public NodeServices(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
     this.storage = storage;
-    replica = new MetadataReplica(environment, config, storage.historyLog());
+    replica = new MetadataReplica(nodeEnvironment, config, storage.historyLog());
+    environment = new HistoryEnvironment(nodeEnvironment, replica);
     holder = new PayloadHolder(environment, replica, storage.payloadLog(), sinkReports);
     dispatcher =
         new Dispatcher(environment, config, replica.getJobs(), () -> replica.getState().getOrder());
@@ -76,6 +77,11 @@ public final class NodeServices {
     Gauge.builder("ecstream.controllers.reachable", () -> replica.isConnected() ? 1 : 0)
         .description("1 while this node follows a controller of a working quorum")
         .register(environment.getMeterRegistry());
+  }
+
+  /** Returns the environment through which the role must send its messages. */
+  public Environment getEnvironment() {
+    return environment;
   }
 
   public CopyReports getCopyReports() {

@@ -65,6 +65,7 @@ public final class MetadataReplica {
   /** Volatile for the threads that use {@link #getJobs}. */
   private volatile MetadataState state = new MetadataState();
 
+  private volatile HistoryPosition segmentPosition = HistoryPosition.getDefaultInstance();
   private Consumer<MetadataState.AppliedProposal> proposalListener;
   private boolean hasSnapshot;
   private long lastContactNanos;
@@ -102,6 +103,11 @@ public final class MetadataReplica {
   /** Returns a prefix of the committed history, possibly empty. A snapshot replaces the object. */
   public MetadataState getState() {
     return state;
+  }
+
+  /** Returns the state's entry count and last segment token. Thread-safe. */
+  HistoryPosition getSegmentPosition() {
+    return segmentPosition;
   }
 
   public long getMaxBacklogBytes() {
@@ -215,7 +221,10 @@ public final class MetadataReplica {
     }
     lastContactNanos = environment.getNanoTime();
     for (long index = skippedCount; index < entries.getProposalsCount(); index++) {
-      proposalListener.accept(state.applyProposal(entries.getProposals((int) index)));
+      MetadataState.AppliedProposal applied =
+          state.applyProposal(entries.getProposals((int) index));
+      publishPosition();
+      proposalListener.accept(applied);
     }
     verifyConfig();
   }
@@ -227,6 +236,7 @@ public final class MetadataReplica {
       state = MetadataState.fromSnapshot(snapshot);
       verifyConfig();
       historyGuard.verifyHistory(state, known);
+      publishPosition();
       hasSnapshot = true;
       lastContactNanos = environment.getNanoTime();
     }
@@ -240,6 +250,14 @@ public final class MetadataReplica {
       historyGuard.recordProgress(state, nowNanos);
       commandChannel.poll(state, nowNanos);
     }
+  }
+
+  private void publishPosition() {
+    segmentPosition =
+        HistoryPosition.newBuilder()
+            .setEntryCount(state.getAppliedCount())
+            .setSegmentToken(state.getLineage().getLastSegment().getToken())
+            .build();
   }
 
   /** Returns the end of the history to which this node's data belongs. */

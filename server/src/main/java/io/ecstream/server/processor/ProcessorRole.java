@@ -45,10 +45,10 @@ public final class ProcessorRole implements Role {
 
   /** A message of pieces, which is retained until all of them are answered. */
   private static final class WaitingPieces {
-    final Pieces message;
+    final NodeMessage message;
     int answeredCount;
 
-    WaitingPieces(Pieces message) {
+    WaitingPieces(NodeMessage message) {
       this.message = message;
     }
   }
@@ -96,7 +96,7 @@ public final class ProcessorRole implements Role {
       case REMOVAL_NOTICE ->
           removedMembers.recordReport(
               message.getRemovalNotice().getRemovedIdsList(), environment.getNanoTime());
-      case PIECES -> handlePieces(message.getPieces());
+      case PIECES -> handlePieces(message);
       case MODEL_VERSIONS -> handleModelVersions(message.getModelVersions());
       case PING -> environment.getNetwork().send(senderId, PeerMonitor.PONG);
       default -> {}
@@ -115,18 +115,19 @@ public final class ProcessorRole implements Role {
     return true;
   }
 
-  private void handlePieces(Pieces pieces) {
+  private void handlePieces(NodeMessage message) {
+    Pieces pieces = message.getPieces();
     if (pieces.getVersionsCount() > 0) {
       Map<Long, double[]> coefficientsByBatch = new HashMap<>();
       for (ModelVersion version : pieces.getVersionsList()) {
         double[] coefficients = decodeCoefficients(version);
         version.getBatchesList().forEach(batch -> coefficientsByBatch.put(batch, coefficients));
       }
-      sendReplies(pieces, coefficientsByBatch);
+      sendReplies(message, coefficientsByBatch);
       return;
     }
     WaitingDispatch dispatch = getDispatch(pieces.getDispatchId());
-    dispatch.pieces.add(new WaitingPieces(pieces));
+    dispatch.pieces.add(new WaitingPieces(message));
     answerReadyPieces(dispatch);
   }
 
@@ -157,7 +158,7 @@ public final class ProcessorRole implements Role {
     for (Iterator<WaitingPieces> iterator = dispatch.pieces.iterator(); iterator.hasNext(); ) {
       WaitingPieces pieces = iterator.next();
       pieces.answeredCount += sendReplies(pieces.message, dispatch.coefficientsByBatch);
-      if (pieces.answeredCount == pieces.message.getPiecesCount()) {
+      if (pieces.answeredCount == pieces.message.getPieces().getPiecesCount()) {
         iterator.remove();
       } else {
         byteCount += pieces.message.getSerializedSize();
@@ -172,7 +173,8 @@ public final class ProcessorRole implements Role {
   }
 
   /** Answers the pieces that have coefficients, removes those, and returns their number. */
-  private int sendReplies(Pieces pieces, Map<Long, double[]> coefficientsByBatch) {
+  private int sendReplies(NodeMessage request, Map<Long, double[]> coefficientsByBatch) {
+    Pieces pieces = request.getPieces();
     PieceReplies.Builder replies =
         PieceReplies.newBuilder()
             .setDispatchId(pieces.getDispatchId())
@@ -185,7 +187,8 @@ public final class ProcessorRole implements Role {
       }
     }
     if (replies.getRepliesCount() > 0) {
-      NodeMessage message = NodeMessage.newBuilder().setPieceReplies(replies).build();
+      // The replies replace the pieces, and keep their history_position.
+      NodeMessage message = request.toBuilder().setPieceReplies(replies).build();
       pieces.getSinkIdsList().forEach(sinkId -> environment.getNetwork().send(sinkId, message));
       pieceCounter.increment(replies.getRepliesCount());
     }

@@ -11,6 +11,7 @@ import io.ecstream.server.admin.HistoryRequests;
 import io.ecstream.server.admin.MemberRequests;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.membership.ClusterView;
+import io.ecstream.server.metadata.HistoryFilter;
 import io.ecstream.server.metadata.JobCatalog;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.results.ResultChecksums;
@@ -37,6 +38,7 @@ public final class SinkRole implements Role {
 
   private final JobCatalog jobs;
   private final NodeServices services;
+  private final HistoryFilter historyFilter;
   private final OwnPair pair;
   private final ResultStore store;
   private final ResultServer resultServer;
@@ -48,10 +50,12 @@ public final class SinkRole implements Role {
   private final ChangeRequests changeRequests;
   private final MemberRequests memberRequests;
 
-  public SinkRole(Environment environment, ClusterConfig config, NodeStorage storage) {
-    this.environment = environment;
-
-    services = new NodeServices(environment, config, storage);
+  public SinkRole(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
+    services = new NodeServices(nodeEnvironment, config, storage);
+    environment = services.getEnvironment();
+    historyFilter =
+        new HistoryFilter(
+            services.getReplica(), environment.getMaxQueueBytes(), this::handleAcceptedMessage);
     jobs = services.getReplica().getJobs();
     List<StoredRecord> storedResults = storage.resultLog().takeRecoveredRecords();
     pair = new OwnPair(environment.getNodeId(), services, storedResults);
@@ -128,6 +132,10 @@ public final class SinkRole implements Role {
 
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
+    historyFilter.handleMessage(senderId, message);
+  }
+
+  private void handleAcceptedMessage(String senderId, NodeMessage message) {
     services.handleMessage(senderId, message);
     // Until the session is open, the stored results are not known to belong to this history.
     if (!services.getReplica().isSessionOpen()

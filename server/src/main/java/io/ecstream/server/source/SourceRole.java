@@ -12,6 +12,7 @@ import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.metadata.BacklogCharge;
 import io.ecstream.server.metadata.BatchOrder;
+import io.ecstream.server.metadata.HistoryFilter;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.Outcome;
 import io.ecstream.server.metadata.ProducerTable;
@@ -34,6 +35,7 @@ import java.util.Optional;
 public final class SourceRole implements Role {
   private final Environment environment;
   private final NodeServices services;
+  private final HistoryFilter historyFilter;
   private final MetadataReplica replica;
   private final RecordLog payloadLog;
   private final long maxBacklogBytes;
@@ -50,9 +52,12 @@ public final class SourceRole implements Role {
   private BacklogLimiter limiter;
   private SourceListener listener = new SourceListener() {};
 
-  public SourceRole(Environment environment, ClusterConfig config, NodeStorage storage) {
-    this.environment = environment;
-    services = new NodeServices(environment, config, storage);
+  public SourceRole(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
+    services = new NodeServices(nodeEnvironment, config, storage);
+    environment = services.getEnvironment();
+    historyFilter =
+        new HistoryFilter(
+            services.getReplica(), environment.getMaxQueueBytes(), this::handleAcceptedMessage);
     replica = services.getReplica();
     payloadLog = storage.payloadLog();
     maxBacklogBytes = config.settings().maxBacklogBytes();
@@ -149,6 +154,10 @@ public final class SourceRole implements Role {
 
   @Override
   public void handleMessage(String senderId, NodeMessage message) {
+    historyFilter.handleMessage(senderId, message);
+  }
+
+  private void handleAcceptedMessage(String senderId, NodeMessage message) {
     services.handleMessage(senderId, message);
     if (message.hasSinkProgress()) {
       credit.recordCredit(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.wire.FetchResults;
 import io.ecstream.server.wire.NodeMessage;
-import io.ecstream.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,19 +56,16 @@ final class DiscardedHistoryTest {
   }
 
   @Test
-  @ExpectedFailure("a sink decodes a processor's replies from before a restore")
   void ignoresTheRepliesOfADiscardedHistory() {
     assertResultsAreCorrectAfter("processor-0", NodeMessage.KindCase.PIECE_REPLIES);
   }
 
   @Test
-  @ExpectedFailure("a sink accepts a holder's micro-batches from before a restore")
   void ignoresTheManifestsOfADiscardedHistory() {
     assertResultsAreCorrectAfter("source-0", NodeMessage.KindCase.MANIFESTS);
   }
 
   @Test
-  @ExpectedFailure("a sink stores another sink's results from before a restore")
   void ignoresTheFetchedResultsOfADiscardedHistory() {
     assertResultsAreCorrectAfter("sink-1", NodeMessage.KindCase.FETCHED_RESULTS);
   }
