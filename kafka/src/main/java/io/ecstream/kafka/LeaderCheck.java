@@ -47,7 +47,8 @@ final class LeaderCheck {
   static KafkaException createUnknownEpochException(TopicPartition partition, String evidence) {
     return new KafkaException(
         createFormerLeaderException(partition, evidence).getMessage()
-            + ". If instead Kafka was restored from a backup, its log is truncated; see docs/kafka.md");
+            + ". If instead Kafka was restored from a backup, its log is truncated; see "
+            + "docs/reference/kafka-recovery.md");
   }
 
   static KafkaException createFormerLeaderException(TopicPartition partition, String evidence) {

@@ -1,2 +1,2 @@
-/** The Kafka connector: {@code KafkaImporter} and {@code KafkaExporter}. See docs/kafka.md. */
+/** The Kafka connectors for events and results. See docs/reference/kafka.md. */
 package io.ecstream.kafka;

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** Converts a Kafka record to a valid event; docs/kafka.md has the format. Thread-safe. */
+/** Converts a record to a valid event; docs/reference/kafka.md has the format. Thread-safe. */
 public final class EventDecoder {
   private final EventFormat format;
   private final FieldNames names;

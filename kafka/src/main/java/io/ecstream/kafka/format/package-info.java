@@ -1,2 +1,2 @@
-/** The JSON of the records that the connector reads and writes; docs/kafka.md specifies it. */
+/** The JSON of the records that the connectors transfer; docs/reference/kafka.md specifies it. */
 package io.ecstream.kafka.format;
