@@ -1,5 +1,7 @@
 # An ordinary file with the brand `Total` was refused
 
+> Superseded by [Rows of totals](totals-rows.md).
+
 - **Found by** an independent model tester (third review of the file commands).
 - **Symptom.** Without ids, `Total,3,4` after `BP,1,2` and `Shell,2,2` was refused as totals, although 100 later events had that brand. b1ccc64b sent the file.
 - **Cause.** Later events with the same caption refuted only [a match with a group](bug-later-subtotals-and-piped-totals.md), not one with the sums from the first row on.

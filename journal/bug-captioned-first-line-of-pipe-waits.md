@@ -1,5 +1,7 @@
 # `produce` delays a pipe's first event by 2 s if it has a text such as `Total`
 
+> Superseded by [Rows of totals](totals-rows.md).
+
 - **Found by** a model that compared the documents with their earlier promises.
 - **Symptom.** Without ids, the event's result came after 2.5 s, against 0.5 s for another brand. Each line of standard input is to be sent at once.
 - **Cause.** [The check for leading totals](bug-later-subtotals-and-piped-totals.md) waits for the pipe's end.

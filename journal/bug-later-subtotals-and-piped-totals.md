@@ -1,5 +1,7 @@
 # Subtotals of a later group, and the leading totals of a pipe, were sent as events
 
+> Superseded by [Rows of totals](totals-rows.md).
+
 - **Found by** a model that read this journal: [an earlier fix](bug-subtotals-and-leading-totals.md) left both.
 - **Symptom.** Without ids, once the refused `north Total` was removed, `south Total` was scored. So was `Total` directly below the header of a pipe.
 - **Cause.** A captioned row was compared only with the sums from the first row on, and only a regular file was read ahead.

@@ -1,5 +1,7 @@
 # Subtotals, and a row of totals above the events, were sent as events
 
+> Superseded by [Rows of totals](totals-rows.md).
+
 - **Found by:** an independent model tester (second review of the file commands).
 - **Symptom:** In a file without ids, `north Total`, `south Total` and `Grand Total` were scored, and `job init` derived a scale of 3,999 for values up to 900. So was `Total` directly below the header.
 - **Cause:** [The check](bug-totals-row-missed.md) knew no caption with a group's name, included subtotals in the sums, and compared a row only with the rows above it.

@@ -1,5 +1,7 @@
 # `job init` read a row of totals, and `produce` sent one whose caption was not the first field
 
+> Superseded by [Rows of totals](totals-rows.md).
+
 - **Found by:** an independent model tester (review of the file commands).
 - **Symptom:** In a file without ids, `job init` derived its scales from the totals, or reported a third label value. `,Total,600,1200` was an event.
 - **Cause:** [The check](bug-totals-row.md) was part of the event reader, which `job init` does not use, and read only the first field.

@@ -1,5 +1,7 @@
 # A row of totals was read as an event
 
+> Superseded by [Rows of totals](totals-rows.md).
+
 - **Found by:** an independent model tester (files).
 - **Symptom:** `Total,24400,200800` was trained on, and `job init` derived a scale of 6,337 instead of 60.
 - **Cause:** Only an empty id marked such a row.

@@ -1,18 +1,13 @@
 package io.ecstream.cli.csv;
 
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads blocks on one thread, converts them on several, and delivers them in input order. */
@@ -33,8 +28,8 @@ public final class BlockPipeline<T> implements AutoCloseable {
       Executors.newFixedThreadPool(
           Math.min(MAX_WORKER_THREADS, Runtime.getRuntime().availableProcessors()),
           Thread.ofPlatform().daemon().name("csv-worker-", 0).factory());
-  private final Queue<CompletableFuture<Optional<T>>> peekedBlocks = new ArrayDeque<>();
   private final Thread readerThread;
+  private @Nullable CompletableFuture<Optional<T>> peekedBlock;
   private boolean isExhausted;
 
   public <S> BlockPipeline(BlockSource<S> blocks, Function<S, T> converter) {
@@ -51,7 +46,8 @@ public final class BlockPipeline<T> implements AutoCloseable {
     }
     try {
       isExhausted = true;
-      Optional<T> block = (peekedBlocks.isEmpty() ? queue.take() : peekedBlocks.remove()).join();
+      Optional<T> block = (peekedBlock == null ? queue.take() : peekedBlock).join();
+      peekedBlock = null;
       isExhausted = block.isEmpty();
       return block.orElse(null);
     } catch (CompletionException e) {
@@ -59,29 +55,15 @@ public final class BlockPipeline<T> implements AutoCloseable {
     }
   }
 
-  /**
-   * Passes the next blocks to {@code visitor} without consuming them, until it returns false, a
-   * block fails or {@code timeout} expires. Returns whether it reached the end. Call this only
-   * once.
-   */
-  boolean peekRemainingBlocks(Duration timeout, Predicate<T> visitor) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (true) {
-      CompletableFuture<Optional<T>> next =
-          queue.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-      if (next == null) {
-        return false;
-      }
-      peekedBlocks.add(next);
-      try {
-        Optional<T> block = next.join();
-        if (block.isEmpty() || !visitor.test(block.get())) {
-          return block.isEmpty();
-        }
-      } catch (CompletionException _) {
-        return false; // takeBlock throws it after the earlier blocks.
-      }
+  /** Like {@link #takeBlock}, but consumes nothing, and returns null instead of a failure. */
+  @Nullable T peekBlock() throws InterruptedException {
+    if (isExhausted) {
+      return null;
     }
+    if (peekedBlock == null) {
+      peekedBlock = queue.take();
+    }
+    return peekedBlock.exceptionally(_ -> Optional.empty()).join().orElse(null);
   }
 
   private <S> void readBlocks(BlockSource<S> blocks, Function<S, T> converter) {

@@ -9,6 +9,8 @@ import picocli.CommandLine.Option;
 
 /** The mixin for the properties of an input CSV that its content does not always determine. */
 public final class CsvOptions {
+  static final String NO_TOTALS_ROWS_OPTION = "--no-totals-rows";
+
   @Option(
       names = "--decimal-mark",
       paramLabel = "point|comma",
@@ -33,7 +35,18 @@ public final class CsvOptions {
       description = "Train on a labelled row whose features are all missing.")
   boolean allowsLabelsWithoutFeatures;
 
+  @Option(
+      names = NO_TOTALS_ROWS_OPTION,
+      description =
+          "The input has no row of totals, so a row with a caption such as Total, or with the sum of the others, is an event.")
+  boolean hasNoTotalsRows;
+
   @Nullable String timeColumn;
+
+  /** Returns whether {@link TotalsCaptions} and {@link TotalsSumCheck} apply to the input. */
+  public boolean refusesTotalsRows() {
+    return !hasNoTotalsRows;
+  }
 
   public void allowLabelsWithoutFeatures() {
     allowsLabelsWithoutFeatures = true;

@@ -13,6 +13,9 @@ public final class CsvRow {
   static final String ENCODING_FAULT =
       "has undecodable bytes; save the file as UTF-8 or pass --encoding, such as --encoding windows-1252";
 
+  /** The result of {@link #hashField} for a blank field. */
+  static final int BLANK_HASH = 0;
+
   private static final int MAX_QUOTED_CHARS = 80;
 
   /** Digits with a separator. Up to 15 digits, the shortest decimal of their float64 is exact. */
@@ -131,12 +134,17 @@ public final class CsvRow {
     return false;
   }
 
-  boolean endsWithNonDigit(int column) {
-    int end = boundaries[column + 1];
-    return end > boundaries[column] && (text[end - 1] < '0' || text[end - 1] > '9');
+  /** Returns whether the field may contain a letter, which a plain number does not. */
+  boolean mayHaveLetter(int column) {
+    for (int index = boundaries[column]; index < boundaries[column + 1]; index++) {
+      if (text[index] >= 'A') {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Returns the {@link String#hashCode} of the field without surrounding spaces; 0 if blank. */
+  /** Returns the {@link String#hashCode} of the field without surrounding spaces. */
   int hashField(int column) {
     int start = skipLeadingSpace(text, boundaries[column], boundaries[column + 1]);
     int end = skipTrailingSpace(text, start, boundaries[column + 1]);

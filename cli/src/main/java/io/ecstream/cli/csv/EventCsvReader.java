@@ -2,7 +2,7 @@ package io.ecstream.cli.csv;
 
 import com.google.common.base.Preconditions;
 import io.ecstream.cli.csv.EventParser.ParsedBlock;
-import io.ecstream.cli.csv.TotalsRowFinder.TotalsRow;
+import io.ecstream.cli.csv.TotalsSumCheck.TotalsRow;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
 import io.ecstream.protocol.v1.JobDescription;
@@ -216,7 +216,6 @@ public final class EventCsvReader implements Closeable {
       try {
         ParsedBlock block = blocks.takeBlock();
         if (block == null) {
-          reportLeadingTotalsOfPipe();
           break;
         }
         addPendingBlock(block, blocks);
@@ -254,16 +253,8 @@ public final class EventCsvReader implements Closeable {
   private void addPendingBlock(ParsedBlock wholeBlock, BlockPipeline<ParsedBlock> laterBlocks)
       throws InterruptedException {
     ParsedBlock block = sequencer.truncateAtInvalidRow(wholeBlock);
-    if (!isFirstRowChecked && sequencer.hasUncommittedLeadingCaption()) {
-      isFirstRowChecked = true;
-      CsvException fault =
-          isRegularFile()
-              ? findLeadingTotalsFault()
-              : new PipeLookahead(parser, getHeader().names().size())
-                  .findLeadingTotalsRow(wholeBlock, laterBlocks)
-                  .map(row -> row.createException(getInputName()))
-                  .orElse(null);
-      block = fault == null ? block : block.truncateEvents(0, fault);
+    if (isRegularFile()) {
+      block = truncateAtFileTotals(block, laterBlocks);
     }
     if (block.minusOneLine() > 0 && !isMinusOneLabelKnown) {
       checkSignedLabels(block.minusOneLine());
@@ -331,33 +322,54 @@ public final class EventCsvReader implements Closeable {
     return epochSeconds;
   }
 
-  /** Reads the whole file again, and returns null unless its first row totals the others. */
-  private @Nullable CsvException findLeadingTotalsFault() throws InterruptedException {
-    try (EventCsvReader reader = reopenReader(selection)) {
-      reader.setCommittedPrefix(CommittedPrefix.coverAllEvents(0));
-      while (reader.readEvents() != null) {
-        // The sequencer adds up the rows.
-      }
-      return reader
-          .sequencer
-          .findLeadingTotalsRow()
-          .map(row -> row.createException(getInputName()))
-          .orElse(null);
-    } catch (CsvException _) {
-      return null; // This reader reports the invalid row, after the rows before it.
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /**
+   * Ends {@code block} before an uncommitted row that totals the others and is the first of the
+   * file, or the last before its end or an invalid row.
+   */
+  private ParsedBlock truncateAtFileTotals(
+      ParsedBlock block, BlockPipeline<ParsedBlock> laterBlocks) throws InterruptedException {
+    TotalsSumCheck sumCheck = sequencer.getSumCheck();
+    Optional<TotalsRow> totalsRow = Optional.empty();
+    if (!isFirstRowChecked && sumCheck.mayHaveLeadingRow()) {
+      isFirstRowChecked = true;
+      totalsRow = sequencer.isCommitted(block, 0) ? Optional.empty() : findLeadingTotalsRow();
     }
+    if (totalsRow.isEmpty()
+        && sumCheck.findTrailingRow().isPresent()
+        && (block.failure() != null || hasNoFurtherEvent(laterBlocks))) {
+      totalsRow = sumCheck.findTrailingRow();
+    }
+    return totalsRow
+        .filter(row -> row.index() < Columns.countEvents(block.events()))
+        .filter(row -> !sequencer.isCommitted(block, row.index()))
+        .map(row -> block.truncateEvents(row.index(), row.createException(getInputName())))
+        .orElse(block);
   }
 
-  /** Call this at the end of the input, which {@link PipeLookahead} may not have reached. */
-  private void reportLeadingTotalsOfPipe() {
-    Optional<TotalsRow> row = sequencer.findLeadingTotalsRow();
-    if (row.isPresent() && !isRegularFile() && sequencer.hasUncommittedLeadingCaption()) {
-      throw new CsvException(
-          getInputName(),
-          row.get().line(),
-          "the row was read as an event, but the end of the pipe shows that it is a row of totals; discard its result, which has event_id 0");
+  private static boolean hasNoFurtherEvent(BlockPipeline<ParsedBlock> laterBlocks)
+      throws InterruptedException {
+    ParsedBlock next = laterBlocks.peekBlock();
+    return next == null
+        || (next.failure() != null
+            && Columns.countEvents(next.events()) == next.emptyRows().cardinality());
+  }
+
+  /** Reads the file again, for as long as its first row has the largest value of some column. */
+  private Optional<TotalsRow> findLeadingTotalsRow() throws InterruptedException {
+    try (EventCsvReader reader = reopenReader(selection)) {
+      reader.setCommittedPrefix(CommittedPrefix.coverAllEvents(0));
+      TotalsSumCheck sumCheck = reader.sequencer.getSumCheck();
+      try {
+        while (reader.readEvents() != null
+            && (sumCheck.mayHaveLeadingRow() || reader.sequencer.getNonemptyEndIndex() == 0)) {
+          // The sequencer adds up the rows.
+        }
+      } catch (CsvException _) {
+        // The rows before the invalid one count. This reader reports it when it gets there.
+      }
+      return sumCheck.findLeadingRow();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,8 +1,8 @@
 package io.ecstream.cli.csv;
 
-import io.ecstream.cli.csv.TotalsRowFinder.BlockSums;
 import io.ecstream.client.Event;
 import io.ecstream.client.EventColumnsBuilder;
+import io.ecstream.config.JobDescriptions;
 import io.ecstream.config.fields.FieldValues;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventValidator;
@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts blocks of rows to validated events of one job. Thread-safe. */
@@ -30,10 +31,10 @@ final class EventParser {
    * @param unterminatedLine the line of the last event if no line break follows it, or 0
    * @param lastColumnProfile covers the other events, if the last column is used
    * @param unterminatedValue the value on that line in the last column, if it is used and unquoted
-   * @param sums covers the numeric features, if there is no id column
+   * @param sums covers the numeric features and the label
    * @param emptyRows the events that are rows of empty values
    * @param emptyIdLinesByRow the events whose field in the id column is empty; their id is 0
-   * @param captionIdFaultsByRow the events whose id is a caption of totals
+   * @param captionFaultsByRow the events that have a caption of totals
    */
   @SuppressWarnings("ArrayRecordComponent")
   record ParsedBlock(
@@ -44,10 +45,10 @@ final class EventParser {
       long unterminatedLine,
       LastColumnProfile lastColumnProfile,
       @Nullable String unterminatedValue,
-      BlockSums sums,
+      TotalsSumCheck.Block sums,
       BitSet emptyRows,
       NavigableMap<Integer, Long> emptyIdLinesByRow,
-      NavigableMap<Integer, CsvException> captionIdFaultsByRow) {
+      NavigableMap<Integer, CsvException> captionFaultsByRow) {
 
     /** Returns the events before {@code row}, which is invalid for {@code cause}. */
     ParsedBlock truncateEvents(int row, CsvException cause) {
@@ -62,7 +63,7 @@ final class EventParser {
           sums,
           emptyRows,
           emptyIdLinesByRow,
-          captionIdFaultsByRow);
+          captionFaultsByRow);
     }
   }
 
@@ -76,6 +77,9 @@ final class EventParser {
 
   /** The indexes of the features that are no categories. */
   private final int[] numericFeatures;
+
+  /** The names of those features, and then that of the label. */
+  private final List<String> summedNames;
 
   /** The index of the header's last column, or -1 if the events do not use it. */
   private final int lastColumn;
@@ -92,6 +96,11 @@ final class EventParser {
         IntStream.range(0, job.getFeaturesCount())
             .filter(index -> job.getFeatures(index).getCategory().isEmpty())
             .toArray();
+    summedNames =
+        Stream.concat(
+                Arrays.stream(numericFeatures).mapToObj(index -> job.getFeatures(index).getName()),
+                Stream.of(JobDescriptions.getColumns(job).label()))
+            .toList();
     timeColumn =
         options.timeColumn == null ? -1 : header.getColumns(List.of(options.timeColumn))[0];
     int lastIndex = header.names().size() - 1;
@@ -111,7 +120,7 @@ final class EventParser {
 
   RowSequencer createSequencer(CommittedPrefix prefix) {
     return new RowSequencer(
-        header, layout.eventId(), prefix, new TotalsRowFinder(numericFeatures.length));
+        header, layout.eventId(), prefix, new TotalsSumCheck(header, summedNames));
   }
 
   boolean hasCategory(List<String> fields) {
@@ -132,7 +141,7 @@ final class EventParser {
           });
     } catch (CsvException e) {
       // The other fields of a row of totals may be invalid too.
-      failure = collector.captionIdFaultsByRow.getOrDefault(collector.rowCount, e);
+      failure = collector.captionFaultsByRow.getOrDefault(collector.rowCount, e);
     }
     return new ParsedBlock(
         collector.events.takeColumns(),
@@ -145,7 +154,7 @@ final class EventParser {
         collector.sums,
         collector.emptyRows,
         collector.emptyIdLinesByRow,
-        collector.captionIdFaultsByRow);
+        collector.captionFaultsByRow);
   }
 
   /** Checks the used columns of {@code row}. */
@@ -166,11 +175,12 @@ final class EventParser {
     private final double[] features = new double[featureParser.getFeatureCount()];
     private final DoubleStream.Builder epochSeconds = DoubleStream.builder();
     private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
-    private final double[] numbers = new double[numericFeatures.length];
-    private final BlockSums sums = new BlockSums(numbers.length);
+    private final double[] numbers = new double[summedNames.size()];
+    private final TotalsCaptions captions = new TotalsCaptions();
+    private final TotalsSumCheck.Block sums = new TotalsSumCheck.Block(layout.eventId() >= 0);
     private final BitSet emptyRows = new BitSet();
     private final NavigableMap<Integer, Long> emptyIdLinesByRow = new TreeMap<>();
-    private final NavigableMap<Integer, CsvException> captionIdFaultsByRow = new TreeMap<>();
+    private final NavigableMap<Integer, CsvException> captionFaultsByRow = new TreeMap<>();
     private final long unterminatedLine;
     private int rowCount;
     private @Nullable String unterminatedValue;
@@ -182,6 +192,11 @@ final class EventParser {
     }
 
     void addRow(CsvRow row) {
+      CsvException captionFault =
+          options.refusesTotalsRows() ? captions.findFault(row, layout.eventId()) : null;
+      if (captionFault != null) {
+        captionFaultsByRow.put(rowCount, captionFault);
+      }
       if (layout.eventId() < 0 || !row.isFieldBlank(layout.eventId())) {
         addEvent(row, layout.eventId());
         return;
@@ -198,10 +213,6 @@ final class EventParser {
       String stream =
           layout.stream() < 0 ? FieldValues.DEFAULT_STREAM : row.getDecodedText(layout.stream());
       String textId = idColumn < 0 ? null : IdParser.findTextId(row, idColumn);
-      CsvException captionFault = IdParser.findCaptionFault(row, idColumn, textId);
-      if (captionFault != null) {
-        captionIdFaultsByRow.put(rowCount, captionFault);
-      }
       long eventId = idColumn < 0 || textId != null ? 0 : row.getInteger(idColumn);
       double servedPrediction = readOptionalNumber(row, layout.servedPrediction());
       double label = parseLabel(row);
@@ -223,8 +234,10 @@ final class EventParser {
             row.isBlank() ? Double.NaN : TimeParser.parseEpochSeconds(row, timeColumn));
       }
       events.addEvent(event);
-      if (layout.eventId() < 0) {
-        Arrays.setAll(numbers, index -> features[numericFeatures[index]]);
+      if (options.refusesTotalsRows()) {
+        Arrays.setAll(
+            numbers,
+            index -> index < numericFeatures.length ? features[numericFeatures[index]] : label);
         sums.addRow(row, numbers);
       }
       if (row.isBlank()) {

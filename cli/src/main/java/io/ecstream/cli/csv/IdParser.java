@@ -47,22 +47,4 @@ public final class IdParser {
     }
     return field;
   }
-
-  /** Like {@link #findTextId}, for a row of an input, which may be a row of totals. */
-  public static @Nullable String findInputTextId(CsvRow row, int column) {
-    String textId = findTextId(row, column);
-    CsvException fault = findCaptionFault(row, column, textId);
-    if (fault != null) {
-      throw fault;
-    }
-    return textId;
-  }
-
-  /** Returns null unless {@code textId}, which is in {@code column}, is a caption of totals. */
-  static @Nullable CsvException findCaptionFault(CsvRow row, int column, @Nullable String textId) {
-    return textId != null && TotalsRowFinder.CAPTION.matcher(textId.strip()).matches()
-        ? row.createException(
-            column, "marks a row of totals; remove the row, or give the event another id")
-        : null;
-  }
 }

@@ -3,7 +3,7 @@ package io.ecstream.cli.csv;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.ecstream.cli.csv.EventParser.ParsedBlock;
-import io.ecstream.cli.csv.TotalsRowFinder.TotalsRow;
+import io.ecstream.cli.csv.TotalsSumCheck.TotalsRow;
 import io.ecstream.core.numeric.LittleEndian;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.EventColumns;
@@ -12,14 +12,15 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Applies the rules that depend on a row's index to the parsed blocks of an input, in order. */
 final class RowSequencer {
   private final CsvHeader header;
   private final int idColumn;
   private final CommittedPrefix prefix;
-  private final TotalsRowFinder totalsRowFinder;
+  private final TotalsSumCheck sumCheck;
   private long eventCount;
   private long skippedRowCount;
   private long nonemptyEventCount;
@@ -28,12 +29,11 @@ final class RowSequencer {
   private long firstEmptyRowIndex = Long.MAX_VALUE;
   private long secondNonemptyIndex = Long.MAX_VALUE;
 
-  RowSequencer(
-      CsvHeader header, int idColumn, CommittedPrefix prefix, TotalsRowFinder totalsRowFinder) {
+  RowSequencer(CsvHeader header, int idColumn, CommittedPrefix prefix, TotalsSumCheck sumCheck) {
     this.header = header;
     this.idColumn = idColumn;
     this.prefix = prefix;
-    this.totalsRowFinder = totalsRowFinder;
+    this.sumCheck = sumCheck;
   }
 
   /** Returns {@code events} without {@code rows}. */
@@ -78,45 +78,43 @@ final class RowSequencer {
     return skippedRowCount > 0 || firstEmptyRowIndex != Long.MAX_VALUE;
   }
 
-  /** Returns whether the first row of the input is uncommitted, and may total the later ones. */
-  boolean hasUncommittedLeadingCaption() {
-    return prefix.eventCount() == 0 && mayHaveLeadingTotals();
+  /** Returns the check that has the rows of every block passed to {@link #truncateAtInvalidRow}. */
+  TotalsSumCheck getSumCheck() {
+    return sumCheck;
   }
 
-  boolean mayHaveLeadingTotals() {
-    return totalsRowFinder.mayHaveLeadingTotals();
+  /** Returns whether an earlier run has sent the event at index {@code row} of the next block. */
+  boolean isCommitted(ParsedBlock block, int row) {
+    return row < findFirstUncommittedRow(block);
   }
 
-  /** Call this at the end of the input. */
-  Optional<TotalsRow> findLeadingTotalsRow() {
-    return totalsRowFinder.findLeadingTotalsRow();
-  }
-
-  /** Ends {@code block} before its first uncommitted row that has no id or is a row of totals. */
+  /**
+   * Ends {@code block} before its first uncommitted row that has no id, has a caption of totals, or
+   * is the subtotal of a named group.
+   */
   ParsedBlock truncateAtInvalidRow(ParsedBlock block) {
-    int firstRow =
-        Math.clamp(
-            LongMath.saturatedAdd(
-                prefix.eventCount() - eventCount, findSkippedRows(block).cardinality()),
-            0,
-            Integer.MAX_VALUE);
-    Map.Entry<Integer, Long> rowWithoutId = block.emptyIdLinesByRow().ceilingEntry(firstRow);
-    Map.Entry<Integer, CsvException> captionId =
-        block.captionIdFaultsByRow().ceilingEntry(firstRow);
-    if (captionId != null && (rowWithoutId == null || captionId.getKey() < rowWithoutId.getKey())) {
-      return block.truncateEvents(captionId.getKey(), captionId.getValue());
+    NavigableMap<Integer, CsvException> faultsByRow = new TreeMap<>();
+    for (TotalsRow row : sumCheck.addBlock(block.sums())) {
+      faultsByRow.put(row.index(), row.createException(header.inputName()));
     }
+    faultsByRow.putAll(block.captionFaultsByRow());
+    int firstRow = findFirstUncommittedRow(block);
+    Map.Entry<Integer, Long> rowWithoutId = block.emptyIdLinesByRow().ceilingEntry(firstRow);
     if (rowWithoutId != null) {
-      return block.truncateEvents(
+      faultsByRow.put(
           rowWithoutId.getKey(),
           IdParser.createEmptyIdException(header, idColumn, rowWithoutId.getValue()));
     }
-    for (TotalsRow row : totalsRowFinder.findTotalsRows(block.sums())) {
-      if (row.index() >= firstRow) {
-        return block.truncateEvents(row.index(), row.createException(header.inputName()));
-      }
-    }
-    return block;
+    Map.Entry<Integer, CsvException> fault = faultsByRow.ceilingEntry(firstRow);
+    return fault == null ? block : block.truncateEvents(fault.getKey(), fault.getValue());
+  }
+
+  private int findFirstUncommittedRow(ParsedBlock block) {
+    return Math.clamp(
+        LongMath.saturatedAdd(
+            prefix.eventCount() - eventCount, findSkippedRows(block).cardinality()),
+        0,
+        Integer.MAX_VALUE);
   }
 
   /** Returns the events of {@code block}. One without an id gets the index of its row. */

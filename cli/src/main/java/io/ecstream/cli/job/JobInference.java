@@ -12,9 +12,9 @@ import io.ecstream.cli.csv.IdParser;
 import io.ecstream.cli.csv.InputSource;
 import io.ecstream.cli.csv.MissingColumnsException;
 import io.ecstream.cli.csv.RowBlock;
-import io.ecstream.cli.csv.TotalsRowFinder;
-import io.ecstream.cli.csv.TotalsRowFinder.BlockSums;
-import io.ecstream.cli.csv.TotalsRowFinder.TotalsRow;
+import io.ecstream.cli.csv.TotalsCaptions;
+import io.ecstream.cli.csv.TotalsSumCheck;
+import io.ecstream.cli.csv.TotalsSumCheck.TotalsRow;
 import io.ecstream.core.model.Feature;
 import io.ecstream.core.model.InputColumns;
 import io.ecstream.core.model.Job;
@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Derives a job from a CSV: numeric columns are standardized, and text columns get categories. */
 final class JobInference {
@@ -71,7 +72,7 @@ final class JobInference {
     }
   }
 
-  private record ParsedBlock(BlockProfile profile, BlockSums sums) {}
+  private record ParsedBlock(BlockProfile profile, TotalsSumCheck.Block sums) {}
 
   private final CsvHeader header;
   private final CsvOptions options;
@@ -218,7 +219,13 @@ final class JobInference {
         IntStream.concat(Arrays.stream(candidateColumns), IntStream.of(layout.label()))
             .filter(column -> column >= 0 && !featureInference.isDeclaredCategorical(column))
             .toArray();
-    TotalsRowFinder totalsRowFinder = new TotalsRowFinder(candidateColumns.length);
+    TotalsSumCheck sumCheck =
+        new TotalsSumCheck(
+            header,
+            Stream.concat(
+                    Arrays.stream(candidateColumns).mapToObj(header.names()::get),
+                    Stream.of(columnNames.label()))
+                .toList());
     try (ProgressReporter progress = new ProgressReporter(errors, "rows read");
         BlockPipeline<ParsedBlock> blocks =
             input.parseBlocks(
@@ -227,7 +234,7 @@ final class JobInference {
                 numberColumns,
                 block -> profileBlock(block, countedColumns))) {
       for (ParsedBlock block = blocks.takeBlock(); block != null; block = blocks.takeBlock()) {
-        List<TotalsRow> totalsRows = totalsRowFinder.findTotalsRows(block.sums());
+        List<TotalsRow> totalsRows = sumCheck.addBlock(block.sums());
         if (!totalsRows.isEmpty()) {
           throw totalsRows.getFirst().createException(header.inputName());
         }
@@ -235,9 +242,9 @@ final class JobInference {
         labelInference.checkValues(total.classes().listValues());
         progress.addCount(block.profile().rowCount());
       }
-      Optional<TotalsRow> leadingRow = totalsRowFinder.findLeadingTotalsRow();
-      if (leadingRow.isPresent()) {
-        throw leadingRow.get().createException(header.inputName());
+      Optional<TotalsRow> totalsRow = sumCheck.findLeadingRow().or(sumCheck::findTrailingRow);
+      if (totalsRow.isPresent()) {
+        throw totalsRow.get().createException(header.inputName());
       }
       if (progress.getCount() == 0) {
         throw new CsvException(
@@ -254,15 +261,17 @@ final class JobInference {
             .toList();
     DoubleStream.Builder labels = DoubleStream.builder();
     LabelProfile.Collector classes = new LabelProfile.Collector(layout, options, namedLabelValues);
-    double[] numbers = new double[candidateColumns.length];
-    BlockSums sums = new BlockSums(numbers.length);
+    double[] numbers = new double[candidateColumns.length + 1];
+    TotalsCaptions captions = new TotalsCaptions();
+    TotalsSumCheck.Block sums = new TotalsSumCheck.Block(layout.eventId() >= 0);
     block.forEachRow(
         row -> {
-          checkEventId(row);
+          checkIdAndCaption(row, captions);
           if (loss == Loss.LOGISTIC) {
             classes.addRow(row);
           } else {
-            labels.add(options.readLabel(row, layout));
+            numbers[candidateColumns.length] = options.readLabel(row, layout);
+            labels.add(numbers[candidateColumns.length]);
           }
           for (int index = 0; index < candidateColumns.length; index++) {
             numbers[index] =
@@ -270,7 +279,7 @@ final class JobInference {
                     ? Double.NaN
                     : collectors.get(index).addRow(row);
           }
-          if (layout.eventId() < 0) {
+          if (options.refusesTotalsRows()) {
             sums.addRow(row, numbers);
           }
         });
@@ -310,10 +319,15 @@ final class JobInference {
     return countsByColumn;
   }
 
-  /** Fails for an id that {@code produce} would refuse. */
-  private void checkEventId(CsvRow row) {
+  /** Fails for an id or a caption of totals that {@code produce} would refuse. */
+  private void checkIdAndCaption(CsvRow row, TotalsCaptions captions) {
     if (layout.eventId() >= 0) {
-      IdParser.findInputTextId(row, layout.eventId());
+      IdParser.findTextId(row, layout.eventId());
+    }
+    CsvException fault =
+        options.refusesTotalsRows() ? captions.findFault(row, layout.eventId()) : null;
+    if (fault != null) {
+      throw fault;
     }
   }
 

@@ -35,7 +35,10 @@ abstract class CsvReaderFixture {
   }
 
   List<String> readEvents(byte[] content) throws IOException, InterruptedException {
-    Path file = Files.write(directory.resolve("events.csv"), content);
+    return readEvents(Files.write(directory.resolve("events.csv"), content));
+  }
+
+  List<String> readEvents(Path file) throws IOException, InterruptedException {
     try (EventCsvReader reader = EventCsvReader.open(file, options, job.build())) {
       for (EventColumns block = reader.readEvents(); block != null; block = reader.readEvents()) {
         blocks.add(block);

@@ -56,23 +56,38 @@ class JobCommandTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"Total,,,1800,9000", ",Total,300,1800,9000", ",,Sum,1800,9000"})
-  void refusesARowOfTotalsInAFileWithoutIds(String totalsRow) throws IOException {
-    String rows = "stream,depot,label,km,kg\n" + "a,north,0,2,10\nTotal,south,1,4,20\n".repeat(300);
+      value = {
+        "event_id,depot,label,km,kg | north Total,,,7,7",
+        "event_id,depot,label,km,kg | 600,,,1800,9000",
+        "row,depot,label,km,kg | ,,,1800,9000",
+        "row,depot,label,km,kg | ,Total,,1800,15",
+        "row,depot,label,km,kg | ,Sum,300,1800,9000"
+      })
+  void refusesARowOfTotalsAboveOrBelowTheEvents(String header, String totalsRow)
+      throws IOException {
+    String rows = "1,north,0,2,10\n2,south,1,4,20\n".repeat(300);
 
-    assertThat(runForFailure("job", "init", writeCsv(rows + totalsRow + "\n")))
+    assertThat(runForFailure("job", "init", writeCsv(header + "\n" + rows + totalsRow + "\n")))
         .contains("line 602", "row of totals");
-    assertThat(parseJob(runSuccessfully("job", "init", writeCsv(rows))).features())
-        .contains(new Feature("km", 3, 1));
+    assertThat(runForFailure("job", "init", writeCsv(header + "\n" + totalsRow + "\n" + rows)))
+        .contains("line 2", "row of totals");
   }
 
   @Test
-  void refusesARowOfTotalsAboveTheEvents() throws IOException {
-    String rows = "north,0,2,10\nsouth,1,4,20\n".repeat(300);
+  void refusesARowWithTheSumOfTheLabels() throws IOException {
+    Path file = writeCsv("label,km\n" + "10,2\n20,4\n".repeat(300) + "9000,3\n");
 
-    assertThat(
-            runForFailure("job", "init", writeCsv("depot,label,km,kg\nTotal,,1800,9000\n" + rows)))
-        .contains("line 2", "row of totals");
+    assertThat(runForFailure("job", "init", "--loss", "squared", file))
+        .contains("line 602", "column 'label'", "row of totals");
+  }
+
+  @Test
+  void readsTheBrandTotalOnRequest() throws IOException {
+    Path file = writeCsv("brand,label,km\n" + "Shell,0,2\nTotal,1,4\n".repeat(300));
+
+    assertThat(runForFailure("job", "init", file)).contains("line 3", "--no-totals-rows");
+    assertThat(parseJob(runSuccessfully("job", "init", "--no-totals-rows", file)).getFeatureNames())
+        .containsExactly("brand=Shell", "brand=Total", "km");
   }
 
   @Test
