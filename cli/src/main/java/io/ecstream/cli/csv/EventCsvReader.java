@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class EventCsvReader implements Closeable {
   /** Events that are not yet returned, the first of which has {@code startIndex}. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record PendingBlock(long startIndex, EventColumns events, double[] epochSeconds) {
+  private record PendingBlock(
+      long startIndex, EventColumns events, double[] epochSeconds, long[] lines) {
     long getEndIndex() {
       return startIndex + Columns.countEvents(events);
     }
@@ -35,7 +36,6 @@ public final class EventCsvReader implements Closeable {
   private final CsvOptions options;
   private final CsvInput input;
   private final BlockPipeline.BlockSource<RowBlock> rowBlocks;
-  private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
   private final Queue<RowBlock> peekedBlocks = new ArrayDeque<>();
   private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
   private final boolean readsEmptyRows;
@@ -50,9 +50,9 @@ public final class EventCsvReader implements Closeable {
 
   private @Nullable CsvException failure;
   private double[] epochSeconds = {};
+  private long[] lines = {};
   private long pendingBytes;
   private long unterminatedLine;
-  private @Nullable String unterminatedValue;
   private boolean isMinusOneLabelKnown;
   private boolean isFirstRowChecked;
 
@@ -231,6 +231,7 @@ public final class EventCsvReader implements Closeable {
       return null;
     }
     pendingBytes -= next.events().getSerializedSize();
+    lines = next.lines();
     if (failure == null || next.getEndIndex() <= sequencer.getNonemptyEndIndex()) {
       epochSeconds = next.epochSeconds();
       return next.events();
@@ -264,11 +265,29 @@ public final class EventCsvReader implements Closeable {
     EventColumns events = sequencer.takeEvents(block);
     if (Columns.countEvents(events) > 0) {
       unterminatedLine = block.unterminatedLine();
-      unterminatedValue = block.unterminatedValue();
-      lastColumnProfile.addProfile(block.lastColumnProfile());
-      pendingBlocks.add(new PendingBlock(startIndex, events, block.epochSeconds()));
+      long[] eventLines = selectEventLines(block, Columns.countEvents(events));
+      pendingBlocks.add(new PendingBlock(startIndex, events, block.epochSeconds(), eventLines));
       pendingBytes += events.getSerializedSize();
     }
+  }
+
+  /** The rows of {@code block} that are no events are its first rows of empty values. */
+  private static long[] selectEventLines(ParsedBlock block, int eventCount) {
+    long[] eventLines = new long[eventCount];
+    int skippedCount = block.lines().length - eventCount;
+    for (int row = 0, index = 0; index < eventCount; row++) {
+      if (row - index == skippedCount || !block.emptyRows().get(row)) {
+        eventLines[index++] = block.lines()[row];
+      }
+    }
+    return eventLines;
+  }
+
+  /**
+   * Returns the line of the event at {@code row} of those that {@link #readEvents} returned last.
+   */
+  public long getLine(int row) {
+    return lines[row];
   }
 
   /**
@@ -283,11 +302,6 @@ public final class EventCsvReader implements Closeable {
   /** Returns the index of the first empty row directly before that event, or else its own. */
   public long getUnterminatedStartIndex() {
     return sequencer.getLastRunStartIndex();
-  }
-
-  /** Returns whether that row ends in a value that is shorter than all others of its column. */
-  public boolean isLastValueTooShort() {
-    return unterminatedValue != null && lastColumnProfile.isValueTooShort(unterminatedValue);
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,7 @@ final class EventParser {
    * @param failure the fault of that row, if there is one
    * @param minusOneLine the first line with the binary label -1, or 0
    * @param unterminatedLine the line of the last event if no line break follows it, or 0
-   * @param lastColumnProfile covers the other events, if the last column is used
-   * @param unterminatedValue the value on that line in the last column, if it is used and unquoted
+   * @param lines the line of each event
    * @param sums covers the numeric features and the label
    * @param emptyRows the events that are rows of empty values
    * @param emptyIdLinesByRow the events whose field in the id column is empty; their id is 0
@@ -43,8 +43,7 @@ final class EventParser {
       @Nullable CsvException failure,
       long minusOneLine,
       long unterminatedLine,
-      LastColumnProfile lastColumnProfile,
-      @Nullable String unterminatedValue,
+      long[] lines,
       TotalsSumCheck.Block sums,
       BitSet emptyRows,
       NavigableMap<Integer, Long> emptyIdLinesByRow,
@@ -58,8 +57,7 @@ final class EventParser {
           cause,
           minusOneLine,
           0,
-          lastColumnProfile,
-          null,
+          Arrays.copyOf(lines, row),
           sums,
           emptyRows,
           emptyIdLinesByRow,
@@ -81,9 +79,6 @@ final class EventParser {
   /** The names of those features, and then that of the label. */
   private final List<String> summedNames;
 
-  /** The index of the header's last column, or -1 if the events do not use it. */
-  private final int lastColumn;
-
   EventParser(CsvHeader header, EventLayout layout, CsvOptions options, JobSelection selection) {
     JobDescription job = selection.parsedJob();
     this.options = options;
@@ -103,11 +98,6 @@ final class EventParser {
             .toList();
     timeColumn =
         options.timeColumn == null ? -1 : header.getColumns(List.of(options.timeColumn))[0];
-    int lastIndex = header.names().size() - 1;
-    boolean usesLastColumn =
-        IntStream.concat(featureParser.listHeaderIndexes(), layout.listIndexes())
-            .anyMatch(column -> column == lastIndex);
-    lastColumn = usesLastColumn ? lastIndex : -1;
   }
 
   int[] getNumberColumns() {
@@ -128,7 +118,7 @@ final class EventParser {
   }
 
   ParsedBlock parseBlock(RowBlock block) {
-    EventCollector collector = new EventCollector(block.getUnterminatedLine());
+    EventCollector collector = new EventCollector();
     CsvException failure = null;
     try {
       boolean hasNul = block.hasNul();
@@ -149,8 +139,7 @@ final class EventParser {
         failure,
         collector.minusOneLine,
         collector.lastLine == block.getUnterminatedLine() ? collector.lastLine : 0,
-        collector.lastColumnProfile,
-        block.endsWithQuote() ? null : collector.unterminatedValue,
+        collector.lines.build().toArray(),
         collector.sums,
         collector.emptyRows,
         collector.emptyIdLinesByRow,
@@ -174,22 +163,16 @@ final class EventParser {
     private final EventColumnsBuilder events = new EventColumnsBuilder();
     private final double[] features = new double[featureParser.getFeatureCount()];
     private final DoubleStream.Builder epochSeconds = DoubleStream.builder();
-    private final LastColumnProfile lastColumnProfile = new LastColumnProfile();
+    private final LongStream.Builder lines = LongStream.builder();
     private final double[] numbers = new double[summedNames.size()];
     private final TotalsCaptions captions = new TotalsCaptions();
     private final TotalsSumCheck.Block sums = new TotalsSumCheck.Block(layout.eventId() >= 0);
     private final BitSet emptyRows = new BitSet();
     private final NavigableMap<Integer, Long> emptyIdLinesByRow = new TreeMap<>();
     private final NavigableMap<Integer, CsvException> captionFaultsByRow = new TreeMap<>();
-    private final long unterminatedLine;
     private int rowCount;
-    private @Nullable String unterminatedValue;
     private long minusOneLine;
     private long lastLine;
-
-    EventCollector(long unterminatedLine) {
-      this.unterminatedLine = unterminatedLine;
-    }
 
     void addRow(CsvRow row) {
       CsvException captionFault =
@@ -245,11 +228,7 @@ final class EventParser {
       }
       rowCount++;
       lastLine = row.getLine();
-      if (lastColumn >= 0 && lastLine == unterminatedLine) {
-        unterminatedValue = row.getText(lastColumn);
-      } else if (lastColumn >= 0) {
-        lastColumnProfile.addValue(row.viewText(lastColumn));
-      }
+      lines.add(lastLine);
     }
 
     private static double readOptionalNumber(CsvRow row, int column) {

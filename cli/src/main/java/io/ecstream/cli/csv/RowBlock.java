@@ -32,10 +32,6 @@ public final class RowBlock {
     return block.text().indexOf('\0') >= 0;
   }
 
-  boolean endsWithQuote() {
-    return block.text().endsWith("\"");
-  }
-
   /**
    * Passes each row to {@code action}, except for skipped blank rows and repeated headers.
    *

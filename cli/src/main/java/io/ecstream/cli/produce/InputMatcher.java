@@ -168,10 +168,14 @@ record InputMatcher(EventCsvReader reader, boolean skipsChangedEvents) {
       if (!position.skipToIndex(eventIndex) || position.loadEvents() == 0) {
         return description;
       }
+      long line = position.getLine(0);
       EventColumns event = position.takeEvents(1);
-      return "%s (stream '%s', event_id %s)"
+      return "%s (line %d, stream '%s', event_id %s)"
           .formatted(
-              description, event.getStreamNames().toStringUtf8(), new EventView(event).formatId(0));
+              description,
+              line,
+              event.getStreamNames().toStringUtf8(),
+              new EventView(event).formatId(0));
     }
   }
 }

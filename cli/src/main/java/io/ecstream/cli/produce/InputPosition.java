@@ -25,6 +25,7 @@ final class InputPosition {
   private final RangeCollector range;
   private EventChecksums checksums = EventChecksums.EMPTY;
   private @Nullable EventColumns untakenEvents;
+  private long loadedIndex;
   private @Nullable Boolean mayInputGrow;
   private @Nullable LeadingEvent secondEvent;
 
@@ -64,6 +65,7 @@ final class InputPosition {
   int loadEvents() throws InterruptedException {
     if (untakenEvents == null) {
       untakenEvents = reader.readEvents();
+      loadedIndex = getEventCount();
     }
     return untakenEvents == null ? 0 : Columns.countEvents(untakenEvents);
   }
@@ -82,23 +84,22 @@ final class InputPosition {
     if (mayInputGrow == null) {
       mayInputGrow = reader.mayGrow();
     }
-    if (!mayInputGrow && !reader.isLastValueTooShort()) {
+    if (!mayInputGrow) {
       return eventCount;
     }
     long terminatedCount = reader.getUnterminatedStartIndex() - getEventCount();
     if (terminatedCount > 0) {
       return (int) Math.min(eventCount, terminatedCount);
     }
-    String problem =
-        mayInputGrow
-            ? "the file is still being written or has left its path; run the command on it once it is complete"
-            : "its value in column '%s' has fewer characters or decimals than all others, so it may be truncated; complete the line and end it with a line break"
-                .formatted(reader.getHeader().names().getLast());
     throw new CsvException(
         reader.getInputName(),
         reader.getUnterminatedLine(),
-        "the last line has no line break, and %s, or pass --accept-unterminated-line"
-            .formatted(problem));
+        "the last line has no line break, and the file is still being written or has left its path; run the command on it once it is complete, or pass --accept-unterminated-line");
+  }
+
+  /** Returns the line of the loaded event that is {@code row} events after the taken ones. */
+  long getLine(int row) {
+    return reader.getLine((int) (getEventCount() - loadedIndex) + row);
   }
 
   /** Takes {@code eventCount} of the loaded events. */

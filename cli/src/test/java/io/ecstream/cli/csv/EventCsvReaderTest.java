@@ -183,42 +183,14 @@ class EventCsvReaderTest extends CsvReaderFixture {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      emptyValue = "",
-      textBlock =
-          """
-          # header                 | row count | earlier value | last value | expected
-          stream,event_id,label,x,y | 2         | 120.5         | 715        | true
-          stream,event_id,label,x,y | 2         | 120.25        | 7.5        | false
-          stream,event_id,label,x,y | 1         | 120.5         | 715        | false
-          stream,event_id,label,x,y | 500       | 1.25          | 715.2      | true
-          stream,event_id,label,x,y | 500       | 1200          | 715        | true
-          stream,event_id,label,x,y | 500       | 1200          | 7155       | false
-          stream,event_id,label,x,y | 500       | 1200          | "715"      | false
-          stream,event_id,label,x,y | 500       | ''            | ''         | false
-          stream,event_id,label,x,y | 500       | NA            | 715        | false
-          stream,event_id,x,y,label | 500       | 1             | ''         | true
-          label,event_id,x,y,stream | 500       | hamburg       | hamb       | true
-          label,event_id,x,y,remark | 500       | hamburg       | hamb       | false
-          """)
-  void comparesTheLastValueOfAnUnterminatedRowWithItsColumn(
-      String header, int rowCount, String earlierValue, String lastValue, boolean expected)
-      throws Exception {
-    String content =
-        header
-            + "\n"
-            + ("1,1,1,1," + earlierValue + "\n").repeat(rowCount)
-            + "1,1,1,1,"
-            + lastValue;
+  @Test
+  void reportsTheLineOfEachEvent() throws Exception {
+    String content = "label,x,y\n0,1,2\n,,\n\n1,3,4\n,,\n0,5,6\n";
     Path file = Files.writeString(directory.resolve("events.csv"), content);
     try (EventCsvReader reader = EventCsvReader.open(file, options, job.build())) {
-      while (reader.readEvents() != null) {
-        assertThat(reader.isLastValueTooShort())
-            .isEqualTo(expected && reader.getUnterminatedLine() > 0);
-      }
-      assertThat(reader.isLastValueTooShort()).isEqualTo(expected);
+      reader.setCommittedPrefix(new CommittedPrefix(2, 2));
+      assertThat(reader.readEvents()).isNotNull();
+      assertThat(List.of(0, 1, 2, 3)).map(reader::getLine).containsExactly(2L, 5L, 6L, 7L);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.ecstream.cli.produce;
 
-import static io.ecstream.cli.CommandResult.runCommand;
 import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -100,13 +99,6 @@ class ProduceCommandTest {
   }
 
   @Test
-  @ExpectedFailure("a complete file can have the same bytes as the truncated one")
-  void withholdsATruncatedLastValueThatLooksLikeTheOthers() throws IOException {
-    runCommand("produce", config, writeInput("alike,1,0,1,5\nalike,2,0,1,840\nalike,3,0,1,71"));
-    assertThat(consumeEventIds()).containsExactly(1L, 2L);
-  }
-
-  @Test
   void sendsTheUnterminatedLineOfAnOpenFileOnRequest() throws IOException {
     Path input = writeInput("");
     try (OutputStream writer = Files.newOutputStream(input, StandardOpenOption.APPEND)) {
@@ -124,14 +116,13 @@ class ProduceCommandTest {
   }
 
   @Test
-  void withholdsTheUnterminatedLineOfAClosedFileIfItsLastValueIsTooShort() throws IOException {
-    String rows = "cut,1,0,1,120.5\ncut,2,1,1,840.0\ncut,3,1,1,7";
-    assertThat(runForFailure("produce", config, writeInput(rows)))
-        .contains("line 4: the last line has no line break", "'y'", "The first 2 events");
-    assertThat(consumeEventIds()).containsExactly(1L, 2L);
+  void namesTheLineOfACutValueOnceTheFileIsComplete() throws IOException {
+    String rows = "cut,1,0,1,120.5\n\ncut,2,1,1,840.0\ncut,3,1,1,7";
+    runSuccessfully("produce", config, writeInput(rows));
 
-    runSuccessfully("produce", config, writeInput(rows + "15.5"));
-    assertThat(consumeEventIds()).containsExactly(3L);
+    assertThat(runForFailure("produce", config, writeInput(rows + "15.5\ncut,4,1,1,9.5\n")))
+        .contains("event number 3 (line 5, stream 'cut', event_id 3) differs");
+    assertThat(consumeEventIds()).containsExactly(1L, 2L, 3L);
   }
 
   @Test
@@ -154,7 +145,7 @@ class ProduceCommandTest {
         .containsExactly(
             "event_id served_prediction", "S-1 0.25", "\"007\" ", "\"1e+05\" ", "8 ", "S-2 ");
     assertThat(runForFailure("produce", config, Files.writeString(input, content + "S-3,,,5,5\n")))
-        .contains("event number 5 (stream 'default', event_id S-3) differs");
+        .contains("event number 5 (line 6, stream 'default', event_id S-3) differs");
   }
 
   @Test
@@ -182,7 +173,7 @@ class ProduceCommandTest {
 
     for (String fields : List.of("20,1,2,6", "20,,-2,6", "20,,2,-6")) {
       assertThat(runForFailure("produce", config, writeInput(rows.replace("20,,2,6", fields))))
-          .contains("event number 2 (stream 'changed', event_id 20) differs");
+          .contains("event number 2 (line 3, stream 'changed', event_id 20) differs");
     }
     assertThat(consumeEventIds()).containsExactly(10L, 20L, 30L);
   }
