@@ -35,14 +35,17 @@ class Subscriber:
     durable on your side. A subscription with a stream filter returns only the matching results,
     with their global offsets, and the cluster advances its position past the others.
 
-    To continue after an earlier subscriber, pass its `next_offset` and its `history_token`.
+    To continue after an earlier subscriber, pass its `next_offset` and its `history_token`. To
+    skip the results below `first_offset` instead, whichever they are, pass `seek=True`.
 
     Raises:
         UnknownSubscriptionError: `subscription` does not exist. Once it is deleted, `poll` and
             `commit` raise this too, even if another one of its name has been created.
         OffsetReleasedError: `first_offset` is no longer retained, or the subscription has expired.
         ClientError: a restore from a backup has discarded results that `history_token` names.
-            `poll` and `commit` raise this too.
+            `poll` and `commit` raise this too. Without a token or `seek`, it is raised if only the
+            token could show that no restore has replaced the results between the subscription's
+            position and `first_offset`.
     """
 
     def __init__(
@@ -51,11 +54,14 @@ class Subscriber:
         subscription: str = "default",
         first_offset: int | None = None,
         history_token: str = "",
+        *,
+        seek: bool = False,
     ) -> None:
         self._request = messages.SubscribeRequest(
             subscription=subscription,
             first_offset=first_offset,
             history_token=parse_token(history_token),
+            seek=seek,
             accepts_packed_events=True,
             accepts_text_ids=True,
             accepts_filtered_results=True,

@@ -64,10 +64,12 @@ public final class Subscriber implements AutoCloseable {
   }
 
   /**
-   * Opens {@code subscription} at {@code firstOffset}, whichever results precede it.
+   * Continues at the {@link #getNextOffset} of an earlier subscriber, without its history token.
    *
-   * @throws UnknownSubscriptionException if it does not exist
+   * @throws UnknownSubscriptionException if {@code subscription} does not exist
    * @throws OffsetReleasedException if {@code firstOffset} is no longer retained
+   * @throws ClientException if {@code firstOffset} is past the subscription's position, and only
+   *     the token could show that no restore from a backup has replaced the results between them
    */
   public static Subscriber open(ClientConfig config, String subscription, long firstOffset)
       throws InterruptedException {
@@ -84,16 +86,23 @@ public final class Subscriber implements AutoCloseable {
   public static Subscriber open(
       ClientConfig config, String subscription, long firstOffset, String historyToken)
       throws InterruptedException {
-    if (firstOffset < 0) {
-      throw new IllegalArgumentException("firstOffset must not be negative, found " + firstOffset);
-    }
     return openSubscriber(
         config,
-        SubscribeRequest.newBuilder()
-            .setSubscription(subscription)
-            .setFirstOffset(firstOffset)
+        createRequest(subscription, firstOffset)
             .setHistoryToken(HistoryTokens.parseToken(historyToken))
             .build());
+  }
+
+  /**
+   * Opens {@code subscription} at {@code firstOffset}, and skips the results below it, whichever
+   * they are. Do not use this to continue an earlier subscriber, since it detects no restore.
+   *
+   * @throws UnknownSubscriptionException if {@code subscription} does not exist
+   * @throws OffsetReleasedException if {@code firstOffset} is no longer retained
+   */
+  public static Subscriber seekToOffset(ClientConfig config, String subscription, long firstOffset)
+      throws InterruptedException {
+    return openSubscriber(config, createRequest(subscription, firstOffset).setSeek(true).build());
   }
 
   /**
@@ -177,6 +186,13 @@ public final class Subscriber implements AutoCloseable {
 
   private static IllegalStateException createClosedException() {
     return new IllegalStateException("the subscriber is closed");
+  }
+
+  private static SubscribeRequest.Builder createRequest(String subscription, long firstOffset) {
+    if (firstOffset < 0) {
+      throw new IllegalArgumentException("firstOffset must not be negative, found " + firstOffset);
+    }
+    return SubscribeRequest.newBuilder().setSubscription(subscription).setFirstOffset(firstOffset);
   }
 
   private static Subscriber openSubscriber(ClientConfig config, SubscribeRequest request)

@@ -5,6 +5,7 @@ import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.EventView;
 import io.ecstream.protocol.v1.CommitPositionRequest;
 import io.ecstream.protocol.v1.CreateSubscriptionRequest;
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.StreamFilter;
 import io.ecstream.protocol.v1.SubscribeRequest;
@@ -17,6 +18,7 @@ import io.ecstream.verify.check.Invariant;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ final class FilteredSubscriber implements SimulatedReceiver.Reader {
   private @Nullable SimulatedReceiver receiver;
   private long nextOffset;
   private long durableOffset;
+  private HistoryToken durableToken = HistoryToken.getDefaultInstance();
   private long committedOffset;
   private long creationToken;
   private boolean isReading = true;
@@ -134,6 +137,7 @@ final class FilteredSubscriber implements SimulatedReceiver.Reader {
             SubscribeRequest.newBuilder()
                 .setSubscription(options.getName())
                 .setFirstOffset(nextOffset)
+                .setHistoryToken(durableToken)
                 .build(),
             this);
   }
@@ -143,6 +147,7 @@ final class FilteredSubscriber implements SimulatedReceiver.Reader {
         CommitPositionRequest.newBuilder()
             .setSubscription(options.getName())
             .setNextOffset(durableOffset)
+            .setHistoryToken(durableToken)
             .setExpectedCreationToken(creationToken)
             .build();
     ClientCall<Subscription> commit =
@@ -170,6 +175,7 @@ final class FilteredSubscriber implements SimulatedReceiver.Reader {
     nextOffset = endOffset;
     if (!actual.isEmpty()) {
       durableOffset = actual.getLast().offset() + 1;
+      durableToken = Objects.requireNonNull(receiver).getHistoryToken();
     }
   }
 

@@ -3,6 +3,7 @@ package io.ecstream.server.simulation;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.Columns;
 import io.ecstream.protocol.v1.CommitPositionRequest;
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.Subscription;
@@ -29,6 +30,10 @@ final class ModelSubscriber implements SimulatedReceiver.Reader {
   private long nextOffset;
 
   private long durableOffset;
+
+  /** Names at least the results below {@link #durableOffset}. */
+  private HistoryToken durableToken = HistoryToken.getDefaultInstance();
+
   private long committedOffset;
   private boolean isCommitting = true;
   private boolean isReading = true;
@@ -103,7 +108,10 @@ final class ModelSubscriber implements SimulatedReceiver.Reader {
   private SimulatedReceiver createReceiver() {
     SubscribeRequest.Builder request = SubscribeRequest.newBuilder().setSubscription(subscription);
     if (nextOffset != UNKNOWN_OFFSET) {
-      request.setFirstOffset(nextOffset).setExpectedCreationToken(CONFIGURED_CREATION_TOKEN);
+      request
+          .setFirstOffset(nextOffset)
+          .setHistoryToken(durableToken)
+          .setExpectedCreationToken(CONFIGURED_CREATION_TOKEN);
     }
     SimulatedReceiver newReceiver = new SimulatedReceiver(cluster, request.build(), this);
     newReceiver.setReading(isReading);
@@ -112,7 +120,10 @@ final class ModelSubscriber implements SimulatedReceiver.Reader {
 
   private void saveResults() {
     if (isReading) {
-      durableOffset = Math.max(durableOffset, nextOffset);
+      if (nextOffset > durableOffset) {
+        durableOffset = nextOffset;
+        durableToken = receiver.getHistoryToken();
+      }
       if (isCommitting && durableOffset > committedOffset) {
         commitPosition();
       }
@@ -125,6 +136,7 @@ final class ModelSubscriber implements SimulatedReceiver.Reader {
         CommitPositionRequest.newBuilder()
             .setSubscription(subscription)
             .setNextOffset(durableOffset)
+            .setHistoryToken(durableToken)
             .setExpectedCreationToken(CONFIGURED_CREATION_TOKEN)
             .build();
     ClientCall<Subscription> commitCall =

@@ -4,6 +4,7 @@ import io.ecstream.client.receiving.Endpoint;
 import io.ecstream.client.receiving.ResultReceiver;
 import io.ecstream.client.receiving.StripePolicy;
 import io.ecstream.config.NodeRole;
+import io.ecstream.protocol.v1.HistoryToken;
 import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
@@ -51,6 +52,11 @@ final class SimulatedReceiver implements ResultReceiver.Transport, ResultReceive
   void setReading(boolean isReading) {
     this.isReading = isReading;
     calls.values().forEach(call -> call.setClientReading(isReading));
+  }
+
+  /** Returns a token that names at least the delivered results. */
+  HistoryToken getHistoryToken() {
+    return receiver.getHistoryToken();
   }
 
   void stopReceiving() {

@@ -1,0 +1,28 @@
+# An offset without a history token is verified against the lineage
+
+**Problem.** After a restore to offset 100, a subscriber that opened at its stored offset 200 without a token [skipped 100 new results](bug-restore-skips-results-silently.md), and its commit released them.
+The cluster cannot know that it was restored: a restore removes every trace of the discarded history, and each controller that first leads starts a segment of the lineage, after a restart too.
+
+**What the cluster does know.** Two histories can diverge only at the first offset S of a segment. A subscriber that opens at N skips the results from the subscription's position up to N. Let C be the subscription's last commit.
+
+- If N is not past the position, nothing unconsumed is skipped.
+- If S is below C, the subscription's reader has committed results that follow S, so it has been reading this history.
+- If S is N or more, both histories have the same results below N.
+
+That leaves a segment that starts at or after C and below N. A restore always creates one, because a backup's position is at most its end. The cluster's first segment does not count, since no history precedes it.
+
+| Option | Refuses wrongly |
+| --- | --- |
+| Refuse every offset past the position without a token | Every such program that crashes between its write and its commit |
+| Refuse if the cluster has more than one segment | The same, in every cluster that was ever restarted |
+| Have the operator mark a restore | Nothing, but it misses the restore of an operator who omits that step |
+| **Refuse if a segment starts between C and N** | Only a program that has read across a controller's start, and crashes before it commits past that. Chosen |
+
+The last case has the same files and the same request as a restore, so no rule can accept it. A stop of the whole cluster is not such a case: the next segment starts at the end of the order, at or after every stored offset.
+
+A token moves C to its own end. `seek` says that the offset continues nothing, and disables the rule. A commit without a token gets the same rule, unless its connection has opened the subscription:
+a restore closes every connection, and a program without tokens must be able to commit what it reads across a failover.
+
+**Limit.** The second point assumes that the last commit was this program's. If the subscription was created again after the restore, or another reader has advanced it past S, only the token detects the restore.
+
+**Tests.** `LineageTest`, `test_restore.py`, and `ConsumeRestoreTest` for gRPC calls. The simulated subscribers now keep their tokens through every fault.
