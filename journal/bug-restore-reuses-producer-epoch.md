@@ -8,10 +8,6 @@
 - **Test:** `test_restore.py` and `ReusedEpochTest`.
 - **Cost:** On the event path, 9 bytes per request and per range in the log, and a comparison. 3 bytes per proposal, and up to 131 bytes per producer id, which are not charged to its limit. The throughput was not measured.
 
-One case stays open, with an expected failure in `test_restore.py`:
-
-| Case | Proposed fix |
-| --- | --- |
-| A client that sends no `owner_token`, as those of earlier releases, still has the bug. Its request equals one of the new instance | Derive the upper bits of each epoch from the owner token. Fencing on a lagging replica and `deletion_epoch` must then compare only the lower bits |
+A request without the token is [now refused](requests-need-an-owner-token.md).
 
 See also [a survivor from before the backup](bug-producer-waits-after-restore.md).

@@ -2,7 +2,6 @@
 
 import json
 from collections.abc import Iterator
-from contextlib import closing
 from typing import Any
 
 import numpy as np
@@ -12,8 +11,6 @@ from local_cluster import LocalCluster, run_command, start_cluster
 from sklearn_recipe import convert_to_sklearn, standardize_features
 
 from ecstream import ClientError, Events, InvalidEventError, Producer, Subscriber
-from ecstream._nodes import Nodes
-from ecstream.v1.ecstream_pb2 import GetJobRequest, JobDescription
 
 
 @pytest.fixture(scope="module")
@@ -72,15 +69,14 @@ def test_a_column_name_matches_in_the_forms_that_spreadsheets_save() -> None:
     assert np.frombuffer(Events.convert_frame(frame, ["h\u00f6he"]).view_features(0, 1)) == [2]
 
 
-@pytest.mark.xfail(reason="later clients send the same request", raises=pytest.fail.Exception)
 def test_a_client_that_may_ignore_categories_is_refused(cluster: LocalCluster) -> None:
-    """With this job, `kafka import` of 0.3.0 can send every category as missing."""
-    config = cluster.read_config()
-    with (
-        closing(Nodes("source", config.source_addresses, config)) as nodes,
-        pytest.raises(ClientError),
-    ):
-        nodes.call_method("Ingest/GetJob", GetJobRequest(), JobDescription)
+    """With this job, `kafka import` of 0.3.0 would send every category as missing."""
+    with Producer(cluster.read_config(), "earlier-release") as producer:
+        # Clients before release 0.4.0 send no owner_token.
+        producer._session.owner_token = 0
+        with pytest.raises(ClientError, match=r"owner_token is 0.*upgrade the client"):
+            producer.send(pd.DataFrame({"event_id": [1], "weather": [None]}), timeout_seconds=120)
+        assert producer.committed_sequence == 0
 
 
 def test_a_cluster_learns_from_a_text_column(cluster: LocalCluster) -> None:

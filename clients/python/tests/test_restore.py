@@ -97,9 +97,8 @@ def test_a_producer_whose_epoch_was_reused_fails(restored: RestoredCluster) -> N
         restored.producer.send(generate_frame(10, seed=10), timeout_seconds=TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(reason="the request equals one of the successor", raises=pytest.fail.Exception)
 def test_a_reused_epoch_without_an_owner_token_is_refused(restored: RestoredCluster) -> None:
-    with pytest.raises(ClientError):
+    with pytest.raises(ClientError, match="owner_token is 0"):
         restored.legacy_producer.send(generate_frame(10, seed=10), timeout_seconds=TIMEOUT_SECONDS)
 
 

@@ -60,6 +60,10 @@ public final class RequestPreparer {
       throw new IllegalArgumentException(
           "epoch " + request.getEpoch() + " is invalid; use the one that OpenProducer returned");
     }
+    if (request.getOwnerToken() == 0) {
+      throw new IllegalArgumentException(
+          "owner_token is 0, as from a client before release 0.4.0; upgrade the client, or in gRPC set it to the owner_token of the OpenProducerRequest");
+    }
     if (request.getFirstSequence() >>> 62 != 0) {
       throw new IllegalArgumentException("first_sequence must be below 2^62");
     }

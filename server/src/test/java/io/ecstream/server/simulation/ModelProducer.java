@@ -133,6 +133,7 @@ final class ModelProducer {
           ProduceRequest.newBuilder()
               .setProducerId(producerId)
               .setEpoch(epoch)
+              .setOwnerToken(openRequest.getOwnerToken())
               .setFirstSequence(nextSequence)
               .setJobEpoch(jobEpoch)
               .setEvents(

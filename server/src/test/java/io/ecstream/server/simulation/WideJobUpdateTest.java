@@ -77,7 +77,8 @@ final class WideJobUpdateTest {
     SimulatedNode source = cluster.pickNode(NodeRole.SOURCE);
     RequestPreparer preparer =
         ((SourceRole) source.findInstance().orElseThrow().role()).getPreparer();
-    ProduceRequest request = ProduceRequest.newBuilder().setProducerId("p").setEpoch(1).build();
+    ProduceRequest request =
+        ProduceRequest.newBuilder().setProducerId("p").setEpoch(1).setOwnerToken(1).build();
     for (long epoch = 1; epoch <= 3; epoch++) {
       assertThat(updateJob(epoch, createJob(2 + (int) epoch))).isInstanceOf(ChangeResponse.class);
       var _ = preparer.prepareRequest(request);

@@ -1,6 +1,7 @@
 package io.ecstream.server.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -153,6 +154,19 @@ class PackedRequestTest {
     assertThat(acceptedCount).isBetween(1, 1999);
   }
 
+  @Test
+  void refusesARequestWithoutAnOwnerToken() {
+    ProduceRequest request =
+        ProduceRequest.newBuilder()
+            .setProducerId("p")
+            .setEpoch(1)
+            .setPackedEvents(VALID_EVENTS)
+            .build();
+
+    assertThatThrownBy(() -> preparer.prepareRequest(request))
+        .hasMessageContainingAll("owner_token is 0", "upgrade the client");
+  }
+
   private void assertInvalid(PackedEvents events, String expectedMessage) {
     ProduceResponse rejection = Objects.requireNonNull(prepareEvents(events).rejection());
 
@@ -162,7 +176,12 @@ class PackedRequestTest {
 
   private PreparedRequest prepareEvents(PackedEvents events) {
     return preparer.prepareRequest(
-        ProduceRequest.newBuilder().setProducerId("p").setEpoch(1).setPackedEvents(events).build());
+        ProduceRequest.newBuilder()
+            .setProducerId("p")
+            .setEpoch(1)
+            .setOwnerToken(1)
+            .setPackedEvents(events)
+            .build());
   }
 
   private static PackedEvents replaceColumn(String name, ByteString value) {
