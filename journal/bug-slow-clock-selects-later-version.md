@@ -7,6 +7,6 @@
 - **Fix:** A disordered time is raised to the report time, by which the version existed. The check compares the older versions with the selected version's time, not with T.
 - **Test:** `WallClockTest.selectionByTimeFailsBetweenTheLastCorrectTimeAndABackwardJump`, `KeptModelsTest.aVersionWithAnEarlierTimeThanItsPredecessorHasItsReportTime`.
 - **Cost:** A version whose predecessor a lagging sink computed later is dated later by the delay of its checkpoint. After a backward jump, `--at` refuses the versions that are dated before the last time from before the jump, also once the clock has passed that time.
-- **Open:** A clock error that leaves the kept times in order cannot be seen in them: a run that is an hour earlier, with correct clocks, stores the same times. `WallClockTest.aClockThatWasAlwaysSlowSelectsNoLaterVersion` is an expected failure.
+- **Limit:** A clock error that leaves the kept times in order cannot be seen in them: a run that is an hour earlier, with correct clocks, stores the same times. [The client compares the clocks](selection-by-time-compares-clocks.md).
 - **Failed attempt:** The sink refused a time after its own clock. That passed this test, but the simulation still selected a later version for a time further back than the clock's error, and after the clock was corrected.
   It also refused the future times that `ExportModel` accepts, so it was dropped. Comparing the client's clock with the sink's needs a new field in the protocol, and shows nothing after a correction either.

@@ -234,7 +234,16 @@ public final class AdminClient implements AutoCloseable {
     return exportModel(ExportModelRequest.getDefaultInstance());
   }
 
+  /**
+   * Returns the version that {@code request} selects.
+   *
+   * @throws ClientException if it selects by time, and a sink's clock differs from this machine's
+   *     by over 5 s
+   */
   public ExportModelResponse exportModel(ExportModelRequest request) throws InterruptedException {
+    if (request.hasTimeMillis()) {
+      ClockCheck.verifySinkClocks(channels, caller);
+    }
     return caller.callWaitingMethod(AdminGrpc.getExportModelMethod(), request);
   }
 

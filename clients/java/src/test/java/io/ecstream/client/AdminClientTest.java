@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import io.ecstream.protocol.v1.Coefficients;
+import io.ecstream.protocol.v1.ExportModelRequest;
 import io.grpc.Context;
 import java.io.IOException;
 import java.util.List;
@@ -13,9 +14,14 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class AdminClientTest {
+  private static final ExportModelRequest SELECTION_BY_TIME =
+      ExportModelRequest.newBuilder().setTimeMillis(1).build();
+
   private final FakeSink first = new FakeSink();
   private final FakeSink second = new FakeSink();
   private final AdminClient admin;
@@ -57,6 +63,27 @@ class AdminClientTest {
   @Test
   void anAttemptOfAnExportMayWaitLongerThanOthers() throws Exception {
     assertThat(admin.exportModel().getModelVersion()).isGreaterThan(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-60000, behind", "60000, ahead of"})
+  void refusesASelectionByTimeIfTheClockOfAnySinkIsWrong(long errorMillis, String direction)
+      throws Exception {
+    second.clockErrorMillis = errorMillis;
+
+    assertThatThrownBy(() -> admin.exportModel(SELECTION_BY_TIME))
+        .isInstanceOf(ClientException.class)
+        .hasMessageContainingAll("clock of sink '" + second.getAddress(), direction, "its number");
+    ExportModelRequest byNumber = ExportModelRequest.newBuilder().setModelVersion(1).build();
+    assertThat(admin.exportModel(byNumber).getModelVersion()).isPositive();
+  }
+
+  @Test
+  void selectsByTimeWithASmallClockErrorAndASinkThatIsDown() throws Exception {
+    first.kill();
+    second.clockErrorMillis = -4_000;
+
+    assertThat(admin.exportModel(SELECTION_BY_TIME).getModelVersion()).isPositive();
   }
 
   @Test

@@ -51,6 +51,7 @@ final class FakeSink extends FakeNode {
   volatile List<String> pairAddresses = List.of();
 
   volatile List<String> activeAddresses = List.of();
+  volatile long clockErrorMillis;
   final AtomicLong listCallCount = new AtomicLong();
   volatile long position;
   volatile long retainedOffset;
@@ -150,7 +151,10 @@ final class FakeSink extends FakeNode {
 
     @Override
     public void listSinks(ListSinksRequest request, StreamObserver<ActiveNodes> response) {
-      ActiveNodes.Builder list = ActiveNodes.newBuilder().setSenderId(getAddress());
+      ActiveNodes.Builder list =
+          ActiveNodes.newBuilder()
+              .setSenderId(getAddress())
+              .setSenderTimeMillis(System.currentTimeMillis() + clockErrorMillis);
       for (String address : activeAddresses) {
         list.setEpoch(1).addNodesBuilder().setId(address).setApiAddress(address);
       }

@@ -14,6 +14,7 @@ import io.ecstream.server.metadata.MemberDependencies;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.Outcome;
+import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.Responder;
 import io.ecstream.server.wire.Command;
 import io.ecstream.server.wire.Membership;
@@ -26,16 +27,21 @@ public final class MemberRequests {
   /** Bounds what one request adds to the metadata and to every node's connections. */
   private static final int MAX_CHANGED_COUNT = 256;
 
+  private final Environment environment;
   private final MetadataReplica replica;
   private final ClusterView view;
 
-  public MemberRequests(MetadataReplica replica, ClusterView view) {
+  public MemberRequests(Environment environment, MetadataReplica replica, ClusterView view) {
+    this.environment = environment;
     this.replica = replica;
     this.view = view;
   }
 
   public void listSinks(Responder<ActiveNodes> responder) {
-    responder.respond(view.getActiveNodes());
+    responder.respond(
+        view.getActiveNodes().toBuilder()
+            .setSenderTimeMillis(environment.getUnixTimeMillis())
+            .build());
   }
 
   public void listMembers(Responder<MemberList> responder) {

@@ -73,7 +73,7 @@ public final class SinkRole implements Role {
     subscriberRequests = new SubscriberRequests(services.getReplica(), resultServer);
     historyRequests = new HistoryRequests(environment, services.getReplica());
     changeRequests = new ChangeRequests(environment, services.getReplica(), historyRequests);
-    memberRequests = new MemberRequests(services.getReplica(), services.getView());
+    memberRequests = new MemberRequests(environment, services.getReplica(), services.getView());
     services.getCopyReports().addContributor(this::describeCopies);
     services.getView().addListener(producer::replaceConfig);
     services.getView().addListener(resultServer::replaceConfig);

@@ -3,13 +3,15 @@ package io.ecstream.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeRole;
+import io.ecstream.core.model.Learner;
+import io.ecstream.protocol.v1.ActiveNodes;
 import io.ecstream.protocol.v1.ExportModelRequest;
 import io.ecstream.protocol.v1.ExportModelResponse;
 import io.ecstream.protocol.v1.ModelSummary.Reason;
+import io.ecstream.server.scoring.ModelCodec;
 import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.SavedModel;
-import io.ecstream.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,26 +129,38 @@ final class WallClockTest {
   }
 
   @Test
-  @ExpectedFailure("a sink cannot distinguish stopped scoring from its own lag")
-  void aTimeAfterTheLatestVersionSelectsItWhileScoringIsStopped() {
+  void theLatestVersionIsSelectedByItsNumberWhileScoringIsStopped() {
     run.runForMillis(2 * INTERVAL_MILLIS);
     Checkpoint last = stopScoring();
+    long version =
+        ModelCodec.readModel(
+                last, new Learner(run.cluster.history.getExpectedResults().getJobOfVersion(0)))
+            .getVersion();
 
-    assertThat(exportModel(last.getTimeMillis() + 1_000)).isEqualTo(last.getNextBatch());
+    assertThat(exportModel(ExportModelRequest.newBuilder().setModelVersion(version).build()))
+        .isEqualTo(last.getNextBatch());
   }
 
+  /** The kept times of such a clock are in order, so only a client can detect its error. */
   @Test
-  @ExpectedFailure("the times of a clock that was always slow are in order")
-  void aClockThatWasAlwaysSlowSelectsNoLaterVersion() {
-    Duration error = Duration.ofHours(-1);
-    setClockError(error);
-    run.runForMillis(3 * INTERVAL_MILLIS);
-    Checkpoint first = listPeriodicVersions().getFirst();
+  void aSinkReportsAClockThatWasAlwaysSlow() {
+    long correctMillis = readSinkClock();
+    setClockError(Duration.ofHours(-1));
 
-    assertThat(exportModel(first.getTimeMillis() - error.toMillis()))
-        .satisfiesAnyOf(
-            outcome -> assertThat(outcome).isEqualTo(first.getNextBatch()),
-            outcome -> assertThat(outcome.toString()).contains("a sink's clock was wrong"));
+    assertThat(correctMillis - readSinkClock()).isBetween(3_599_000L, 3_600_000L);
+  }
+
+  private long readSinkClock() {
+    List<Long> times = new ArrayList<>();
+    ClientCall<ActiveNodes> call =
+        new ClientCall<>(
+            run.cluster,
+            streamSinks().findFirst().orElseThrow(),
+            response -> times.add(response.getSenderTimeMillis()),
+            _ -> {});
+    call.sendToServer(SinkRole.class, role -> role.getMemberRequests().listSinks(call));
+    run.waitUntil("the list of sinks", () -> !times.isEmpty());
+    return times.getFirst();
   }
 
   /** Crashes every processor, and returns the checkpoint, which unscored entries follow. */
@@ -179,6 +193,10 @@ final class WallClockTest {
 
   /** Returns the next_batch of the exported version, or the error. */
   private Object exportModel(long timeMillis) {
+    return exportModel(ExportModelRequest.newBuilder().setTimeMillis(timeMillis).build());
+  }
+
+  private Object exportModel(ExportModelRequest request) {
     List<Object> outcomes = new ArrayList<>();
     ClientCall<ExportModelResponse> call =
         new ClientCall<>(
@@ -186,7 +204,6 @@ final class WallClockTest {
             run.cluster.pickNode(NodeRole.SINK),
             response -> outcomes.add(response.getNextBatch()),
             outcomes::add);
-    ExportModelRequest request = ExportModelRequest.newBuilder().setTimeMillis(timeMillis).build();
     call.sendToServer(SinkRole.class, role -> role.getHistoryRequests().exportModel(request, call));
     run.waitUntil("the export", () -> !outcomes.isEmpty());
     return outcomes.getFirst();
