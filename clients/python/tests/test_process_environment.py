@@ -71,11 +71,6 @@ def test_a_client_fails_at_once_after_a_fork_with_an_open_client(address: str) -
     assert "multiprocessing.get_context('spawn')" in run_program(FORK_PROGRAM, address)
 
 
-@pytest.mark.xfail(reason="gRPC does not support a fork while threads are in its calls")
-def test_a_client_opens_after_a_fork_with_an_open_client(address: str) -> None:
-    assert run_program(FORK_PROGRAM, address) == "opened\n"
-
-
 def test_a_client_opens_after_a_fork_with_a_closed_client(address: str) -> None:
     assert run_program("time.sleep(1); subscriber.close()" + FORK_PROGRAM, address) == "opened\n"
 
