@@ -15,6 +15,8 @@ from ecstream.v1.ecstream_pb2 import SubscribeRequest, SubscribeResponse
 
 _MIN_MERGE_WAIT_MILLIS = 100
 _MAX_MERGE_WAIT_MILLIS = 5000
+_MIN_PAIR_QUERY_DELAY_MILLIS = 1000
+_MAX_PAIR_QUERY_DELAY_MILLIS = 30_000
 _UNHEALTHY = Status(grpc.StatusCode.UNAVAILABLE, "reports that it cannot make progress")
 
 
@@ -40,6 +42,8 @@ class ResultReceiver:
         self._routes: dict[Endpoint, tuple[PairReader, SinkCall]] = {}
         self._merge_wait_start_millis = 0
         self._merge_wait_millis = _MIN_MERGE_WAIT_MILLIS
+        self._next_pair_query_millis = 0
+        self._pair_query_delay_millis = _MIN_PAIR_QUERY_DELAY_MILLIS
         self._restart_readers()
 
     def is_paused(self, endpoint: Endpoint) -> bool:
@@ -126,18 +130,30 @@ class ResultReceiver:
         if self.request.stripe_count and status.code == grpc.StatusCode.RESOURCE_EXHAUSTED:
             self._has_refused_stripe = True
 
-    def add_sinks(self, addresses: Sequence[str]) -> None:
-        """Asks `addresses` for the pairs if no known sink is reachable, and one of them is new.
+    def add_sinks(self, addresses: Sequence[str], now: int) -> None:
+        """Asks `addresses` for the pairs if no called sink is reachable, and one is not called.
 
         The calls are read only while the application polls, so they can end before their last list.
         """
         if not self._is_every_sink_unreachable():
             return
+        called_addresses = {
+            endpoint.address
+            for endpoint, (reader, _) in self._routes.items()
+            if not reader.is_finished()
+        }
+        if called_addresses.issuperset(addresses):
+            return
         known_addresses = self._directory.list_addresses()
-        if not set(addresses) <= set(known_addresses):
-            self._directory = SinkDirectory([*known_addresses, *addresses])
-            self._restart_readers()
-            self._session.set_sinks(self._directory.list_addresses())
+        if set(addresses) <= set(known_addresses):
+            if now < self._next_pair_query_millis:
+                return
+            delay_millis = self._pair_query_delay_millis
+            self._next_pair_query_millis = now + delay_millis
+            self._pair_query_delay_millis = min(2 * delay_millis, _MAX_PAIR_QUERY_DELAY_MILLIS)
+        self._directory = SinkDirectory([*known_addresses, *addresses])
+        self._restart_readers()
+        self._session.set_sinks(self._directory.list_addresses())
 
     def _is_every_sink_unreachable(self) -> bool:
         return all(reader.is_unreachable() for reader in self._readers)
@@ -198,6 +214,7 @@ class ResultReceiver:
         if next_offset > start_offset:
             self._merge_wait_start_millis = now
             self._merge_wait_millis = _MIN_MERGE_WAIT_MILLIS
+            self._pair_query_delay_millis = _MIN_PAIR_QUERY_DELAY_MILLIS
             self._session.on_results(parts, next_offset)
         return find_earliest_offset(inputs)
 

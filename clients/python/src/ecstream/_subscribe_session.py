@@ -48,7 +48,7 @@ class SubscribeSession:
         if self._failure is None:
             self.receiver.poll(now, is_full=response_count >= _MAX_QUEUED_RESPONSES)
         if self._failure is None:
-            self.receiver.add_sinks(self._watcher.addresses)
+            self.receiver.add_sinks(self._watcher.addresses, now)
         parts, self._parts = self._parts, []
         return parts
 

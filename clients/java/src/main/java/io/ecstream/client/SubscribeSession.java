@@ -85,8 +85,8 @@ final class SubscribeSession implements ResultReceiver.Transport, ResultReceiver
       SinkWatcher.startWatching(channels, this::recordActiveSinks);
     }
     if (!isStopped) {
-      receiver.addSinks(activeSinks);
-      receiver.addSinks(channels.listConnectedAddresses());
+      receiver.addSinks(activeSinks, getNowMillis());
+      receiver.addSinks(channels.listConnectedAddresses(), getNowMillis());
     }
     pollReceiver();
     unreachableSinks = receiver.listUnreachableSinks();

@@ -68,6 +68,14 @@ public final class ResultReceiver {
 
   private static final long MAX_MERGE_WAIT_MILLIS = 5_000;
 
+  /**
+   * The least time between two requests for the pairs to the sinks of a finished pair. Each
+   * restarts the readers and their timeouts, so the delay doubles until the merge advances.
+   */
+  private static final long MIN_PAIR_QUERY_DELAY_MILLIS = 1_000;
+
+  private static final long MAX_PAIR_QUERY_DELAY_MILLIS = 30_000;
+
   private static final Status UNHEALTHY =
       Status.UNAVAILABLE.withDescription("reports that it cannot make progress");
 
@@ -86,6 +94,8 @@ public final class ResultReceiver {
   private boolean hasRefusedStripe;
   private long mergeWaitStartMillis;
   private long mergeWaitMillis = MIN_MERGE_WAIT_MILLIS;
+  private long nextPairQueryMillis;
+  private long pairQueryDelayMillis = MIN_PAIR_QUERY_DELAY_MILLIS;
 
   public ResultReceiver(
       List<String> addresses,
@@ -225,14 +235,24 @@ public final class ResultReceiver {
     return directory.listAddresses();
   }
 
-  /** Asks {@code addresses} for the pairs if one of them is new, and no known sink is reachable. */
-  public void addSinks(List<String> addresses) {
-    if (isEverySinkUnreachable() && !listSinks().containsAll(addresses)) {
-      directory =
-          new SinkDirectory(Stream.concat(listSinks().stream(), addresses.stream()).toList());
-      restartReaders();
-      transport.setSinks(listSinks());
+  /**
+   * Asks {@code addresses} for the pairs if no called sink is reachable, and one of them is not
+   * called. That can be a listed sink of a finished pair, which a restore makes active again.
+   */
+  public void addSinks(List<String> addresses, long nowMillis) {
+    if (!isEverySinkUnreachable() || listUnreachableSinks().containsAll(addresses)) {
+      return;
     }
+    if (listSinks().containsAll(addresses)) {
+      if (nowMillis < nextPairQueryMillis) {
+        return;
+      }
+      nextPairQueryMillis = nowMillis + pairQueryDelayMillis;
+      pairQueryDelayMillis = Math.min(2 * pairQueryDelayMillis, MAX_PAIR_QUERY_DELAY_MILLIS);
+    }
+    directory = new SinkDirectory(Stream.concat(listSinks().stream(), addresses.stream()).toList());
+    restartReaders();
+    transport.setSinks(listSinks());
   }
 
   /** Returns the sinks of the pairs with which every call has failed. */
@@ -327,6 +347,7 @@ public final class ResultReceiver {
     if (request.getFirstOffset() > startOffset) {
       mergeWaitStartMillis = nowMillis;
       mergeWaitMillis = MIN_MERGE_WAIT_MILLIS;
+      pairQueryDelayMillis = MIN_PAIR_QUERY_DELAY_MILLIS;
       listener.onResults(runs, request.getFirstOffset());
     }
   }

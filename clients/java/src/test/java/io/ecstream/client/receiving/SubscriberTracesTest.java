@@ -13,7 +13,6 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.protocol.v1.SinkPair;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
-import io.ecstream.testing.ExpectedFailure;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** Runs the traces that the Python client's state machine passes too. */
@@ -41,30 +39,6 @@ class SubscriberTracesTest {
             lines ->
                 DynamicTest.dynamicTest(
                     lines.get(0), () -> checkTrace(lines.subList(1, lines.size()))));
-  }
-
-  /** Pair 0 is leaving at offset 1, and a restore then discards pair 1 and that removal. */
-  @Test
-  @ExpectedFailure("addSinks ignores the listed sinks of a pair that has no reader")
-  void returnsToALeavingPairAfterARestore() {
-    TraceRunner runner = new TraceRunner();
-    Stream.of(
-            "wait 5",
-            "pairs 1 0 0:0,1",
-            "results 0 0 1",
-            "pairs 3 0 0:0,1:1 1:2,3",
-            "results 0 1 1",
-            "close 2 UNAVAILABLE",
-            "close 3 UNAVAILABLE")
-        .forEach(runner::runLine);
-    runner.lines.clear();
-
-    runner.receiver.addSinks(List.of("0", "1"));
-    runner.runLine("wait 1000");
-
-    assertThat(runner.lines).anyMatch(line -> line.contains("open 0 at 1"));
-    Stream.of("pairs 1 0 0:0,1", "results 0 1 1", "results 0 1 2").forEach(runner::runLine);
-    assertThat(runner.lines).anyMatch(line -> line.contains("deliver [1] up to 2"));
   }
 
   private static void checkTrace(List<String> lines) {
@@ -175,6 +149,7 @@ class SubscriberTracesTest {
           nextFields.setSinkPairsVersion(number).setSinkPair(Integer.parseInt(words.get(2)));
           words.stream().skip(3).forEach(pair -> nextFields.addSinkPairs(parsePair(pair)));
         }
+        case "reachable" -> receiver.addSinks(words.subList(1, words.size()), nowMillis);
         case "token" -> nextFields.setResultToken(number);
         case "start" -> nextFields.setStartOffset(number);
         default -> {
