@@ -59,7 +59,8 @@ public final class NodeMain {
   /** Starts the node and never returns. An uncaught exception on any thread halts the process. */
   public static void run(Path configFile, String nodeId) {
     DnsCache.limitTimeToLive();
-    FailureHandler failureHandler = new FailureHandler();
+    LogQueue log = LogQueue.replaceStandardError();
+    FailureHandler failureHandler = new FailureHandler(log);
     Thread.setDefaultUncaughtExceptionHandler(failureHandler);
     LogRotator.startIfConfigured();
     ClusterConfig config = ClusterConfigFile.read(configFile);
@@ -73,7 +74,9 @@ public final class NodeMain {
       Credential.readVerifiedPair(tlsFiles);
     }
     CompletableFuture<Void> preparation = NodePreparation.startTasks(config, node);
-    NodeAssembly.startNode(new NodeProcess(config, node, failureHandler), configFile, preparation);
+    NodeProcess process = new NodeProcess(config, node, failureHandler);
+    log.registerMeters(process.getEnvironment().getMeterRegistry());
+    NodeAssembly.startNode(process, configFile, preparation);
     LOGGER.info(
         "{} of cluster {} listens on {}", nodeId, config.clusterId(), node.getListenAddresses());
     new Semaphore(0).acquireUninterruptibly();

@@ -16,7 +16,7 @@ final class FaultyControllerMain {
   }
 
   public static void main(String[] arguments) {
-    FailureHandler failureHandler = new FailureHandler();
+    FailureHandler failureHandler = new FailureHandler(LogQueue.replaceStandardError());
     Thread.setDefaultUncaughtExceptionHandler(failureHandler);
     Path configFile = Path.of(arguments[0]);
     String nodeId = arguments[1];

@@ -45,6 +45,7 @@ class NodeMainTest {
 
   private final String httpAddress = allocateAddress();
   private final List<Process> processes = new ArrayList<>();
+  private List<String> commandPrefix = List.of();
 
   @TempDir Path directory;
 
@@ -70,6 +71,27 @@ class NodeMainTest {
     assertThat(isHealthy()).isTrue();
     processor.destroy();
     assertThat(processor.waitFor(TIMEOUT)).isTrue();
+  }
+
+  @Test
+  void aNodeServesAndFailsWhileItsLogIsNotRead() throws Exception {
+    // Fills the pipe of standard error, which this test never reads.
+    commandPrefix = List.of("bash", "-c", "timeout 1 cat /dev/zero >&2; exec \"$@\"", "bash");
+    Path file = directory.resolve("cluster.yaml");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace(httpAddress, allocateAddress())
+            .replace("id: k0,", "id: k0, http_address: '" + httpAddress + "',"));
+
+    Process sink = startNode("k0");
+
+    SocketFixtures.waitUntil(
+        "k0 has logged its start, and answers",
+        () -> fetchPage("/metrics").contains("ecstream_log_dropped_lines_total 0"));
+    Files.move(directory.resolve("k0"), directory.resolve("removed"));
+    assertThat(sink.waitFor(TIMEOUT)).isTrue();
+    assertThat(sink.exitValue()).isEqualTo(1);
   }
 
   @Test
@@ -207,7 +229,7 @@ class NodeMainTest {
   }
 
   private Process startNode(String nodeId, String... javaOptions) throws IOException {
-    List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>(commandPrefix);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of(javaOptions));
     command.addAll(
@@ -225,10 +247,15 @@ class NodeMainTest {
   }
 
   private boolean isHealthy() {
-    try (InputStream body = URI.create("http://" + httpAddress + "/health").toURL().openStream()) {
-      return new String(body.readAllBytes(), StandardCharsets.UTF_8).equals("healthy\n");
+    return fetchPage("/health").equals("healthy\n");
+  }
+
+  /** Returns "" unless the node answers with 200. */
+  private String fetchPage(String path) {
+    try (InputStream body = URI.create("http://" + httpAddress + path).toURL().openStream()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException notListening) {
-      return false;
+      return "";
     }
   }
 }
