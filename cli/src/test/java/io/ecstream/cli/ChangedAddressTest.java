@@ -1,10 +1,10 @@
 package io.ecstream.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,17 +12,18 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A sink returns under its host name with a new IP address. */
+/** The addresses that commands and applications dial for a sink's host name. */
 final class ChangedAddressTest {
   private static final int START_TIMEOUT_MILLIS = 60_000;
 
-  /** By default, the JDK and gRPC each cache the old address for 30 s. */
+  /** By default, the JDK caches the old address for 30 s. */
   private static final int RECONNECT_TIMEOUT_MILLIS = 15_000;
 
   @TempDir private Path directory;
@@ -60,13 +61,30 @@ final class ChangedAddressTest {
   void aCommandDialsTheNewAddress() throws IOException {
     Path file = Files.writeString(directory.resolve("cluster.yaml"), formatClusterFile());
 
-    assertDialsNewAddress(Main.class, List.of("subscription", "list", "--config", file));
+    assertDialsNewAddress(List.of(), Main.class, List.of("subscription", "list", "--config", file));
   }
 
   @Test
-  @ExpectedFailure("the library does not change the DNS caches of the application's JVM")
-  void anApplicationDialsTheNewAddress() throws IOException {
-    assertDialsNewAddress(Application.class, List.of(getAddress()));
+  void anApplicationDialsTheNewAddressOnceTheCacheOfItsJvmHasExpired() throws IOException {
+    assertDialsNewAddress(
+        List.of("-Dsun.net.inetaddr.ttl=1"), Application.class, List.of(getAddress()));
+  }
+
+  @Test
+  void aCommandDialsEveryAddressAlsoWhileLookupsFail() throws IOException {
+    Path file = Files.writeString(directory.resolve("cluster.yaml"), formatClusterFile());
+    Files.writeString(getHostsFile(), "127.0.0.4 moved.test\n127.0.0.2 moved.test\n");
+
+    try (var _ = startProcess(List.of(), Main.class, List.of("subscription", "list", "--config", file))) {
+      int failedLookupRoundCount = 0;
+      while (failedLookupRoundCount < 10) {
+        oldListener.accept().close();
+        Files.writeString(getHostsFile(), "");
+        failedLookupRoundCount += readLog().contains("DNS lookup failed") ? 1 : 0;
+      }
+    }
+
+    assertThat(readLog()).containsOnlyOnce("DNS lookup failed");
   }
 
   private String formatClusterFile() {
@@ -93,19 +111,34 @@ final class ChangedAddressTest {
     return "moved.test:" + newListener.getLocalPort();
   }
 
-  private void assertDialsNewAddress(Class<?> mainClass, List<?> arguments) throws IOException {
-    Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 moved.test\n");
-    List<String> options =
-        List.of("-Xmx256m", "-XX:TieredStopAtLevel=1", "-Djdk.net.hosts.file=" + hostsFile);
-    ProcessBuilder builder =
+  private Path getHostsFile() {
+    return directory.resolve("hosts");
+  }
+
+  private String readLog() throws IOException {
+    return Files.readString(directory.resolve("log"));
+  }
+
+  private JavaProcess startProcess(List<String> javaOptions, Class<?> mainClass, List<?> arguments)
+      throws IOException {
+    List<String> options = new ArrayList<>(javaOptions);
+    options.addAll(
+        List.of("-Xmx256m", "-XX:TieredStopAtLevel=1", "-Djdk.net.hosts.file=" + getHostsFile()));
+    return new JavaProcess(
         JavaProcess.createProcessBuilder(options, mainClass.getName(), arguments)
             .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("log").toFile());
-    try (var _ = new JavaProcess(builder.start())) {
+            .redirectOutput(directory.resolve("log").toFile())
+            .start());
+  }
+
+  private void assertDialsNewAddress(List<String> javaOptions, Class<?> mainClass, List<?> arguments)
+      throws IOException {
+    Files.writeString(getHostsFile(), "127.0.0.2 moved.test\n");
+    try (var _ = startProcess(javaOptions, mainClass, arguments)) {
       oldListener.accept().close();
       oldListener.close();
 
-      Files.writeString(hostsFile, "127.0.0.3 moved.test\n");
+      Files.writeString(getHostsFile(), "127.0.0.3 moved.test\n");
 
       assertThatCode(() -> newListener.accept().close()).doesNotThrowAnyException();
     }

@@ -13,7 +13,5 @@ public final class DnsCache {
   public static void limitTimeToLive() {
     Security.setProperty("networkaddress.cache.ttl", TTL_SECONDS);
     Security.setProperty("networkaddress.cache.negative.ttl", TTL_SECONDS);
-    // Only gRPC reads this system property, for a second cache of 30 s above the JDK's.
-    System.setProperty("networkaddress.cache.ttl", "0");
   }
 }

@@ -1,10 +1,8 @@
 package io.ecstream.client;
 
-import com.google.common.net.UrlEscapers;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
-import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -32,18 +30,25 @@ final class NodeConnections {
 
   private final String address;
   private final ChannelCredentials credentials;
+  private final boolean hasClusterId;
   private final EventLoop eventLoop;
   private final EventLoopGroup socketLoops;
   private final Map<Integer, ManagedChannel> channels = new ConcurrentHashMap<>();
 
+  /**
+   * Only with {@code hasClusterId} are the last addresses of a host name dialed while DNS fails,
+   * because another cluster may have taken them.
+   */
   NodeConnections(
       String address,
       ChannelCredentials credentials,
+      boolean hasClusterId,
       EventLoop eventLoop,
       EventLoopGroup socketLoops) {
     this.socketLoops = socketLoops;
     this.address = address;
     this.credentials = credentials;
+    this.hasClusterId = hasClusterId;
     this.eventLoop = eventLoop;
   }
 
@@ -77,9 +82,7 @@ final class NodeConnections {
   }
 
   private ManagedChannel createChannel(int connectionIndex) {
-    // The address is the path of a URI, where the brackets of an IPv6 literal must be escaped.
-    String target = "dns:///" + UrlEscapers.urlPathSegmentEscaper().escape(address);
-    return NettyChannelBuilder.forTarget(target, credentials)
+    return NodeNameResolver.createChannelBuilder(address, credentials, hasClusterId)
         .eventLoopGroup(connectionIndex == 0 ? eventLoop : socketLoops)
         .channelType(NioSocketChannel.class)
         .executor(eventLoop)
@@ -90,7 +93,6 @@ final class NodeConnections {
         .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
         .keepAliveWithoutCalls(true)
         .disableRetry()
-        .disableServiceConfigLookUp()
         .build();
   }
 }

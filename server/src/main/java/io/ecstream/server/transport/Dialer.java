@@ -2,6 +2,7 @@ package io.ecstream.server.transport;
 
 import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeConfig;
+import io.ecstream.protocol.HostResolver;
 import io.ecstream.server.wire.Handshake;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -10,12 +11,19 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one connection to a peer open, until it is stopped or its event loop shuts down. */
+/**
+ * Keeps one connection to a peer open, until it is stopped or its event loop shuts down. It
+ * resolves the peer's host name, tries each address until one completes the handshake, and repeats
+ * both after the reconnect delay.
+ */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Dialer {
   private final String peerId;
@@ -23,28 +31,29 @@ final class Dialer {
   private final LinkType type;
   private final int connectionIndex;
   private final EventLoop eventLoop;
-  private final Executor resolverExecutor;
+  private final HostResolver resolver;
   private final PipelineBuilder pipelineBuilder;
+  private final Deque<InetAddress> untriedAddresses = new ArrayDeque<>();
   private volatile @Nullable SendQueue sendQueue;
   private @Nullable Channel currentChannel;
   private boolean isStopped;
 
-  /**
-   * Host names are resolved on {@code resolverExecutor}, because a lookup can block for seconds.
-   */
+  /** The address of the last established connection, which is tried first. */
+  private @Nullable InetAddress preferredAddress;
+
   Dialer(
       NodeConfig peer,
       LinkType type,
       int connectionIndex,
       EventLoop eventLoop,
-      Executor resolverExecutor,
+      HostResolver resolver,
       PipelineBuilder pipelineBuilder) {
     this.peerId = peer.id();
     this.address = HostPort.parse(peer.address());
     this.type = type;
     this.connectionIndex = connectionIndex;
     this.eventLoop = eventLoop;
-    this.resolverExecutor = resolverExecutor;
+    this.resolver = resolver;
     this.pipelineBuilder = pipelineBuilder;
   }
 
@@ -54,13 +63,12 @@ final class Dialer {
   }
 
   void startDialing() {
-    resolverExecutor.execute(
-        () -> {
-          InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-          if (!eventLoop.isShuttingDown()) {
-            eventLoop.execute(() -> openConnection(resolved));
-          }
-        });
+    resolver
+        .startLookup(address.host())
+        .currentOrKnown()
+        .exceptionally(_ -> List.of())
+        // A future would hide an exception of the task from the event loop.
+        .thenAccept(addresses -> eventLoop.execute(() -> dialAddresses(addresses)));
   }
 
   /** Closes the connection and opens no other. Thread-safe. */
@@ -74,10 +82,27 @@ final class Dialer {
         });
   }
 
-  private void openConnection(InetSocketAddress resolved) {
-    if (isStopped) {
+  private void dialAddresses(List<InetAddress> addresses) {
+    untriedAddresses.addAll(addresses);
+    if (preferredAddress != null && untriedAddresses.remove(preferredAddress)) {
+      untriedAddresses.addFirst(preferredAddress);
+    }
+    dialNextAddress();
+  }
+
+  private void dialNextAddress() {
+    sendQueue = null;
+    if (isStopped || eventLoop.isShuttingDown()) {
       return;
     }
+    if (untriedAddresses.isEmpty()) {
+      eventLoop.schedule(this::startDialing, type.reconnectDelayMillis, TimeUnit.MILLISECONDS);
+    } else {
+      openConnection(untriedAddresses.remove());
+    }
+  }
+
+  private void openConnection(InetAddress hostAddress) {
     ChannelFuture connect =
         new Bootstrap()
             .group(eventLoop)
@@ -86,20 +111,20 @@ final class Dialer {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, type.connectTimeoutMillis)
             // A dead peer is dialed often, so the real handlers are added only on success.
             .handler(new ChannelInboundHandlerAdapter())
-            .connect(resolved);
+            .connect(new InetSocketAddress(hostAddress, address.port()));
     currentChannel = connect.channel();
     connect.addListener(
         outcome -> {
           if (outcome.isSuccess()) {
-            startHandshake(connect.channel());
+            startHandshake(connect.channel(), hostAddress);
           } else {
-            scheduleDialing();
+            dialNextAddress();
           }
         });
   }
 
-  private void startHandshake(Channel channel) {
-    channel.closeFuture().addListener(closed -> scheduleDialing());
+  private void startHandshake(Channel channel, InetAddress hostAddress) {
+    channel.closeFuture().addListener(closed -> dialNextAddress());
     channel.attr(ConnectionErrorHandler.PEER_ID).set(peerId);
     pipelineBuilder.startDialedHandshake(
         channel,
@@ -107,7 +132,11 @@ final class Dialer {
         address,
         type,
         connectionIndex,
-        handshake -> acceptPeer(channel, handshake));
+        handshake -> {
+          acceptPeer(channel, handshake);
+          preferredAddress = hostAddress;
+          untriedAddresses.clear();
+        });
   }
 
   private void acceptPeer(Channel channel, Handshake handshake) throws HandshakeException {
@@ -117,12 +146,5 @@ final class Dialer {
               .formatted(peerId, address, handshake.getSenderId()));
     }
     sendQueue = pipelineBuilder.startMessaging(channel, peerId, type);
-  }
-
-  private void scheduleDialing() {
-    sendQueue = null;
-    if (!eventLoop.isShuttingDown()) {
-      eventLoop.schedule(this::startDialing, type.reconnectDelayMillis, TimeUnit.MILLISECONDS);
-    }
   }
 }

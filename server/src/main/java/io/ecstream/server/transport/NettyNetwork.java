@@ -3,6 +3,7 @@ package io.ecstream.server.transport;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
+import io.ecstream.protocol.HostResolver;
 import io.ecstream.server.runtime.Network;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,9 +17,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Network} over TCP. A node sends to a peer that it dials (see {@link LinkType}) on its
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * the event loop group closes all connections.
  */
 public final class NettyNetwork implements Network {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
+
   private final ClusterConfig config;
   private final NodeConfig localNode;
   private final EventLoopGroup group;
@@ -34,8 +38,13 @@ public final class NettyNetwork implements Network {
   private final PipelineBuilder pipelineBuilder;
   private final Acceptor acceptor;
   private final Map<String, DialedPeer> dialedPeers = new ConcurrentHashMap<>();
-  private final Executor resolverExecutor =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver-", 0).daemon().factory());
+  private final HostResolver resolver =
+      new HostResolver(
+          (failure, knownAddresses) ->
+              LOGGER.warn(
+                  "The DNS lookup failed ({}); until a lookup succeeds, the addresses of that name are {}",
+                  failure.getMessage(),
+                  knownAddresses));
   private volatile @Nullable BiConsumer<String, NodeMessage> messageHandler;
 
   public NettyNetwork(
@@ -100,7 +109,7 @@ public final class NettyNetwork implements Network {
     LinkType type = LinkType.selectType(localNode.role(), peer.role());
     List<Dialer> dialers = new ArrayList<>();
     for (int index = 0; index < type.connectionCount; index++) {
-      dialers.add(new Dialer(peer, type, index, group.next(), resolverExecutor, pipelineBuilder));
+      dialers.add(new Dialer(peer, type, index, group.next(), resolver, pipelineBuilder));
     }
     dialedPeers.put(peer.id(), new DialedPeer(peer.address(), dialers));
     dialers.forEach(Dialer::startDialing);

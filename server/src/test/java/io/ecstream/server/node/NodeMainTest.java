@@ -45,7 +45,6 @@ class NodeMainTest {
 
   private final String httpAddress = allocateAddress();
   private final List<Process> processes = new ArrayList<>();
-  private List<String> commandPrefix = List.of();
 
   @TempDir Path directory;
 
@@ -74,9 +73,7 @@ class NodeMainTest {
   }
 
   @Test
-  void aNodeServesAndFailsWhileItsLogIsNotRead() throws Exception {
-    // Fills the pipe of standard error, which this test never reads.
-    commandPrefix = List.of("bash", "-c", "timeout 1 cat /dev/zero >&2; exec \"$@\"", "bash");
+  void aFailedNodeExitsWhileItsLogIsNotRead() throws Exception {
     Path file = directory.resolve("cluster.yaml");
     Files.writeString(
         file,
@@ -87,8 +84,14 @@ class NodeMainTest {
     Process sink = startNode("k0");
 
     SocketFixtures.waitUntil(
-        "k0 has logged its start, and answers",
+        "k0 has started",
         () -> fetchPage("/metrics").contains("ecstream_log_dropped_lines_total 0"));
+    // Fills the pipe of standard error, which this test never reads.
+    new ProcessBuilder("timeout", "1", "cat", "/dev/zero")
+        .redirectOutput(Path.of("/proc", Long.toString(sink.pid()), "fd/2").toFile())
+        .start()
+        .waitFor();
+
     Files.move(directory.resolve("k0"), directory.resolve("removed"));
     assertThat(sink.waitFor(TIMEOUT)).isTrue();
     assertThat(sink.exitValue()).isEqualTo(1);
@@ -113,26 +116,50 @@ class NodeMainTest {
   void aNodeDialsTheNewAddressOfAHostName() throws Exception {
     try (var oldListener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"));
         var newListener = new ServerSocket()) {
-      int port = oldListener.getLocalPort();
-      newListener.bind(new InetSocketAddress("127.0.0.3", port));
-      Path file = directory.resolve("cluster.yaml");
-      Files.writeString(
-          file,
-          Files.readString(file)
-                  .replaceFirst("(group: 0, address: )'[^']+'", "$1'moved.test:" + port + "'")
-              + "allow_plaintext: true\n");
-      Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 moved.test\n");
-      startNode("s0", "-Djdk.net.hosts.file=" + hostsFile);
-      oldListener.setSoTimeout((int) TIMEOUT.toMillis());
+      newListener.bind(new InetSocketAddress("127.0.0.3", oldListener.getLocalPort()));
+      startDialingSource(oldListener, "127.0.0.2 peer.test\n");
       oldListener.accept().close();
       oldListener.close();
 
-      Files.writeString(hostsFile, "127.0.0.3 moved.test\n");
+      Files.writeString(directory.resolve("hosts"), "127.0.0.3 peer.test\n");
 
       // By default, the JDK caches the old address for 30 s.
       newListener.setSoTimeout(20_000);
       assertThatCode(() -> newListener.accept().close()).doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void aNodeDialsEveryAddressOfAHostNameAlsoWhileLookupsFail() throws Exception {
+    try (var listener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.3"));
+        var otherService = new ServerSocket()) {
+      // The first address refuses connections, and the second fails the handshake.
+      otherService.bind(new InetSocketAddress("127.0.0.4", listener.getLocalPort()));
+      otherService.setSoTimeout((int) TIMEOUT.toMillis());
+      startDialingSource(
+          listener, "127.0.0.2 peer.test\n127.0.0.4 peer.test\n127.0.0.3 peer.test\n");
+
+      // The rounds are 200 ms apart, so they outlast the JDK's cache of 1 s.
+      for (int round = 0; round < 12; round++) {
+        otherService.accept().close();
+        assertThatCode(() -> listener.accept().close()).doesNotThrowAnyException();
+        Files.writeString(directory.resolve("hosts"), "");
+      }
+    }
+  }
+
+  /** Starts a source that expects its processor at the port of {@code listener} on peer.test. */
+  private void startDialingSource(ServerSocket listener, String hostsText) throws IOException {
+    listener.setSoTimeout((int) TIMEOUT.toMillis());
+    Path file = directory.resolve("cluster.yaml");
+    Files.writeString(
+        file,
+        Files.readString(file)
+                .replaceFirst(
+                    "(group: 0, address: )'[^']+'", "$1'peer.test:" + listener.getLocalPort() + "'")
+            + "allow_plaintext: true\n");
+    Path hostsFile = Files.writeString(directory.resolve("hosts"), hostsText);
+    startNode("s0", "-Djdk.net.hosts.file=" + hostsFile);
   }
 
   @Test
@@ -229,7 +256,7 @@ class NodeMainTest {
   }
 
   private Process startNode(String nodeId, String... javaOptions) throws IOException {
-    List<String> command = new ArrayList<>(commandPrefix);
+    List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of(javaOptions));
     command.addAll(
