@@ -75,7 +75,8 @@ final class ChangedAddressTest {
     Path file = Files.writeString(directory.resolve("cluster.yaml"), formatClusterFile());
     Files.writeString(getHostsFile(), "127.0.0.4 moved.test\n127.0.0.2 moved.test\n");
 
-    try (var _ = startProcess(List.of(), Main.class, List.of("subscription", "list", "--config", file))) {
+    try (var _ =
+        startProcess(List.of(), Main.class, List.of("subscription", "list", "--config", file))) {
       int failedLookupRoundCount = 0;
       while (failedLookupRoundCount < 10) {
         oldListener.accept().close();
@@ -131,8 +132,8 @@ final class ChangedAddressTest {
             .start());
   }
 
-  private void assertDialsNewAddress(List<String> javaOptions, Class<?> mainClass, List<?> arguments)
-      throws IOException {
+  private void assertDialsNewAddress(
+      List<String> javaOptions, Class<?> mainClass, List<?> arguments) throws IOException {
     Files.writeString(getHostsFile(), "127.0.0.2 moved.test\n");
     try (var _ = startProcess(javaOptions, mainClass, arguments)) {
       oldListener.accept().close();

@@ -286,7 +286,8 @@ final class NodeChannels implements AutoCloseable {
   }
 
   private void addNode(String address) {
-    NodeConnections node = new NodeConnections(address, credentials, hasClusterId, eventLoop, socketLoops);
+    NodeConnections node =
+        new NodeConnections(address, credentials, hasClusterId, eventLoop, socketLoops);
     node.getChannel(0);
     nodes.add(node);
   }
