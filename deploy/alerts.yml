@@ -58,6 +58,12 @@ groups:
         annotations:
           summary: >-
             No running node has some retained results. The sinks' logs name the offsets.
+      - alert: EcstreamInputLost
+        expr: max by (job) (ecstream_lost_input) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Output has stopped at events whose input no node has, and new events are refused. /health names the offsets and the holders.
       - alert: EcstreamEventsRefused
         expr: sum by (job) (rate(ecstream_source_refused_events_total[2m])) > 0
         for: 3m

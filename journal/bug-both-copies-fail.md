@@ -6,12 +6,12 @@
 | Case | State | Test in `DoubleFailureTest` |
 | --- | --- | --- |
 | Results that were read but not committed are lost with one disk | Does not occur. Only a committed position or two synced results release the payload, so the sinks' write delay exposes nothing | `uncommittedResultsSurviveTheCrashOfBothSinksAndTheLossOfOneDisk` |
-| A second disk is lost before the repair ends | Open. Results give `DATA_LOSS`; lost payload stops the output | `resultsSurviveTheLossOfASecondDiskBeforeTheRepair`, expected to fail |
-| A source and a sink with both copies of a run stop together | Open. Output waits until either returns, and nothing is lost | `outputContinuesWithoutTheSourceAndTheSinkThatHoldBothCopies`, expected to fail; `outputResumesWhenEitherHolderReturns` |
+| A second disk is lost before the repair ends | A limit. Results and [input](bug-lost-input-is-not-named.md) give `DATA_LOSS` | `namesTheResultsThatASecondDiskLosesBeforeTheRepair` |
+| A source and a sink with both copies of a run stop together | A limit. Output waits until either returns, and nothing is lost | `outputWaitsWithoutAReportedLossWhileBothHoldersAreDown`; `outputResumesWhenEitherHolderReturns` |
 
 The last case is the only failure among the simulation's seeds 0 to 9999 at commit 7fdf2227: in seed 8463, two micro-batches had just the two failed nodes as holders.
 
-## Why two copies cannot cover the open cases
+## Why two copies cannot cover the last two cases
 
 A [repair](bug-repair-ends-with-one-copy.md) takes time, so the two disks can always fail within it.
 

@@ -20,4 +20,4 @@ The tester's cursors are zeros, so they compress almost completely. Hashes, whic
 
 A controller that votes must have synced the committed metadata, or an acknowledged commit would be on one disk. Cursors are arbitrary bytes, and the limits admit 20 MiB of them.
 There are more such states than contents of 8 MiB, so no encoding holds them all. An empty directory has no file to reuse, and could not reserve space earlier.
-Lowering the limits would refuse metadata that released clusters hold. `storesALargeRandomSnapshotOnce8MebibytesAreFree` is the expected failure.
+Lowering the limits would refuse metadata that released clusters hold. So this is a limit, and the warning that names the space is its guard.

@@ -42,6 +42,7 @@ class AlertRulesTest {
         new Failure("NoControllerLeader", "controller_leader", "0+0x70"),
         new Failure("OutputStalled", "sink_pending_age_seconds", "0+60x70"),
         new Failure("ResultsLost", "sink_lost_results", "1x70"),
+        new Failure("InputLost", "lost_input", "1x70"),
         new Failure("EventsRefused", "source_refused_events_total", "0+1x70"),
         new Failure(
             "ResultsLate",

@@ -108,6 +108,13 @@ public final class HistoryRequests {
     }
   }
 
+  /** Ends the calls that wait for scoring with {@code status}. */
+  public void failWaitingCalls(Status status) {
+    while (!waitingCalls.isEmpty()) {
+      waitingCalls.removeFirst().failure().accept(status);
+    }
+  }
+
   /** Finds the version that {@code request} selects. The replica must be current. */
   void selectModel(
       ExportModelRequest request, Consumer<Status> failure, Consumer<Checkpoint> reader) {

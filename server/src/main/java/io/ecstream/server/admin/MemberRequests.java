@@ -9,6 +9,7 @@ import io.ecstream.protocol.v1.ActiveNodes;
 import io.ecstream.protocol.v1.ChangeMembersRequest;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.protocol.v1.MemberList;
+import io.ecstream.server.holder.InputLossDetector;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.metadata.MemberDependencies;
 import io.ecstream.server.metadata.MetadataReplica;
@@ -30,9 +31,15 @@ public final class MemberRequests {
   private final Environment environment;
   private final MetadataReplica replica;
   private final ClusterView view;
+  private final InputLossDetector lossDetector;
 
-  public MemberRequests(Environment environment, MetadataReplica replica, ClusterView view) {
+  public MemberRequests(
+      Environment environment,
+      MetadataReplica replica,
+      ClusterView view,
+      InputLossDetector lossDetector) {
     this.environment = environment;
+    this.lossDetector = lossDetector;
     this.replica = replica;
     this.view = view;
   }
@@ -44,8 +51,17 @@ public final class MemberRequests {
             .build());
   }
 
+  /** Fails while a removal waits for a cluster that has lost input, since it would never end. */
   public void listMembers(Responder<MemberList> responder) {
-    replica.readCurrentState(responder::fail, state -> responder.respond(describeMembers(state)));
+    replica.readCurrentState(
+        responder::fail,
+        state ->
+            lossDetector
+                .findLoss()
+                .filter(_ -> hasBlockedRemoval(state))
+                .ifPresentOrElse(
+                    loss -> responder.fail(loss.toStatus()),
+                    () -> responder.respond(describeMembers(state))));
   }
 
   public void changeMembers(ChangeMembersRequest request, Responder<MemberList> responder) {
@@ -104,6 +120,12 @@ public final class MemberRequests {
     } catch (ConfigException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
+  }
+
+  private static boolean hasBlockedRemoval(MetadataState state) {
+    return state.getMembers().getMembership().getMembersList().stream()
+        .filter(member -> member.getState() == Member.State.STATE_LEAVING)
+        .anyMatch(member -> MemberDependencies.findDependency(state, member.getId()).isPresent());
   }
 
   private static MemberList describeMembers(MetadataState state) {

@@ -37,6 +37,7 @@ public final class NodeServices {
   private final MemberReporter reporter;
   private final CopyReports copyReports;
   private final CopyCounter copyCounter;
+  private final InputLossDetector lossDetector;
 
   public NodeServices(Environment nodeEnvironment, ClusterConfig config, NodeStorage storage) {
     this.storage = storage;
@@ -62,6 +63,7 @@ public final class NodeServices {
         new ProcessorPool.Choice(environment.getNetwork()::isConnected, "");
     copyReports.addContributor(report -> report.setCanDispatch(loader.hasProcessors(connected)));
     copyCounter = new CopyCounter(environment, replica, view, copyReports);
+    lossDetector = new InputLossDetector(environment, replica, holder, copyReports);
     replacer = new HolderReplacer(environment.getNodeId(), view, replica, liveness, copyReports);
     reporter =
         new MemberReporter(
@@ -86,6 +88,10 @@ public final class NodeServices {
 
   public CopyReports getCopyReports() {
     return copyReports;
+  }
+
+  public InputLossDetector getLossDetector() {
+    return lossDetector;
   }
 
   public MetadataReplica getReplica() {
@@ -163,6 +169,7 @@ public final class NodeServices {
     holder.poll(nowNanos);
     if (copyReports.poll(nowNanos)) {
       copyCounter.updateCount(nowNanos);
+      lossDetector.evaluateReports(nowNanos);
     } else if (!replica.isConnected()) {
       copyCounter.clearCheckpoints();
     }

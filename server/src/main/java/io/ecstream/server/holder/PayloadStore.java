@@ -44,6 +44,9 @@ final class PayloadStore {
      */
     boolean hasFailedRead;
 
+    /** Whether the last read of {@code stored} returned no payload. */
+    boolean isUnreadable;
+
     Entry(int checksum) {
       this.checksum = checksum;
     }
@@ -114,6 +117,12 @@ final class PayloadStore {
   boolean containsRecord(RecordReference reference) {
     Entry entry = findEntry(reference.getId(), reference.getChecksum());
     return entry != null && (entry.isSynced() || entry.isSyncing());
+  }
+
+  /** Returns whether the record is here in any state, unless its last read returned nothing. */
+  boolean canSupplyRecord(RecordReference reference) {
+    Entry entry = findEntry(reference.getId(), reference.getChecksum());
+    return entry != null && (!entry.isUnreadable || entry.isSyncing());
   }
 
   /**
@@ -222,6 +231,9 @@ final class PayloadStore {
           Optional<ByteString> payload = value.filter(entry::matchesChecksum);
           boolean isCurrent = entries.get(id) == entry && stored.equals(entry.stored);
           boolean hasFailed = payload.isEmpty() || !stored.isRecoverable();
+          if (isCurrent) {
+            entry.isUnreadable = payload.isEmpty();
+          }
           if (isCurrent && entry.hasFailedRead != hasFailed) {
             entry.hasFailedRead = hasFailed;
             if (entry.hasFailedRead) {
@@ -272,6 +284,7 @@ final class PayloadStore {
       }
       entry.stored = stored.get();
       entry.hasFailedRead = false;
+      entry.isUnreadable = false;
       changeListener.accept(id);
     } else {
       if (entry.stored == null) {

@@ -78,14 +78,14 @@ final class FilteredFeeds {
 
   private final ScanScheduler scheduler;
   private final ResultStore store;
-  private final LostResults lostResults;
+  private final FeedErrors errors;
   private final List<Feed> feeds = new ArrayList<>();
   private final Interval pollInterval = Interval.ofNanos(FILTER_POLL_INTERVAL_NANOS);
 
-  FilteredFeeds(ScanScheduler scheduler, ResultStore store, LostResults lostResults) {
+  FilteredFeeds(ScanScheduler scheduler, ResultStore store, FeedErrors errors) {
     this.scheduler = scheduler;
     this.store = store;
-    this.lostResults = lostResults;
+    this.errors = errors;
   }
 
   void addFeed(
@@ -136,7 +136,7 @@ final class FilteredFeeds {
     }
     if (status.isOk()) {
       feed.nextOffset = Math.max(feed.nextOffset, store.getStartOffset());
-      lostResults.findError(feed.nextOffset).ifPresent(feed.stream::close);
+      errors.findError(feed.nextOffset).ifPresent(feed.stream::close);
     } else {
       feed.stream.close(status);
     }

@@ -5,6 +5,7 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.Member;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
+import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.metadata.MetadataReplica;
 import io.ecstream.server.metadata.MetadataState;
 import io.ecstream.server.metadata.SubscriptionFilter;
@@ -25,14 +26,15 @@ public final class ResultServer {
   private final PositionAdvancer positionAdvancer;
 
   public ResultServer(
-      Environment environment, MetadataReplica replica, ResultStore store, ClusterConfig config) {
+      Environment environment, NodeServices services, ResultStore store, ClusterConfig config) {
     announcer = new PairAnnouncer(config);
-    this.replica = replica;
+    replica = services.getReplica();
     fetchHandler = new ResultFetchHandler(environment.getNetwork(), replica, store);
     lostResults = new LostResults(store, config.getNodeIds(NodeRole.SOURCE), this::hasNeverStarted);
     repair = new ResultRepair(environment, store, lostResults, config.getNodeIds(NodeRole.SOURCE));
-    feeds = new SubscriberFeeds(environment, store, lostResults);
-    filteredFeeds = new FilteredFeeds(new ScanScheduler(environment, store), store, lostResults);
+    FeedErrors errors = new FeedErrors(store, lostResults, services.getLossDetector());
+    feeds = new SubscriberFeeds(environment, store, errors);
+    filteredFeeds = new FilteredFeeds(new ScanScheduler(environment, store), store, errors);
     positionAdvancer = new PositionAdvancer(new ScanScheduler(environment, store), store, replica);
   }
 

@@ -66,13 +66,13 @@ final class SubscriberFeeds {
 
   private final Environment environment;
   private final ResultStore store;
-  private final LostResults lostResults;
+  private final FeedErrors errors;
   private final List<Feed> feeds = new ArrayList<>();
 
-  SubscriberFeeds(Environment environment, ResultStore store, LostResults lostResults) {
+  SubscriberFeeds(Environment environment, ResultStore store, FeedErrors errors) {
     this.environment = environment;
     this.store = store;
-    this.lostResults = lostResults;
+    this.errors = errors;
   }
 
   void addFeed(
@@ -122,7 +122,7 @@ final class SubscriberFeeds {
       } else {
         feed.endOffset = endOffset;
         sendResults(feed);
-        lostResults.findError(feed.nextOffset).ifPresent(feed.stream::close);
+        errors.findError(feed.nextOffset).ifPresent(feed.stream::close);
       }
       if (feed.stream.isReady()
           && (isMarkDue(feed, nowNanos) || feed.heartbeatInterval.tryRestart(nowNanos))) {

@@ -187,5 +187,8 @@ public final class Timeouts {
   /** A gap that the peer reports for less time may be a transient read error or a late message. */
   public static final long RESULT_LOSS_TIMEOUT_NANOS = MILLISECONDS.toNanos(5000);
 
+  /** Exceeds the age of any current copy report, so that no outdated one can confirm a loss. */
+  public static final long INPUT_LOSS_TIMEOUT_NANOS = 2 * LIVENESS_TIMEOUT_NANOS;
+
   private Timeouts() {}
 }

@@ -9,6 +9,7 @@ import io.ecstream.protocol.v1.ResultBatch;
 import io.ecstream.server.admin.ChangeRequests;
 import io.ecstream.server.admin.HistoryRequests;
 import io.ecstream.server.admin.MemberRequests;
+import io.ecstream.server.holder.InputLoss;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.metadata.HistoryFilter;
@@ -26,6 +27,7 @@ import io.ecstream.server.wire.Checkpoint;
 import io.ecstream.server.wire.CopyReport;
 import io.ecstream.server.wire.NodeMessage;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -66,14 +68,16 @@ public final class SinkRole implements Role {
             storedResults,
             environment.getMaxQueueBytes(),
             RESULT_WRITE_DELAY_NANOS);
-    resultServer = new ResultServer(environment, services.getReplica(), store, config);
+    resultServer = new ResultServer(environment, services, store, config);
     producer = new ResultProducer(environment, config, services, store, pair);
     reporter = new CheckpointReporter(environment, services.getReplica());
     requests = new SinkRequests(environment, services.getReplica());
     subscriberRequests = new SubscriberRequests(services.getReplica(), resultServer);
     historyRequests = new HistoryRequests(environment, services.getReplica());
     changeRequests = new ChangeRequests(environment, services.getReplica(), historyRequests);
-    memberRequests = new MemberRequests(environment, services.getReplica(), services.getView());
+    memberRequests =
+        new MemberRequests(
+            environment, services.getReplica(), services.getView(), services.getLossDetector());
     services.getCopyReports().addContributor(this::describeCopies);
     services.getView().addListener(producer::replaceConfig);
     services.getView().addListener(resultServer::replaceConfig);
@@ -161,6 +165,7 @@ public final class SinkRole implements Role {
       resultServer.pollFeeds(
           pair.getNumber(), canProduceResults(), checkpoint.getNextOffset(), nowNanos);
       historyRequests.poll(checkpoint);
+      findInputLoss().ifPresent(loss -> historyRequests.failWaitingCalls(loss.toStatus()));
       resultServer.repairGaps(
           pair.getNumber(),
           pair.getPeerId(),
@@ -178,7 +183,12 @@ public final class SinkRole implements Role {
 
   @Override
   public boolean isHealthy() {
-    return canProduceResults() && !hasLostResults();
+    return canProduceResults() && !hasLostResults() && findInputLoss().isEmpty();
+  }
+
+  @Override
+  public Optional<String> findFailure() {
+    return findInputLoss().map(InputLoss::describeLoss);
   }
 
   /** Returns whether a retained result is missing on every running node. */
@@ -188,8 +198,15 @@ public final class SinkRole implements Role {
 
   private void describeCopies(CopyReport.Builder report) {
     if (pair.isMember()) {
-      report.putSyncedOffsets(pair.getNumber(), store.getSyncedOffset());
+      report
+          .putSyncedOffsets(pair.getNumber(), store.getSyncedOffset())
+          .setNextBatch(producer.getCheckpoint().getNextBatch())
+          .setIsStalled(producer.isStalled(environment.getNanoTime()));
     }
+  }
+
+  private Optional<InputLoss> findInputLoss() {
+    return services.getLossDetector().findLoss();
   }
 
   private boolean canProduceResults() {

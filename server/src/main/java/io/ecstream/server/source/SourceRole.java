@@ -8,6 +8,7 @@ import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.OpenProducerResponse;
 import io.ecstream.protocol.v1.ProduceResponse;
+import io.ecstream.server.holder.InputLoss;
 import io.ecstream.server.holder.NodeServices;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.metadata.BacklogCharge;
@@ -178,7 +179,7 @@ public final class SourceRole implements Role {
     replicator.poll(nowNanos);
     runs.takeRuns(order.getNextOffset(), services.isUpdateChainBehind(), nowNanos)
         .forEach(this::startRun);
-    heartbeats.poll(() -> isActive() && isHealthy(), nowNanos);
+    heartbeats.poll(() -> isActive() && findCommitFailure().isEmpty(), nowNanos);
     resultBackup.poll(nowNanos);
     services.poll(this::isHealthy, nowNanos);
     return shares.getUncommittedBytes() > 0 ? BUSY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS;
@@ -194,9 +195,17 @@ public final class SourceRole implements Role {
     return replicator.getPendingCount();
   }
 
-  /** Returns why this source cannot commit, if it cannot. */
   @Override
   public Optional<String> findFailure() {
+    return describeInputLoss().or(this::findCommitFailure);
+  }
+
+  private Optional<String> describeInputLoss() {
+    return services.getLossDetector().findLoss().map(InputLoss::describeLoss);
+  }
+
+  /** Heartbeats report only this, so that producers keep sending during a loss and learn of it. */
+  private Optional<String> findCommitFailure() {
     if (!replica.isConnected()) {
       return Optional.of("no controller with a quorum answers");
     }
@@ -224,6 +233,9 @@ public final class SourceRole implements Role {
   private Optional<String> findRefusalReason(String producerId, long chargedBytes) {
     if (!replica.isSessionOpen()) {
       return Optional.of("the source is starting and has not reached the controllers yet");
+    }
+    if (services.getLossDetector().findLoss().isPresent()) {
+      return describeInputLoss();
     }
     if (!isActive()) {
       return Optional.of(environment.getNodeId() + " is joining or leaving the cluster");

@@ -21,6 +21,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.distribution.TimeWindowMax;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -149,6 +150,11 @@ public final class ObservedSink implements Role {
   @Override
   public boolean isHealthy() {
     return sink.isHealthy();
+  }
+
+  @Override
+  public Optional<String> findFailure() {
+    return sink.findFailure();
   }
 
   private boolean isStarting(long nowNanos) {

@@ -1,7 +1,6 @@
 package io.ecstream.server.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
@@ -12,7 +11,6 @@ import io.ecstream.server.storage.Disk;
 import io.ecstream.server.wire.RaftEntry;
 import io.ecstream.server.wire.RaftLogRecord;
 import io.ecstream.server.wire.RaftSnapshot;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -121,16 +119,6 @@ final class LogFilesTest {
       assertThat(new LogFiles(disk, "cluster").recoverLog().getSnapshot().equals(snapshot))
           .isTrue();
     }
-  }
-
-  @Test
-  @ExpectedFailure("no encoding stores 12 MiB of random bytes in 8 MiB")
-  void storesALargeRandomSnapshotOnce8MebibytesAreFree() throws IOException {
-    LogFiles files = openWithFreeBytes(8 << 20);
-
-    assertThatCode(
-            () -> files.writeRecord(createRecord(3, 1).setSnapshot(createSnapshot(12 << 20, 0)), 3))
-        .doesNotThrowAnyException();
   }
 
   @Test

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ecstream.config.NodeRole;
 import io.ecstream.server.wire.NodeMessage;
-import io.ecstream.testing.ExpectedFailure;
+import io.grpc.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,14 +28,20 @@ final class DoubleFailureTest {
   }
 
   @Test
-  @ExpectedFailure("a result has two copies, and its payload is released")
-  void resultsSurviveTheLossOfASecondDiskBeforeTheRepair() {
+  void namesTheResultsThatASecondDiskLosesBeforeTheRepair() {
     readWithoutCommitting();
     run.runForMillis(2000);
 
     run.cluster.getNodes(NodeRole.SINK).forEach(run::destroyNode);
+    run.subscriber.setReading(false);
+    run.cluster.getNodes(NodeRole.SINK).forEach(SimulatedNode::start);
 
-    readFromCommittedPosition();
+    long position = run.cluster.history.getState().getSubscriptions().getRetainedOffset();
+    Status status =
+        SinkReader.readUntilError(run.cluster, run.cluster.getNode("sink-0"), "default", position);
+    assertThat(status.getCode()).isEqualTo(Status.Code.DATA_LOSS);
+    assertThat(status.getDescription())
+        .contains("offsets %d to %d".formatted(position, run.getOrder().getNextOffset() - 1));
   }
 
   @ParameterizedTest
@@ -46,9 +52,14 @@ final class DoubleFailureTest {
   }
 
   @Test
-  @ExpectedFailure("no running node has the payload")
-  void outputContinuesWithoutTheSourceAndTheSinkThatHoldBothCopies() {
-    var _ = crashSourceAndSinkWithBothCopies();
+  void outputWaitsWithoutAReportedLossWhileBothHoldersAreDown() {
+    List<SimulatedNode> holders = crashSourceAndSinkWithBothCopies();
+    run.runForMillis(10_000);
+
+    assertThat(run.subscriber.getDurableOffset()).isLessThan(run.getOrder().getNextOffset());
+    assertThat(run.cluster.getNodes(NodeRole.SOURCE, NodeRole.SINK))
+        .noneMatch(LossRun::reportsLoss);
+    holders.forEach(SimulatedNode::start);
     run.consumeAllResults();
   }
 

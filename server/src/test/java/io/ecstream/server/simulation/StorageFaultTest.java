@@ -12,7 +12,6 @@ import io.ecstream.server.results.ResultStore;
 import io.ecstream.server.simulation.Scenario.Kind;
 import io.ecstream.server.sink.ClientConnection;
 import io.ecstream.server.sink.SinkRole;
-import io.ecstream.testing.ExpectedFailure;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -182,7 +181,6 @@ final class StorageFaultTest {
   }
 
   @Test
-  @ExpectedFailure("no node concludes that every copy of an input record is lost")
   void reportsTheLossOfEveryCopyOfAnInputRecord() {
     storePayload();
     holders.forEach(SimulatedNode::crash);
