@@ -1,5 +1,7 @@
 # After a restore, `consume` dropped the rows that an archive lacked
 
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
+
 - **Found by:** an independent model tester (sinks and subscribers).
 - **Symptom:** The output was copied at offset 100 and truncated at 200, and the cluster was restored to position 150. The next run continued at 150 and exited 0, so offsets 100 to 149 were in no file.
   After a truncation without a copy, it saved no recent rows and reported nothing.

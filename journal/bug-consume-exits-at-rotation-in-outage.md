@@ -1,5 +1,7 @@
 # `consume` exited if its file was rotated during an outage
 
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
+
 - **Found by:** an independent model tester (clients).
 - **Symptom:** A running `consume` exited 1 if its file was renamed while two controllers or two of three processors were paused for 40 s. Without the rotation it waited. `kafka export` exited if it started while scoring was stopped. Nothing was lost.
 - **Cause:** After a rotation, it lists and opens the subscription again, and each call ended at the client's timeout of 30 s. A sink accepts no subscriber that waits for stopped scoring.

@@ -1,5 +1,7 @@
 # `consume` skipped new results after a restore
 
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
+
 - **Found by** an independent model tester of recovery.
 - **Symptom.** It committed the end of a renamed file whose uncommitted rows the restore had discarded.
 - **Cause.** An offset did not identify a history.

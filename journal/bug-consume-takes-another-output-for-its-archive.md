@@ -1,5 +1,7 @@
 # `consume` took another output for its archive
 
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
+
 - **Found by:** an independent model tester (Kafka connectors and `consume`).
 - **Symptom:** Two subscriptions wrote `out` and `out-b`. `out` was copied, got 500 further rows and was truncated, as by `copytruncate`. Neither the copy nor the new file had those rows, and no error showed.
 - **Cause:** `ArchiveFinder` selects the longest file whose name starts with the output's and which has the same first rows. That was `out-b`.

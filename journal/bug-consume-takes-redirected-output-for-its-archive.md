@@ -1,4 +1,6 @@
-# `consume` takes a redirected output for its archive (open)
+# `consume` takes a redirected output for its archive
+
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
 
 - **Found by:** an independent model tester (Kafka connectors and `consume`), as the remainder of [another fix](bug-consume-takes-another-output-for-its-archive.md).
 - **Symptom:** Two subscriptions ran `consume --output out` and `consume > out-b`. `out` was copied to `out.1`, got 500 further rows and was truncated, as by `copytruncate`.

@@ -1,5 +1,7 @@
 # `consume` could not restore the rows that a copy lacked
 
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
+
 - **Found by** a model that read this journal; the manual listed it as a limit.
 - **Symptom.** After `copytruncate`, committed rows were lost, with exit code 1, if power failed or if more than 64 MiB arrived between the copy and the truncation.
 - **Cause.** The ring buffer of the state file was not synced, and overwrote rows regardless of copies.

@@ -1,5 +1,7 @@
 # `consume` discarded its recent rows after a deletion between two runs
 
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
+
 - **Found by** a model that read this journal.
 - **Symptom.** The output was copied to another directory, grew, and was deleted while `consume` was stopped. The next run printed nothing, and overwrote the only copy of the later rows, in the state file.
 - **Cause.** An absent output without an archive was assumed to be moved.

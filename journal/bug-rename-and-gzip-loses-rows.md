@@ -1,5 +1,7 @@
 # `consume` lost rows when its output was renamed and compressed
 
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
+
 - **Found by** an independent model tester of the file commands.
 - **Symptom.** With logrotate's `compress` and 50 ms per write, 830 to 1,885 of 40,000 committed rows were in no file, with exit code 0.
   A rename while `consume` opened the file ended it with "no such file or directory".

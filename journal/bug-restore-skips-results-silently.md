@@ -4,7 +4,7 @@
 - **Symptom:** A subscriber at offset 200 continued there after a restore to offset 100, and released 100 new results unread.
 - **Cause:** A restore uses offsets again, and nothing else identified a result.
 - **Fix:** Each response has the lineage's token for its `next_offset`. Clients return the pair with each call and commit, and programs store it with their offset. When the token changes, the readers restart, because a call that was opened earlier was verified against an earlier token.
-- **Rejected:** Verifying an offset without a token. It is the same request as a deliberate seek, and a restore is the same event as a restart to the cluster, so a refusal would also stop correct programs. That case stays open.
+- **Rejected:** Verifying an offset without a token. It is the same request as a deliberate seek, and a restore is the same event as a restart to the cluster, so a refusal would also stop correct programs. A later rule [refuses only the offsets that a restore can affect](offsets-without-a-history-token.md).
 - **Test:** `test_restore.py`, `StaleCallTest`, and a trace in `subscriber-traces.txt`.
 - **Cost:** Three new protocol fields. Subscribers reopen their calls once or twice after a controller starts.
 
@@ -27,4 +27,4 @@ Only the client has the difference, and the token is how it sends it.
 | Recognize restored files by their inodes or times | A volume snapshot keeps both, and a moved directory changes them |
 | Have the operator mark a restore | This bug already requires an operator who omits a step of the restore |
 
-`test_restore.py` has the expected failure.
+[The rule that was chosen](offsets-without-a-history-token.md) refuses both runs, and accepts the ordinary restarts.

@@ -1,5 +1,7 @@
 # `consume` lost rows after a truncation that left some bytes
 
+> Superseded by [consume rotates its own files](consume-rotates-its-own-files.md).
+
 - **Found by** two independent model testers, of the file commands and of edge cases.
 - **Symptom.** The 100 rows between a copy and the truncation were in no file if the truncation kept the header, or if `consume` was killed
   after a write that raced with the truncation had left a hole.

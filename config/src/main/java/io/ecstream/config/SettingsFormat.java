@@ -60,7 +60,8 @@ public final class SettingsFormat {
     return document;
   }
 
-  private static long parseByteCount(String text) {
+  /** Parses a positive size such as {@code 1000000} or {@code 64MiB}. */
+  public static long parseByteCount(String text) {
     for (int index = 0; index < BYTE_UNITS.size(); index++) {
       String unit = BYTE_UNITS.get(index);
       if (text.endsWith(unit)) {

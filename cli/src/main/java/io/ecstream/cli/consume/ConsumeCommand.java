@@ -1,15 +1,12 @@
 package io.ecstream.cli.consume;
 
 import io.ecstream.cli.ConfigOption;
-import io.ecstream.cli.ControlCharacters;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.StandardOutput;
+import io.ecstream.cli.consume.SubscriptionClient.Reader;
 import io.ecstream.cli.csv.ResultFormat;
-import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
-import io.ecstream.client.ClientException;
-import io.ecstream.client.Subscriber;
-import io.ecstream.client.UnknownOutcomeException;
+import io.ecstream.files.FileSync;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
@@ -19,9 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,19 +28,14 @@ import picocli.CommandLine.Spec;
     name = "consume",
     description = {
       "Write results as CSV as they arrive.",
-      "Starts at the subscription's position. Killed and run again, it continues --output with no"
-          + " gap or repeat, also if that file was rotated."
+      "Starts at the subscription's position. Killed and run again, it continues --output or"
+          + " --output-directory with no gap or repeat. To rotate files, use --output-directory."
     })
 public final class ConsumeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConfigOption configOption;
   @Mixin private SubscriptionOptions subscriptionOptions;
-
-  @Option(
-      names = "--output",
-      paramLabel = "FILE",
-      description = "The file to create or continue. Default: standard output.")
-  private @Nullable Path outputFile;
+  @Mixin private OutputOptions outputOptions;
 
   @Option(names = "--until-end", description = "Exit after the events acknowledged at the start.")
   private boolean stopsAtEnd;
@@ -57,10 +47,6 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   private final Duration callTimeout;
 
-  private interface ClusterCall<T> {
-    T callCluster() throws InterruptedException;
-  }
-
   public ConsumeCommand() {
     this(ClientConfig.DEFAULT_TIMEOUT);
   }
@@ -70,196 +56,17 @@ public final class ConsumeCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
+  public Integer call() throws IOException, InterruptedException {
+    outputOptions.validateOptions();
     ClientConfig config = ClientConfigs.create(configOption.readConfig()).withTimeout(callTimeout);
     try (ProgressReporter progress = new ProgressReporter(getErrors(), "results written")) {
       WaitReasons waits = new WaitReasons(config);
       progress.setWaitReasonSupplier(waits::findReason);
-      Subscription subscription = fetchSubscription(config);
-      long position = subscription.getPosition();
-      if (position > 0) {
-        getErrors()
-            .printf(
-                "Subscription '%s' continues at offset %s.%n", subscription.getName(), position);
-      }
-      if (outputFile == null || outputFile.toString().equals("-")) {
-        try (PipeDescriptor pipe =
-            PipeDescriptor.isPipe(Path.of("/dev/stdout"))
-                ? PipeDescriptor.duplicateStandardOutput()
-                : null) {
-          copyToStream(config, subscription, new StandardOutput(), pipe, progress, waits);
-        }
-      } else if (Files.exists(outputFile) && !Files.isRegularFile(outputFile)) {
-        try (OutputStream device = Files.newOutputStream(outputFile);
-            PipeDescriptor pipe =
-                PipeDescriptor.isPipe(outputFile) ? PipeDescriptor.openPipe(outputFile) : null) {
-          copyToStream(config, subscription, device, pipe, progress, waits);
-        }
-      } else {
-        copyToFile(config, subscription, outputFile, progress, waits);
-      }
+      new Run(new SubscriptionClient(config, subscriptionOptions.getName()), progress, waits)
+          .copyToOutput();
       progress.printSummary();
     }
     return 0;
-  }
-
-  private Subscription fetchSubscription(ClientConfig config) throws InterruptedException {
-    try (AdminClient admin = new AdminClient(config)) {
-      List<Subscription> subscriptions = admin.listSubscriptions().getSubscriptionsList();
-      return subscriptions.stream()
-          .filter(subscription -> subscription.getName().equals(subscriptionOptions.getName()))
-          .findAny()
-          .orElseThrow(
-              () ->
-                  new IllegalArgumentException(
-                      "subscription '%s' does not exist; pass one of %s with --subscription, or run 'ecstream subscription create'"
-                          .formatted(
-                              subscriptionOptions.getName(),
-                              subscriptions.stream()
-                                  .map(Subscription::getName)
-                                  .map(ControlCharacters::escapeText)
-                                  .toList())));
-    }
-  }
-
-  private void copyToStream(
-      ClientConfig config,
-      Subscription subscription,
-      OutputStream stream,
-      @Nullable PipeDescriptor pipe,
-      ProgressReporter progress,
-      WaitReasons waits)
-      throws IOException, InterruptedException, ExecutionException {
-    ResultOutput output = pipe == null ? new StreamOutput(stream) : new PipeOutput(stream, pipe);
-    try (Subscriber subscriber =
-            retryAfterTimeouts(() -> Subscriber.open(config, subscription.getName()));
-        StopSignal stopSignal = new StopSignal()) {
-      output.tryWriteRows(
-          getFormat().getHeaderLine().getBytes(StandardCharsets.UTF_8), subscriber.getNextOffset());
-      new ResultCopier(subscriber, output, getFormat())
-          .copyResults(getEndOffset(subscription), stopSignal, progress, waits);
-    }
-  }
-
-  /** Opens {@code path} again after each rotation. */
-  private void copyToFile(
-      ClientConfig config,
-      Subscription initialSubscription,
-      Path path,
-      ProgressReporter progress,
-      WaitReasons waits)
-      throws IOException, InterruptedException, ExecutionException {
-    if (path.toString().endsWith(".gz")) {
-      throw new IllegalArgumentException(
-          "--output %s: results are written uncompressed; choose a name without .gz"
-              .formatted(path));
-    }
-    long endOffset = getEndOffset(initialSubscription);
-    Subscription subscription = initialSubscription;
-    // Names the rows of the rotated files, which a restore before the next opening can discard.
-    String historyToken = "";
-    while (true) {
-      try (OutputState state = OutputState.open(path)) {
-        state.selectOwner(config.clusterId(), subscription);
-        subscription = completeRotation(config, subscription, state);
-        try (Subscriber subscriber =
-                openSubscriber(
-                    config, subscription, initialSubscription.getCreationToken(), historyToken);
-            StopSignal stopSignal = new StopSignal();
-            ResultFile file = ResultFile.tryOpen(path, state, subscription, getFormat())) {
-          if (file != null) {
-            ResultCopier copier = new ResultCopier(subscriber, file, getFormat());
-            boolean isAtEnd =
-                copier.copyResults(endOffset, stopSignal, progress, waits) >= endOffset;
-            historyToken = subscriber.getHistoryToken();
-            boolean isErased = file.finishWrites();
-            if ((isAtEnd && !isErased) || stopSignal.isReceived()) {
-              return;
-            }
-          }
-        }
-      } catch (UnknownOutcomeException _) {
-        // A restore can end the outage, so the file is compared with the position after it.
-        subscription = retryAfterTimeouts(() -> fetchSubscription(config));
-        continue;
-      }
-      subscription = retryAfterTimeouts(() -> fetchSubscription(config));
-      getErrors()
-          .printf(
-              "%s was renamed, removed or modified; reopening it at offset %s.%n",
-              path, subscription.getPosition());
-    }
-  }
-
-  /** Returns the subscription, whose position then follows the rows of the rotated file. */
-  private Subscription completeRotation(
-      ClientConfig config, Subscription subscription, OutputState state)
-      throws IOException, InterruptedException {
-    RotationRecovery recovery = new RotationRecovery(state, subscription);
-    if (!recovery.isNeeded()) {
-      return subscription;
-    }
-    long offset = recovery.completeRotation();
-    recovery
-        .getHiddenRecoveryFile()
-        .ifPresent(
-            path ->
-                getErrors()
-                    .printf(
-                        "%s was moved or deleted since the last run, and continues at offset %s. If it was deleted, recover its last rows from %s, which the next move or deletion replaces.%n",
-                        state.output, offset, path));
-    if (offset > subscription.getPosition()) {
-      try (Subscriber subscriber =
-          Subscriber.open(config, subscription.getName(), offset, state.getHistoryToken())) {
-        subscriber.commit(offset);
-      } catch (UnknownOutcomeException e) {
-        throw e;
-      } catch (ClientException e) {
-        throw new IOException(
-            "cannot continue after the rotated file's rows from offset %d on: %s. If the cluster was restored, discard those rows and delete %s"
-                .formatted(subscription.getPosition(), e.getMessage(), state.path));
-      }
-      getErrors().printf("The rotated file has the rows below offset %s.%n", offset);
-      subscription = fetchSubscription(config);
-    }
-    recovery.recordCompletion();
-    return subscription;
-  }
-
-  /** A subscriber opens any subscription of its name, and is bound to that one only afterwards. */
-  private Subscriber openSubscriber(
-      ClientConfig config, Subscription subscription, long creationToken, String historyToken)
-      throws InterruptedException {
-    Subscriber subscriber =
-        Subscriber.open(config, subscription.getName(), subscription.getPosition(), historyToken);
-    try {
-      if (fetchSubscription(config).getCreationToken() != creationToken) {
-        throw new IllegalArgumentException(
-            "subscription '%s' was deleted and created again, so its position may not follow the written rows; run the command again to read the new one"
-                .formatted(subscription.getName()));
-      }
-      return subscriber;
-    } catch (RuntimeException | InterruptedException e) {
-      subscriber.close();
-      throw e;
-    }
-  }
-
-  /** Once the cluster has answered a call, a timeout means an outage and not a wrong address. */
-  private static <T> T retryAfterTimeouts(ClusterCall<T> call) throws InterruptedException {
-    while (true) {
-      try {
-        return call.callCluster();
-      } catch (UnknownOutcomeException _) {
-        // WaitReasons reports the outage.
-      }
-    }
-  }
-
-  private long getEndOffset(Subscription subscription) {
-    return Math.min(
-        subscriptionOptions.getEndOffset(),
-        stopsAtEnd ? subscription.getPosition() + subscription.getLag() : Long.MAX_VALUE);
   }
 
   private PrintWriter getErrors() {
@@ -268,5 +75,129 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   private ResultFormat getFormat() {
     return writesServedPredictions ? ResultFormat.WITH_SERVED_PREDICTION : ResultFormat.DEFAULT;
+  }
+
+  /** One execution of the command. A file's position is read only after its state is locked. */
+  private final class Run {
+    private final SubscriptionClient client;
+    private final ProgressReporter progress;
+    private final WaitReasons waits;
+
+    Run(SubscriptionClient client, ProgressReporter progress, WaitReasons waits) {
+      this.client = client;
+      this.progress = progress;
+      this.waits = waits;
+    }
+
+    void copyToOutput() throws IOException, InterruptedException {
+      Path directory = outputOptions.getDirectory();
+      Path file = outputOptions.getFile();
+      if (directory != null) {
+        copyToDirectory(directory);
+      } else if (file == null) {
+        try (PipeDescriptor pipe =
+            PipeDescriptor.isPipe(Path.of("/dev/stdout"))
+                ? PipeDescriptor.duplicateStandardOutput()
+                : null) {
+          copyToStream(new StandardOutput(), pipe);
+        }
+      } else if (outputOptions.isDevice()) {
+        try (OutputStream device = Files.newOutputStream(file);
+            PipeDescriptor pipe =
+                PipeDescriptor.isPipe(file) ? PipeDescriptor.openPipe(file) : null) {
+          copyToStream(device, pipe);
+        }
+      } else {
+        copyToFile(file);
+      }
+    }
+
+    private void copyToStream(OutputStream stream, @Nullable PipeDescriptor pipe)
+        throws IOException, InterruptedException {
+      ResultOutput output = pipe == null ? new StreamOutput(stream) : new PipeOutput(stream, pipe);
+      try (Reader reader = client.openReader();
+          StopSignal stopSignal = new StopSignal()) {
+        long position = reader.subscription().getPosition();
+        try {
+          output.writeRows(
+              getFormat().getHeaderLine().getBytes(StandardCharsets.UTF_8), position, "");
+        } catch (ClosedPipeException e) {
+          throw e.describePosition(position);
+        }
+        copyResults(reader, output, stopSignal);
+      }
+    }
+
+    private void copyToFile(Path path) throws IOException, InterruptedException {
+      try (OutputState state = OutputState.open(OutputPaths.forFile(path), client.getOwner())) {
+        Long firstOffset = outputOptions.getFirstOffset();
+        if (firstOffset != null) {
+          if (Files.exists(path) && Files.size(path) > getFormat().getHeaderLine().length()) {
+            throw new IllegalArgumentException(
+                "--first-offset starts a new file, but %s has rows; move it away, or omit the option to continue it"
+                    .formatted(path));
+          }
+          state.clearRows(client.commitFirstOffset(firstOffset, state));
+        }
+        try (Reader reader = client.openReader();
+            StopSignal stopSignal = new StopSignal();
+            ResultFile file = ResultFile.open(state, reader.subscription(), getFormat())) {
+          copyResults(reader, file, stopSignal);
+        }
+      }
+    }
+
+    private void copyToDirectory(Path path) throws IOException, InterruptedException {
+      createDirectory(path.toAbsolutePath());
+      try (OutputState state = OutputState.open(OutputPaths.forDirectory(path), client.getOwner());
+          ResultDirectory directory =
+              new ResultDirectory(state, getFormat(), outputOptions.getRotationLimits())) {
+        Long firstOffset = outputOptions.getFirstOffset();
+        if (firstOffset != null) {
+          directory.finishFileBelow(client.commitFirstOffset(firstOffset, state));
+        }
+        try (Reader reader = client.openReader();
+            StopSignal stopSignal = new StopSignal()) {
+          directory.continueSubscription(reader.subscription());
+          copyResults(reader, directory, stopSignal);
+        }
+        if (directory.hasUnfinishedFile()) {
+          getErrors()
+              .printf(
+                  "%s has uncommitted rows of an earlier run past this run's end, so the next run finishes it.%n",
+                  state.paths.file());
+        }
+      }
+    }
+
+    private void copyResults(Reader reader, ResultOutput output, StopSignal stopSignal)
+        throws IOException, InterruptedException {
+      Subscription subscription = reader.subscription();
+      if (subscription.getPosition() > 0) {
+        getErrors()
+            .printf(
+                "Subscription '%s' continues at offset %s.%n",
+                subscription.getName(), subscription.getPosition());
+      }
+      new ResultCopier(reader.subscriber(), output, getFormat())
+          .copyResults(getEndOffset(), stopSignal, progress, waits);
+    }
+
+    private long getEndOffset() {
+      Subscription subscription = client.getInitialSubscription();
+      return Math.min(
+          subscriptionOptions.getEndOffset(),
+          stopsAtEnd ? subscription.getPosition() + subscription.getLag() : Long.MAX_VALUE);
+    }
+
+    /** Creates {@code directory} and its missing ancestors, so that they survive a power loss. */
+    private static void createDirectory(Path directory) throws IOException {
+      Path parent = directory.getParent();
+      if (parent != null && !Files.isDirectory(directory)) {
+        createDirectory(parent);
+        Files.createDirectories(directory);
+        FileSync.syncPath(parent);
+      }
+    }
   }
 }

@@ -2,8 +2,8 @@ package io.ecstream.cli.consume;
 
 import com.google.common.hash.Hashing;
 import io.ecstream.cli.csv.ResultFormat;
+import io.ecstream.files.FileIdentity;
 import io.ecstream.files.FileSync;
-import io.ecstream.protocol.v1.Subscription;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,68 +18,63 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The file {@code .NAME.state} beside an output file. It is written before each write to the
- * output, and outlasts the process, so a rotation can be completed at any later time. Big-endian:
+ * The state file of an output. It is written before each write to the output, so the next run can
+ * tell whether another program has moved or shortened the output, and can save its recent rows. Its
+ * lock admits one writer. Big-endian:
  *
  * <pre>
  * int32  format version, 2
- * int64  hash of the cluster id and the subscription's name and creation token
- * int64  hash of the boot id while rows may be unsynced, else 0
- * int64  inode of the output, or -1 once it is deleted
+ * int64  hash of the {@link OutputOwner}
+ * int64  hash of the boot id while the output is open, else 0
+ * int64  inode of the output, or -1 if release 0.4.0 has found it deleted
  * int64  committedOffset
  * int64  nextOffset
  * int64  endBytes, the length of the output
  * int64  syncedBytes, the length up to which the row buffer is synced; not in version 1
- * int64  retractedOffset, the end of rows that were removed from the output; not in version 1
+ * int64  0, or the end of rows that release 0.4.0 removed from a renamed output; not in version 1
  * int64  the overflowPosition of the row buffer; not in version 1
  * int64  the ringOrigin of the row buffer; not in version 1
  * byte[40] historyToken in ASCII, padded with zeros; not in version 1
  * int32  length of the head, 0 if the output has no rows
- * byte[] the head: the first bytes of the output, which identify a copy of it
+ * byte[] the head: the first bytes of the output, with its header and its first offset
  * </pre>
  *
  * A {@link RowBuffer} follows.
  */
 final class OutputState implements Closeable {
-  static final int MAX_HEAD_BYTES = 2048;
-
   private static final int FORMAT_VERSION = 2;
   private static final int FIELDS_BYTES = RowBuffer.RING_OFFSET;
   private static final int TOKEN_BYTES = 40;
-  private static final int LOAD_BUFFER_BYTES = 1 << 20;
-  private static final int MAX_LINK_COUNT = 40;
+  private static final int MAX_HEAD_BYTES = 2048;
   private static final long DELETED_INODE = -1;
 
-  /** The path of the output, after symbolic links. */
-  final Path output;
-
-  final Path path;
+  final OutputPaths paths;
 
   private final FileChannel channel;
+  private final FileIdentity identity;
   private final long currentBootHash =
-      hashText(Files.readString(Path.of("/proc/sys/kernel/random/boot_id")));
-  private long ownerHash;
+      Hashing.farmHashFingerprint64()
+          .hashBytes(Files.readAllBytes(Path.of("/proc/sys/kernel/random/boot_id")))
+          .asLong();
+  private final long ownerHash;
+  private final long storedOwnerHash;
   private long bootHash;
   private long inode;
   private long committedOffset;
   private long nextOffset;
   private long endBytes;
   private long syncedBytes;
-  private long retractedOffset;
   private RowBuffer rowBuffer;
   private String historyToken;
-  private byte[] head = {};
+  private byte[] head;
 
-  private OutputState(Path output, Path path, FileChannel channel) throws IOException {
-    this.output = output;
-    this.path = path;
+  private OutputState(OutputPaths paths, OutputOwner owner, FileChannel channel)
+      throws IOException {
+    this.paths = paths;
     this.channel = channel;
-    if (channel.tryLock() == null) {
-      throw new IOException("another process is writing to %s; stop it first".formatted(output));
-    }
+    identity = new FileIdentity(paths.stateFile());
     byte[] content = Channels.newInputStream(channel).readNBytes(FIELDS_BYTES);
     ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(content, FIELDS_BYTES));
     int version = fields.getInt();
@@ -87,81 +82,72 @@ final class OutputState implements Closeable {
     if (version < 0 || version > FORMAT_VERSION) {
       throw new IOException(
           "%s has format version %d, which this release cannot read; continue with the release that wrote it"
-              .formatted(path, version));
+              .formatted(paths.stateFile(), version));
     }
-    ownerHash = fields.getLong();
+    ownerHash = owner.computeHash();
+    storedOwnerHash = fields.getLong();
+    if (storedOwnerHash != ownerHash) {
+      version = 0;
+      fields = ByteBuffer.allocate(FIELDS_BYTES);
+    }
     bootHash = fields.getLong();
     inode = fields.getLong();
     committedOffset = fields.getLong();
     nextOffset = fields.getLong();
     endBytes = fields.getLong();
-    syncedBytes = version < 2 ? 0 : fields.getLong();
-    retractedOffset = version < 2 ? 0 : fields.getLong();
-    rowBuffer =
-        version < 2
-            ? new RowBuffer(channel, RowBuffer.NO_OVERFLOW, 0)
-            : new RowBuffer(channel, fields.getLong(), fields.getLong());
-    byte[] token = new byte[version < 2 ? 0 : TOKEN_BYTES];
-    fields.get(token);
-    historyToken = new String(token, StandardCharsets.US_ASCII).trim();
+    if (version < 2) {
+      rowBuffer = new RowBuffer(channel, RowBuffer.NO_OVERFLOW, 0);
+      historyToken = "";
+    } else {
+      syncedBytes = fields.getLong();
+      nextOffset = Math.max(nextOffset, fields.getLong());
+      rowBuffer = new RowBuffer(channel, fields.getLong(), fields.getLong());
+      byte[] token = new byte[TOKEN_BYTES];
+      fields.get(token);
+      historyToken = new String(token, StandardCharsets.US_ASCII).trim();
+    }
     head = new byte[Math.clamp(fields.getInt(), 0, MAX_HEAD_BYTES)];
     fields.get(head);
   }
 
-  /** Returns whether {@code file} is, or links to, an output that has a state. */
-  static boolean hasStateFile(Path file) throws IOException {
-    return Files.exists(getStatePath(resolveLinks(file)));
-  }
-
-  private static Path resolveLinks(Path file) throws IOException {
-    Path output = file;
-    // Unlike toRealPath, this also resolves a link whose target was renamed.
-    for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(output); count++) {
-      output = output.resolveSibling(Files.readSymbolicLink(output));
-    }
-    return output;
-  }
-
-  private static Path getStatePath(Path output) {
-    return output.resolveSibling("." + output.getFileName() + ".state");
-  }
-
-  /** Opens or creates the state of the output {@code file}, and locks it. */
-  static OutputState open(Path file) throws IOException {
-    Path output = resolveLinks(file);
-    Path path = getStatePath(output);
+  /** Opens or creates the state file, and locks it. The state of another owner reads as empty. */
+  static OutputState open(OutputPaths paths, OutputOwner owner) throws IOException {
     FileChannel channel =
         FileChannel.open(
-            path,
+            paths.stateFile(),
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
-      FileSync.syncPath(path.resolveSibling("."));
-      return new OutputState(output, path, channel);
+      lockOutput(channel, paths);
+      FileSync.syncPath(paths.getDirectory());
+      return new OutputState(paths, owner, channel);
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
     }
   }
 
-  /** Ignores the state of another subscription, or one whose rows a restore has all discarded. */
-  synchronized void selectOwner(@Nullable String clusterId, Subscription subscription) {
-    long hash =
-        hashText(
-            clusterId + "\n" + subscription.getName() + "\n" + subscription.getCreationToken());
-    long position = subscription.getPosition();
-    if (hash != ownerHash || hasDiscardedRowsFrom(position)) {
-      head = hash == ownerHash && hasRowsBelow(position) ? head : new byte[0];
-      ownerHash = hash;
-      historyToken = "";
+  /** Locks {@code channel}, which is one of the files of {@code paths}, until it is closed. */
+  static void lockOutput(FileChannel channel, OutputPaths paths) throws IOException {
+    if (channel.tryLock() == null) {
+      throw new IOException(
+          "another process is writing to %s; stop it first"
+              .formatted(paths.isInDirectory() ? paths.getDirectory() : paths.file()));
     }
   }
 
-  /**
-   * Returns whether a restore of the cluster has moved the subscription back to {@code position}.
-   */
-  synchronized boolean hasDiscardedRowsFrom(long position) {
-    return position < committedOffset;
+  /** Returns whether the state file had no owner when it was opened. */
+  boolean isNew() {
+    return storedOwnerHash == 0;
+  }
+
+  boolean hasOtherOwner() {
+    return !isNew() && storedOwnerHash != ownerHash;
+  }
+
+  /** Throws if the state file was deleted, moved or replaced. */
+  void verifyPath() throws IOException {
+    identity.verifyPath();
   }
 
   /** Returns a subscriber's token that names at least the results in the output. */
@@ -169,61 +155,41 @@ final class OutputState implements Closeable {
     return historyToken;
   }
 
-  /** The next {@link #recordRows} stores {@code token}. */
-  synchronized void setHistoryToken(String token) {
-    historyToken = token;
+  /** Returns the last commit that was recorded. The subscription may have a later one. */
+  synchronized long getCommittedOffset() {
+    return committedOffset;
   }
 
-  synchronized boolean hasRows() {
-    return head.length > 0;
-  }
-
-  synchronized byte[] getHead() {
-    return head;
-  }
-
-  synchronized ResultFormat getFormat() {
-    return new String(head, StandardCharsets.UTF_8).startsWith(ResultFormat.DEFAULT.getHeaderLine())
-        ? ResultFormat.DEFAULT
-        : ResultFormat.WITH_SERVED_PREDICTION;
-  }
-
-  /** Returns whether the offset of the output's first row is below {@code offset}. */
-  synchronized boolean hasRowsBelow(long offset) {
-    String text = new String(head, StandardCharsets.UTF_8);
-    int rowStart = text.indexOf('\n') + 1;
-    return hasRows() && Long.parseLong(text, rowStart, text.indexOf(',', rowStart), 10) < offset;
-  }
-
-  /** Returns the position of the output's first byte that {@link #openRange} can read. */
-  synchronized long getStartBytes() {
-    return rowBuffer.getStartBytes(endBytes);
+  /** Returns the offset after the last row that may have been written. */
+  synchronized long getNextOffset() {
+    return nextOffset;
   }
 
   synchronized long getEndBytes() {
     return endBytes;
   }
 
-  /** Like {@link #getEndBytes}, but excludes the bytes that a power loss may have damaged. */
-  synchronized long getValidEndBytes() {
-    return isAfterPowerLoss() ? syncedBytes : endBytes;
+  synchronized boolean hasRows() {
+    return head.length > 0;
   }
 
-  synchronized boolean isDeleted() {
-    return inode == DELETED_INODE;
+  /** Requires {@link #hasRows}. */
+  synchronized long getFirstOffset() {
+    String text = new String(head, StandardCharsets.UTF_8);
+    int rowStart = text.indexOf('\n') + 1;
+    return Long.parseLong(text, rowStart, text.indexOf(',', rowStart), 10);
   }
 
-  /** Returns whether {@code file} is the output, under whichever name. */
-  boolean hasInodeOf(Path file) throws IOException {
-    try {
-      return hasInode(readInode(file));
-    } catch (NoSuchFileException _) {
-      return false;
-    }
+  /** Requires {@link #hasRows}. */
+  synchronized ResultFormat getFormat() {
+    return new String(head, StandardCharsets.UTF_8).startsWith(ResultFormat.DEFAULT.getHeaderLine())
+        ? ResultFormat.DEFAULT
+        : ResultFormat.WITH_SERVED_PREDICTION;
   }
 
-  synchronized boolean hasInode(long number) {
-    return inode == number;
+  /** Returns whether the output was closed with every row committed, so that it may be moved. */
+  synchronized boolean isFinished() {
+    return bootHash == 0 && inode != DELETED_INODE && nextOffset <= committedOffset;
   }
 
   /** If so, the row buffer and the offsets may be older than the output. */
@@ -231,69 +197,52 @@ final class OutputState implements Closeable {
     return bootHash != 0 && bootHash != currentBootHash;
   }
 
-  synchronized boolean mayHaveRowsFrom(long offset) {
-    return nextOffset > offset || isAfterPowerLoss();
+  /** Returns whether the output's path names the recorded file. */
+  synchronized boolean isOutputAtPath() throws IOException {
+    try {
+      return inode == readInode();
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
-  /** Like {@link #mayHaveRowsFrom}, but includes the rows that were retracted. */
-  synchronized boolean mayCopyHaveRowsFrom(long offset) {
-    return retractedOffset > offset || mayHaveRowsFrom(offset);
-  }
-
-  /** Returns the kept bytes of the output between two positions. */
-  synchronized InputStream openRange(long rangeStart, long rangeEnd) {
-    return rowBuffer.openRange(rangeStart, rangeEnd);
+  /** Returns the kept bytes of the output, without those that a power loss may have damaged. */
+  synchronized InputStream openRecentBytes() {
+    return rowBuffer.openRange(
+        rowBuffer.getStartBytes(endBytes), isAfterPowerLoss() ? syncedBytes : endBytes);
   }
 
   /**
-   * Records the output that {@code source} reads. Returns false if it was truncated meanwhile.
+   * Records the output that {@code source} reads, which is now open.
    *
-   * @param hasCopy whether a copy exists, whose missing rows must stay in the row buffer
+   * @param position the subscription's last commit
+   * @throws java.io.EOFException if the output is shorter than {@code layout}
    */
-  synchronized boolean tryLoadOutput(
-      OpenFile source, ResultFileLayout layout, long position, boolean hasCopy) throws IOException {
+  synchronized void recordOpening(FileChannel source, ResultFileLayout layout, long position)
+      throws IOException {
     long length = layout.completeBytes();
-    boolean keepsOverflow = hasCopy && rowBuffer.overflowPosition() <= length;
-    RowBuffer buffer =
-        keepsOverflow ? rowBuffer : rowBuffer.withOverflowPosition(RowBuffer.NO_OVERFLOW);
-    ByteBuffer newHead = ByteBuffer.allocate((int) Math.min(length, MAX_HEAD_BYTES));
-    if (!tryFill(newHead, source.channel(), 0)) {
-      return false;
-    }
-    for (long start = buffer.getStartBytes(length); start < length; start += LOAD_BUFFER_BYTES) {
-      ByteBuffer part = ByteBuffer.allocate((int) Math.min(length - start, LOAD_BUFFER_BYTES));
-      if (!tryFill(part, source.channel(), start)) {
-        return false;
-      }
-      buffer.writeBytes(part.flip(), start);
-    }
-    channel.force(false);
-    rowBuffer = buffer;
-    head = layout.hasRows() ? newHead.array() : new byte[0];
+    byte[] newHead =
+        RowBuffer.readBytes(source, 0, layout.hasRows() ? Math.min(length, MAX_HEAD_BYTES) : 0)
+            .array();
+    RowBuffer newBuffer = rowBuffer.loadOutput(source, length);
+    inode = readInode();
+    rowBuffer = newBuffer;
+    head = newHead;
     bootHash = currentBootHash;
-    inode = source.inode();
     committedOffset = position;
     nextOffset = layout.nextOffset();
-    retractedOffset = 0;
     endBytes = length;
     syncedBytes = length;
     syncFields();
-    if (!keepsOverflow) {
-      buffer.truncateOverflow();
-    }
-    return true;
+    rowBuffer.truncateOverflow();
   }
 
-  /** Keeps the rows of the row buffer and all later ones, until the output is rotated. */
-  synchronized void retainRows() throws IOException {
-    if (rowBuffer.overflowPosition() == RowBuffer.NO_OVERFLOW) {
-      rowBuffer = rowBuffer.withOverflowPosition(endBytes);
-      syncFields();
-    }
-  }
-
-  /** Records {@code rows}, which follow {@code headerLine} and end before {@code endOffset}. */
-  synchronized void recordRows(String headerLine, ByteBuffer rows, long endOffset)
+  /**
+   * Records {@code rows}, which follow {@code headerLine} and end before {@code endOffset}.
+   *
+   * @param token names these rows and all earlier ones
+   */
+  synchronized void recordRows(String headerLine, ByteBuffer rows, long endOffset, String token)
       throws IOException {
     boolean isFirstWrite = !hasRows();
     if (isFirstWrite) {
@@ -305,35 +254,11 @@ final class OutputState implements Closeable {
     rowBuffer.writeBytes(rows.duplicate(), endBytes);
     endBytes += rows.remaining();
     nextOffset = endOffset;
+    historyToken = token;
     writeFields();
     if (isFirstWrite) {
       channel.force(false);
     }
-  }
-
-  /**
-   * Records that the output was cut back to {@code length} bytes, which end before {@code offset}.
-   */
-  synchronized void recordRetraction(long length, long offset) throws IOException {
-    retractedOffset = nextOffset;
-    nextOffset = offset;
-    endBytes = length;
-    syncedBytes = Math.min(syncedBytes, length);
-    syncFields();
-  }
-
-  /**
-   * Records that the output now has {@code length} bytes and starts with {@code newHead}, and that
-   * its rows are {@code removedBytes} before their recorded positions.
-   */
-  synchronized void recordRestoration(byte[] newHead, long removedBytes, long length)
-      throws IOException {
-    channel.force(false);
-    rowBuffer = rowBuffer.shiftPositions(removedBytes);
-    head = newHead;
-    endBytes = length;
-    syncedBytes = length;
-    syncFields();
   }
 
   /** Makes the recorded rows survive a power loss. Does not block {@link #recordRows}. */
@@ -341,7 +266,7 @@ final class OutputState implements Closeable {
     long length = getEndBytes();
     channel.force(false);
     synchronized (this) {
-      syncedBytes = Math.min(length, endBytes);
+      syncedBytes = length;
       writeFields();
     }
     channel.force(false);
@@ -352,24 +277,18 @@ final class OutputState implements Closeable {
     writeFields();
   }
 
-  /** Records the file that has replaced a deleted output. */
-  synchronized void recordInode(long number) throws IOException {
-    inode = number;
-    syncFields();
-  }
-
-  /** Records that no further rows are written to the output. */
-  synchronized void recordEnd(boolean isDeleted) throws IOException {
-    channel.force(false);
+  /** Records that the output, whose rows are all synced and committed, gets no further rows. */
+  synchronized void recordFinish() throws IOException {
     bootHash = 0;
-    inode = isDeleted ? DELETED_INODE : inode;
     syncFields();
   }
 
-  /** Call this once every row is committed, and is in a file that a rotation keeps. */
-  synchronized void clearRows() throws IOException {
+  /** Records that the output has no file, and that the next one starts at {@code offset}. */
+  synchronized void clearRows(long offset) throws IOException {
     head = new byte[0];
-    syncFields();
+    committedOffset = offset;
+    nextOffset = offset;
+    recordFinish();
   }
 
   @Override
@@ -377,11 +296,15 @@ final class OutputState implements Closeable {
     channel.close();
   }
 
+  private long readInode() throws IOException {
+    return (Long) Files.getAttribute(paths.file(), "unix:ino");
+  }
+
   private void writeFields() throws IOException {
     ByteBuffer fields = ByteBuffer.allocate(FIELDS_BYTES).putInt(FORMAT_VERSION);
     fields.putLong(ownerHash).putLong(bootHash).putLong(inode);
     fields.putLong(committedOffset).putLong(nextOffset).putLong(endBytes);
-    fields.putLong(syncedBytes).putLong(retractedOffset);
+    fields.putLong(syncedBytes).putLong(0);
     fields.putLong(rowBuffer.overflowPosition()).putLong(rowBuffer.ringOrigin());
     fields.put(Arrays.copyOf(historyToken.getBytes(StandardCharsets.US_ASCII), TOKEN_BYTES));
     fields.putInt(head.length).put(head).flip();
@@ -393,23 +316,5 @@ final class OutputState implements Closeable {
   private void syncFields() throws IOException {
     writeFields();
     channel.force(false);
-  }
-
-  private static boolean tryFill(ByteBuffer bytes, FileChannel source, long startBytes)
-      throws IOException {
-    while (bytes.hasRemaining()) {
-      if (source.read(bytes, startBytes + bytes.position()) < 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  static long readInode(Path file) throws IOException {
-    return (Long) Files.getAttribute(file, "unix:ino");
-  }
-
-  private static long hashText(String text) {
-    return Hashing.farmHashFingerprint64().hashString(text, StandardCharsets.UTF_8).asLong();
   }
 }

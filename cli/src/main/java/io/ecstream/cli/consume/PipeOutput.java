@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
 
 /** A pipe. A row is delivered once the reader has read it and has kept the pipe open. */
 final class PipeOutput implements ResultOutput {
@@ -26,16 +25,15 @@ final class PipeOutput implements ResultOutput {
   }
 
   @Override
-  public boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException {
+  public void writeRows(byte[] rows, long nextOffset, String historyToken) throws IOException {
     try {
       stream.write(rows);
     } catch (IOException e) {
-      throw createClosedException(e);
+      throw new ClosedPipeException(e);
     }
     long endBytes = writtenBytes + rows.length;
     unconfirmedWrites.add(new Write(endBytes, nextOffset));
     writtenBytes = endBytes;
-    return true;
   }
 
   @Override
@@ -43,17 +41,11 @@ final class PipeOutput implements ResultOutput {
     // writtenBytes is read first, so a concurrent write can only lower readBytes.
     long readBytes = writtenBytes - pipe.countUnreadBytes();
     if (pipe.awaitReaderClose(CLOSE_TIMEOUT_MILLIS)) {
-      throw createClosedException(null);
+      throw new ClosedPipeException(null);
     }
     while (!unconfirmedWrites.isEmpty() && unconfirmedWrites.element().endBytes() <= readBytes) {
       deliveredOffset = unconfirmedWrites.remove().nextOffset();
     }
     return deliveredOffset;
-  }
-
-  private static IOException createClosedException(@Nullable IOException cause) {
-    return new IOException(
-        "the reader closed the output pipe; the next run repeats the rows after the last commit",
-        cause);
   }
 }

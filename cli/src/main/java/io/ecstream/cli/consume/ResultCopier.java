@@ -1,5 +1,6 @@
 package io.ecstream.cli.consume;
 
+import com.google.common.base.Throwables;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.csv.ResultCsvWriter;
 import io.ecstream.cli.csv.ResultFormat;
@@ -10,7 +11,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -34,6 +37,11 @@ final class ResultCopier {
 
   private volatile long committedOffset;
 
+  /** The latest commit, which runs on a thread of its own, and its start. */
+  private Future<?> commit = CompletableFuture.completedFuture(null);
+
+  private long commitNanos = System.nanoTime();
+
   ResultCopier(Subscriber subscriber, ResultOutput output, ResultFormat format) {
     this.writer = new ResultCsvWriter(buffer, format);
     this.subscriber = subscriber;
@@ -43,61 +51,77 @@ final class ResultCopier {
   }
 
   /**
-   * Copies and commits the results below {@code endOffset}, and returns the first unwritten offset.
-   * That is below {@code endOffset} only if the output was rotated or {@code stopSignal} was
-   * received.
+   * Copies and commits the results below {@code endOffset}, or until {@code stopSignal} is
+   * received, and finishes the output's file.
    */
-  long copyResults(
+  void copyResults(
       long endOffset, StopSignal stopSignal, ProgressReporter progress, WaitReasons waits)
-      throws IOException, InterruptedException, ExecutionException {
+      throws IOException, InterruptedException {
     waits.setSubscriber(subscriber);
-    Future<?> commit = startCommit();
-    long commitNanos = System.nanoTime();
-    long nextOffset = writtenOffset;
-    while (nextOffset < endOffset && !stopSignal.isReceived()) {
-      waits.setNextOffset(nextOffset);
-      int rowCount = fillBuffer(endOffset);
-      if (rowCount > 0) {
-        waits.setWriting(true);
-        output.setHistoryToken(subscriber.getHistoryToken());
-        boolean isWritten = output.tryWriteRows(buffer.toByteArray(), bufferedOffset);
-        waits.setWriting(false);
-        if (!isWritten) {
-          break;
+    try {
+      long nextOffset = writtenOffset;
+      while (nextOffset < endOffset && !stopSignal.isReceived()) {
+        waits.setNextOffset(nextOffset);
+        progress.addCount(writeNextRows(endOffset, waits));
+        nextOffset =
+            polledBatches.isEmpty()
+                ? subscriber.getNextOffset()
+                : polledBatches.element().getFirstOffset();
+        if (output.countRemainingBytes() == 0) {
+          finishFile(waits);
+        } else if (commit.isDone()
+            && System.nanoTime() - commitNanos >= COMMIT_INTERVAL.toNanos()) {
+          awaitCommit();
+          startCommit();
         }
-        writtenOffset = bufferedOffset;
-      } else if (output.isRotated()) {
-        break;
       }
-      nextOffset =
-          polledBatches.isEmpty()
-              ? subscriber.getNextOffset()
-              : polledBatches.element().getFirstOffset();
-      progress.addCount(rowCount);
-      if (commit.isDone() && System.nanoTime() - commitNanos >= COMMIT_INTERVAL.toNanos()) {
-        commit.get();
-        commit = startCommit();
-        commitNanos = System.nanoTime();
+      finishFile(waits);
+    } catch (ClosedPipeException e) {
+      try {
+        awaitCommit();
+      } catch (ClosedPipeException _) {
+        // The running commit has found the same, and has committed nothing.
       }
+      throw e.describePosition(committedOffset);
     }
-    commit.get();
+  }
+
+  /** Waits briefly for results below {@code endOffset}, writes some, and returns their count. */
+  private int writeNextRows(long endOffset, WaitReasons waits)
+      throws IOException, InterruptedException {
+    int rowCount =
+        fillBuffer(endOffset, Math.clamp(output.countRemainingBytes(), 1, TARGET_WRITE_BYTES));
+    if (rowCount == 0) {
+      output.verifyOutput();
+      return 0;
+    }
+    waits.setWriting(true);
+    output.writeRows(buffer.toByteArray(), bufferedOffset, subscriber.getHistoryToken());
+    waits.setWriting(false);
+    writtenOffset = bufferedOffset;
+    return rowCount;
+  }
+
+  /** Commits every written row, however long the cluster is unreachable, and then finishes. */
+  private void finishFile(WaitReasons waits) throws IOException, InterruptedException {
+    awaitCommit();
     while (committedOffset < writtenOffset) {
       waits.setWriting(true);
       long deliveredOffset = output.confirmDelivery();
       waits.setWriting(false);
       tryCommit(deliveredOffset);
     }
-    return nextOffset;
+    output.finishFile();
   }
 
   /** Replaces the buffer's content with rows below {@code endOffset}, and returns their count. */
-  private int fillBuffer(long endOffset) throws IOException, InterruptedException {
+  private int fillBuffer(long endOffset, int targetBytes) throws IOException, InterruptedException {
     if (polledBatches.isEmpty()) {
       polledBatches.addAll(subscriber.poll(COMMIT_INTERVAL));
     }
     buffer.reset();
     int rowCount = 0;
-    while (!polledBatches.isEmpty() && buffer.size() < TARGET_WRITE_BYTES) {
+    while (!polledBatches.isEmpty() && buffer.size() < targetBytes) {
       ResultColumns batch = polledBatches.remove();
       int batchRowCount = Math.clamp(endOffset - batch.getFirstOffset(), 0, batch.getRowCount());
       if (batchRowCount > 0) {
@@ -110,13 +134,25 @@ final class ResultCopier {
     return rowCount;
   }
 
-  private Future<?> startCommit() {
+  private void startCommit() {
     long offset = writtenOffset;
     FutureTask<Long> task =
         new FutureTask<>(
             () -> offset > committedOffset ? tryCommit(output.confirmDelivery()) : offset);
     Thread.ofVirtual().start(task);
-    return task;
+    commit = task;
+    commitNanos = System.nanoTime();
+  }
+
+  private void awaitCommit() throws IOException, InterruptedException {
+    try {
+      commit.get();
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException("the commit was interrupted", cause);
+    }
   }
 
   private long tryCommit(long offset) throws IOException, InterruptedException {

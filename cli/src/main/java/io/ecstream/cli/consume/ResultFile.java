@@ -2,168 +2,125 @@ package io.ecstream.cli.consume;
 
 import io.ecstream.cli.csv.FormulaEscaping;
 import io.ecstream.cli.csv.ResultFormat;
+import io.ecstream.files.FileIdentity;
+import io.ecstream.files.FileLostException;
 import io.ecstream.files.FileSync;
 import io.ecstream.protocol.v1.Subscription;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file of {@code consume --output}, written from the subscription's position.
+ * A file of results that is only appended to, from the subscription's position on.
  *
  * <p>A killed consumer leaves rows beyond that position. Since an offset always has the same bytes,
  * writes are compared with those rows instead of repeating them, which also detects the file of
  * another cluster. Nothing is modified until they have all matched.
  *
- * <p>The file is rotated once its path names another file or none, or another process has changed
- * its size. It then accepts no more rows. {@link RotationRecovery} starts the next file.
- *
- * <p>A write counts only if the file is unrotated after it, since a process that has renamed the
- * file may read it once and delete it.
+ * <p>This class is the file's only writer. Around each write and before each commit, it verifies
+ * that the path names this file and that the file has the expected size. Otherwise it saves a
+ * {@link RecoveryFile} and fails, and so does each later opening until the file is back. Only a
+ * finished file may be moved.
  */
 final class ResultFile implements ResultOutput, Closeable {
-  /** A new copy is found before the ring buffer overwrites the first row that the copy lacks. */
-  private static final int COPY_CHECK_INTERVAL_BYTES = RowBuffer.RING_BYTES / 4;
-
-  private final Path file;
-  private final String subscriptionName;
-  private final OpenFile openFile;
-  private final FileChannel channel;
   private final OutputState state;
-  private final ArchiveFinder archives;
+  private final Subscription subscription;
   private final ResultFormat format;
+  private final FileIdentity identity;
+  private final FileChannel channel;
+
+  /** The length of the header and the complete rows that the file had when it was opened. */
   private long completeBytes;
+
   private long expectedFileBytes;
-
-  /** Follows the last row in the file, which may be an unverified row of a killed run. */
-  private long fileEndOffset;
-
-  private String historyToken = "";
-  private boolean isTruncated;
-  private boolean mayCopyHaveRetractedRows;
+  private @Nullable IOException failure;
   private volatile long writtenOffset;
 
-  private ResultFile(
-      Path file,
-      OutputState state,
-      Subscription subscription,
-      ResultFormat format,
-      OpenFile openFile)
+  private ResultFile(OutputState state, Subscription subscription, ResultFormat format)
       throws IOException {
-    this.file = file;
     this.state = state;
-    this.archives = new ArchiveFinder(state, subscription);
+    this.subscription = subscription;
     this.format = format;
-    this.subscriptionName = subscription.getName();
-    this.openFile = openFile;
-    this.channel = openFile.channel();
-    this.expectedFileBytes = channel.size();
     this.writtenOffset = subscription.getPosition();
+    // The identity is read first, so verifyOutput detects a replacement before the opening too.
+    this.identity = new FileIdentity(state.paths.file());
+    this.channel =
+        FileChannel.open(state.paths.file(), StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 
-  /** Opens or creates {@code file}, and locks it. Returns null if it was rotated meanwhile. */
-  static @Nullable ResultFile tryOpen(
-      Path file, OutputState state, Subscription subscription, ResultFormat format)
+  /** Opens or creates the output of {@code state}, and locks it. */
+  static ResultFile open(OutputState state, Subscription subscription, ResultFormat format)
       throws IOException {
-    OpenFile openFile = OpenFile.tryOpen(file);
-    if (openFile == null) {
-      return null;
+    Path path = state.paths.file();
+    if (state.hasRows() && state.isFinished() && !state.isOutputAtPath()) {
+      state.clearRows(state.getCommittedOffset());
     }
+    if (!Files.exists(path)) {
+      if (state.hasRows()) {
+        throw RecoveryFile.saveRecentRows(state);
+      }
+      FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE).close();
+    }
+    ResultFile file = new ResultFile(state, subscription, format);
     try {
-      if (openFile.channel().tryLock() == null) {
-        throw new IOException("another process is writing to %s; stop it first".formatted(file));
-      }
-      ResultFile resultFile = new ResultFile(file, state, subscription, format, openFile);
-      if (resultFile.trySeekPosition(subscription)) {
-        return resultFile;
-      }
+      OutputState.lockOutput(file.channel, state.paths);
+      file.seekToPosition();
+      return file;
     } catch (IOException | RuntimeException e) {
-      openFile.close();
+      file.close();
       throw e;
     }
-    openFile.close();
-    return null;
   }
 
-  private boolean trySeekPosition(Subscription subscription) throws IOException {
-    // The skipped offsets have no row, so a file must reach only the offset before them.
-    long position = subscription.getPosition() - subscription.getSkippedCount();
-    long resultCount = subscription.getPosition() + subscription.getLag();
-    ResultFileLayout layout;
-    try {
-      layout =
-          ResultFileLayout.scanFile(
-              Channels.newInputStream(channel), position, subscription.hasFilter(), format);
-    } catch (IllegalArgumentException e) {
-      throw createMismatchException(String.valueOf(e.getMessage()));
-    }
-    if ((position < layout.firstOffset() && !subscription.hasFilter())
-        || position > layout.nextOffset()) {
-      throw createMismatchException(
-          "it holds offsets %d to %d, but the subscription continues at offset %d"
-              .formatted(layout.firstOffset(), layout.nextOffset() - 1, position));
-    }
-    if (layout.nextOffset() > resultCount) {
-      throw createMismatchException(
-          "it ends with offset %d, but the cluster has only %d results"
-              .formatted(layout.nextOffset() - 1, resultCount));
-    }
-    completeBytes = layout.completeBytes();
-    if ((state.hasRows() && expectedFileBytes <= format.getHeaderLine().length())
-        || (state.hasRowsBelow(position) && !layout.hasRows())) {
-      return false;
-    }
-    channel.position(layout.committedBytes());
-    dropTornTailIfVerified();
-    if (completeBytes == 0) {
-      appendBytes(StandardCharsets.UTF_8.encode(format.getHeaderLine()));
-      // Synced before any row, so that the header identifies the file after a power loss.
-      channel.force(false);
-      long offset = layout.firstOffset();
-      layout = new ResultFileLayout(offset, offset, expectedFileBytes, expectedFileBytes);
-    }
-    fileEndOffset = layout.nextOffset();
-    FileSync.syncPath(openFile.realPath().resolveSibling("."));
-    return state.tryLoadOutput(openFile, layout, subscription.getPosition(), archives.hasCopy());
+  /** Returns the offset that a file must reach. The skipped offsets after it have no row. */
+  static long getCommittedOffset(Subscription subscription) {
+    return subscription.getPosition() - subscription.getSkippedCount();
   }
 
   @Override
-  public void setHistoryToken(String token) {
-    historyToken = token;
+  public synchronized void writeRows(byte[] rows, long nextOffset, String historyToken)
+      throws IOException {
+    verifyOutput();
+    appendRows(rows, nextOffset, historyToken);
   }
 
-  @Override
-  public boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException {
-    return !isRotated() && tryAppendRows(rows, nextOffset);
-  }
-
-  /** The part of {@link #tryWriteRows} that follows its check, and so can race with a rotation. */
-  boolean tryAppendRows(byte[] rows, long nextOffset) throws IOException {
+  /** The part of {@link #writeRows} that follows its check, and can race with another program. */
+  void appendRows(byte[] rows, long nextOffset, String historyToken) throws IOException {
     int matchedBytes = verifyExistingRows(rows);
     ByteBuffer newRows = ByteBuffer.wrap(rows, matchedBytes, rows.length - matchedBytes);
     if (newRows.hasRemaining()) {
       long startBytes = expectedFileBytes;
-      if (startBytes % COPY_CHECK_INTERVAL_BYTES + newRows.remaining() >= COPY_CHECK_INTERVAL_BYTES
-          && archives.hasCopy()) {
-        state.retainRows();
-      }
-      // Every earlier row has been compared with the results that this token names.
-      state.setHistoryToken(historyToken);
-      state.recordRows(format.getHeaderLine(), newRows, nextOffset);
+      state.recordRows(format.getHeaderLine(), newRows, nextOffset, historyToken);
       appendBytes(newRows);
-      if (!confirmAppend(startBytes)) {
-        return false;
+      // A write after a truncation restores the size, and leaves zeros in place of the lost rows.
+      ByteBuffer precedingByte = ByteBuffer.allocate(1);
+      if (channel.read(precedingByte, startBytes - 1) < 1 || precedingByte.get(0) != '\n') {
+        throw saveRecentRows();
       }
-      fileEndOffset = nextOffset;
+      verifyOutput();
     }
     writtenOffset = nextOffset;
-    return true;
+  }
+
+  @Override
+  public synchronized void verifyOutput() throws IOException {
+    try {
+      if (failure != null || identity.verifyPath().size() != expectedFileBytes) {
+        throw saveRecentRows();
+      }
+    } catch (FileLostException _) {
+      throw saveRecentRows();
+    }
   }
 
   @Override
@@ -171,6 +128,7 @@ final class ResultFile implements ResultOutput, Closeable {
     long offset = writtenOffset;
     channel.force(false);
     state.syncRows();
+    verifyOutput();
     return offset;
   }
 
@@ -179,64 +137,102 @@ final class ResultFile implements ResultOutput, Closeable {
     state.recordCommit(offset);
   }
 
-  /**
-   * Call this once the written rows are committed. Returns whether the file was truncated or
-   * deleted, so that rows may have to be restored.
-   */
-  boolean finishWrites() throws IOException {
-    state.recordEnd(false);
-    long size = openFile.readSizeAtPath();
-    if (size >= 0) {
-      return isTruncated || size < expectedFileBytes;
+  /** Leaves the file unfinished if it {@link #hasUnverifiedRows}. */
+  @Override
+  public void finishFile() throws IOException {
+    verifyOutput();
+    if (!hasUnverifiedRows()) {
+      state.recordFinish();
     }
-    if (openFile.isDeleted()) {
-      state.recordEnd(true);
-      return true;
-    }
-    // The renamed file can still have uncommitted rows of a killed run, or have been truncated.
-    if (!state.mayHaveRowsFrom(writtenOffset)
-        && !mayCopyHaveRetractedRows
-        && !isTruncated
-        && channel.size() >= expectedFileBytes) {
-      state.clearRows();
-    }
-    return false;
+  }
+
+  /** Returns whether uncommitted rows of an earlier run follow the written ones. */
+  boolean hasUnverifiedRows() throws IOException {
+    return channel.position() < completeBytes;
   }
 
   @Override
   public void close() throws IOException {
-    openFile.close();
+    channel.close();
   }
 
-  @Override
-  public boolean isRotated() throws IOException {
-    return isTruncated || openFile.readSizeAtPath() != expectedFileBytes;
-  }
-
-  /** Returns whether the bytes from {@code startBytes} on were appended before any rotation. */
-  private boolean confirmAppend(long startBytes) throws IOException {
-    // A write after a truncation leaves a hole in place of the preceding line break.
-    ByteBuffer precedingByte = ByteBuffer.allocate(1);
-    isTruncated = channel.read(precedingByte, startBytes - 1) < 1 || precedingByte.get(0) == 0;
-    if (isTruncated) {
-      openFile.dropHole(format.getHeaderLine().getBytes(StandardCharsets.UTF_8));
+  private void seekToPosition() throws IOException {
+    long position = getCommittedOffset(subscription);
+    expectedFileBytes = channel.size();
+    if (state.hasRows() && !hasRecordedStart(position)) {
+      throw saveRecentRows();
     }
-    long size = openFile.readSizeAtPath();
-    if (size < 0) {
-      channel.truncate(startBytes);
-      expectedFileBytes = startBytes;
-      mayCopyHaveRetractedRows = openFile.mayBeCompressed();
+    ResultFileLayout layout = scanRows(position);
+    completeBytes = layout.completeBytes();
+    channel.position(layout.committedBytes());
+    dropTornTailIfVerified();
+    if (completeBytes == 0) {
+      appendBytes(StandardCharsets.UTF_8.encode(format.getHeaderLine()));
+      // Synced before any row, so that the header identifies the file after a power loss.
       channel.force(false);
-      state.recordRetraction(startBytes, fileEndOffset);
-      return false;
+      layout = new ResultFileLayout(position, position, expectedFileBytes, expectedFileBytes);
     }
-    return !isTruncated && size == expectedFileBytes;
+    FileSync.syncPath(state.paths.getDirectory());
+    try {
+      state.recordOpening(channel, layout, position);
+    } catch (EOFException | NoSuchFileException _) {
+      throw saveRecentRows();
+    }
+  }
+
+  /**
+   * Returns whether the file starts with the recorded header and, if that row is committed, with
+   * the recorded first offset. Neither a kill nor a power loss can remove those.
+   */
+  private boolean hasRecordedStart(long position) throws IOException {
+    long firstOffset = state.getFirstOffset();
+    byte[] expected =
+        (state.getFormat().getHeaderLine() + (firstOffset < position ? firstOffset + "," : ""))
+            .getBytes(StandardCharsets.UTF_8);
+    return Arrays.equals(Channels.newInputStream(channel).readNBytes(expected.length), expected);
+  }
+
+  /** Scans the file, and verifies that it can be continued at {@code position}. */
+  private ResultFileLayout scanRows(long position) throws IOException {
+    ResultFileLayout layout;
+    try {
+      layout =
+          ResultFileLayout.scanFile(
+              Channels.newInputStream(channel.position(0)),
+              position,
+              subscription.hasFilter(),
+              format);
+    } catch (IllegalArgumentException e) {
+      if (state.hasRows() && state.getFormat() == format) {
+        throw saveRecentRows();
+      }
+      throw createMismatchException(String.valueOf(e.getMessage()));
+    }
+    boolean lacksCommittedRows =
+        layout.hasRows()
+            ? layout.nextOffset() < position
+            : state.hasRows() && state.getFirstOffset() < position;
+    if (lacksCommittedRows && state.hasRows() && expectedFileBytes < state.getEndBytes()) {
+      throw saveRecentRows();
+    }
+    if (lacksCommittedRows || (position < layout.firstOffset() && !subscription.hasFilter())) {
+      throw createMismatchException(
+          "it holds offsets %d to %d, but the subscription continues at offset %d"
+              .formatted(layout.firstOffset(), layout.nextOffset() - 1, position));
+    }
+    long resultCount = subscription.getPosition() + subscription.getLag();
+    if (layout.nextOffset() > resultCount) {
+      throw createMismatchException(
+          "it ends with offset %d, but the cluster has only %d results"
+              .formatted(layout.nextOffset() - 1, resultCount));
+    }
+    return layout;
   }
 
   /** Returns the length of the prefix of {@code rows} that the file already holds. */
   private int verifyExistingRows(byte[] rows) throws IOException {
     int index = 0;
-    while (index < rows.length && channel.position() < completeBytes) {
+    while (index < rows.length && hasUnverifiedRows()) {
       long startBytes = channel.position();
       int overlap = Math.clamp(completeBytes - startBytes, 0, rows.length - index);
       byte[] existing = Channels.newInputStream(channel).readNBytes(overlap);
@@ -249,6 +245,7 @@ final class ResultFile implements ResultOutput, Closeable {
         index += mismatch + 1;
         channel.position(startBytes + mismatch);
       } else {
+        verifyOutput();
         throw createMismatchException(
             "it differs from the cluster's results at byte %d".formatted(startBytes + mismatch));
       }
@@ -263,15 +260,28 @@ final class ResultFile implements ResultOutput, Closeable {
   }
 
   private void dropTornTailIfVerified() throws IOException {
-    if (channel.position() == completeBytes) {
+    if (!hasUnverifiedRows()) {
       channel.truncate(completeBytes);
       expectedFileBytes = completeBytes;
     }
   }
 
+  /** Saves the rows once, whichever of the writing and the committing thread finds the change. */
+  private synchronized IOException saveRecentRows() {
+    if (failure == null) {
+      failure = RecoveryFile.saveRecentRows(state);
+    }
+    return failure;
+  }
+
   private IllegalArgumentException createMismatchException(String reason) {
+    String remedy =
+        state.paths.isInDirectory()
+            ? "To finish it with its rows below offset %1$d, and continue there, pass --first-offset %1$d"
+                .formatted(getCommittedOffset(subscription))
+            : "Name a new file with --output, or the subscription that wrote this one with --subscription";
     return new IllegalArgumentException(
-        "%s does not fit subscription '%s': %s. Name a new file with --output, or the subscription that wrote this one with --subscription"
-            .formatted(file, subscriptionName, reason));
+        "%s does not fit subscription '%s': %s. %s"
+            .formatted(state.paths.file(), subscription.getName(), reason, remedy));
   }
 }

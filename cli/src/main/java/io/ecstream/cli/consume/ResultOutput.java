@@ -7,21 +7,24 @@ interface ResultOutput {
   /**
    * Writes {@code rows}, which are whole lines and end before the result {@code nextOffset}.
    *
-   * @return false if they were not written, because the output was rotated and must be reopened
+   * @param historyToken names these results and all earlier ones
    */
-  boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException;
+  void writeRows(byte[] rows, long nextOffset, String historyToken) throws IOException;
 
-  /** Sets the token that names the results of the next {@link #tryWriteRows}. */
-  default void setHistoryToken(String token) {}
-
-  /** Returns whether the output must be reopened. */
-  default boolean isRotated() throws IOException {
-    return false;
-  }
+  /** Throws if another program has changed the output. Called while there are no rows to write. */
+  default void verifyOutput() throws IOException {}
 
   /** Returns the offset below which every row is delivered, and may be committed. May block. */
   long confirmDelivery() throws IOException;
 
   /** Called once {@code offset} is committed. */
   default void recordCommit(long offset) throws IOException {}
+
+  /** Returns how many more bytes the current file takes. At 0, {@link #finishFile} is due. */
+  default long countRemainingBytes() throws IOException {
+    return Long.MAX_VALUE;
+  }
+
+  /** Called when it is due and at the end, each time with every written row committed. */
+  default void finishFile() throws IOException {}
 }

@@ -1,5 +1,6 @@
 package io.ecstream.cli.consume;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -10,7 +11,7 @@ import java.nio.channels.FileChannel;
  * of {@link #RING_BYTES} starts at {@link #RING_OFFSET}. Positions are those of the output.
  *
  * @param overflowPosition the position from which bytes are appended after the ring buffer, so that
- *     none is overwritten; {@link #NO_OVERFLOW} if all go to the ring buffer
+ *     none is overwritten. Only release 0.4.0 has stored a value other than {@link #NO_OVERFLOW}.
  * @param ringOrigin the index in the ring buffer of position 0
  */
 record RowBuffer(FileChannel channel, long overflowPosition, long ringOrigin) {
@@ -18,21 +19,38 @@ record RowBuffer(FileChannel channel, long overflowPosition, long ringOrigin) {
   static final int RING_BYTES = 64 << 20;
   static final long NO_OVERFLOW = Long.MAX_VALUE;
 
-  RowBuffer withOverflowPosition(long position) {
-    return new RowBuffer(channel, position, ringOrigin);
-  }
+  /** A kill or a power loss can leave unrecorded rows in place of this many of the oldest bytes. */
+  private static final int OVERWRITE_MARGIN_BYTES = 8 << 20;
 
-  /** Returns a view of the same bytes in which every position is lower by {@code byteCount}. */
-  RowBuffer shiftPositions(long byteCount) {
-    return new RowBuffer(
-        channel,
-        overflowPosition == NO_OVERFLOW ? NO_OVERFLOW : overflowPosition - byteCount,
-        getRingIndex(byteCount));
-  }
+  private static final int COPY_BUFFER_BYTES = 1 << 20;
 
   /** Returns the first position that is kept of an output of {@code endBytes}. */
   long getStartBytes(long endBytes) {
-    return Math.max(0, Math.min(endBytes, overflowPosition) - RING_BYTES);
+    return Math.max(0, Math.min(endBytes + OVERWRITE_MARGIN_BYTES, overflowPosition) - RING_BYTES);
+  }
+
+  /** Copies the recent bytes of {@code output} and syncs them. Returns the buffer that has them. */
+  RowBuffer loadOutput(FileChannel output, long endBytes) throws IOException {
+    RowBuffer buffer = new RowBuffer(channel, NO_OVERFLOW, ringOrigin);
+    for (long start = buffer.getStartBytes(endBytes);
+        start < endBytes;
+        start += COPY_BUFFER_BYTES) {
+      buffer.writeBytes(
+          readBytes(output, start, Math.min(endBytes - start, COPY_BUFFER_BYTES)), start);
+    }
+    channel.force(false);
+    return buffer;
+  }
+
+  /** Throws {@link EOFException} if {@code output} ends within the range. */
+  static ByteBuffer readBytes(FileChannel output, long startBytes, long length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(length));
+    while (bytes.hasRemaining()) {
+      if (output.read(bytes, startBytes + bytes.position()) < 0) {
+        throw new EOFException();
+      }
+    }
+    return bytes.flip();
   }
 
   void writeBytes(ByteBuffer bytes, long startBytes) throws IOException {

@@ -23,10 +23,9 @@ final class StreamOutput implements ResultOutput {
   }
 
   @Override
-  public boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException {
+  public void writeRows(byte[] rows, long nextOffset, String historyToken) throws IOException {
     stream.write(rows);
     writtenOffset = nextOffset;
-    return true;
   }
 
   @Override

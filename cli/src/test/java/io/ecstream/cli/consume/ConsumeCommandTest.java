@@ -1,18 +1,20 @@
 package io.ecstream.cli.consume;
 
+import static io.ecstream.cli.CommandResult.runForFailure;
 import static io.ecstream.cli.CommandResult.runSuccessfully;
+import static io.ecstream.cli.consume.OutputFixture.listFinishedFiles;
+import static io.ecstream.cli.consume.OutputFixture.readFinishedRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.ecstream.cli.CommandResult;
 import io.ecstream.cli.JavaProcess;
 import io.ecstream.cli.Main;
 import io.ecstream.cli.ProgressReporter;
 import io.ecstream.cli.SmallCluster;
 import io.ecstream.cli.csv.ResultFormat;
-import io.ecstream.client.AdminClient;
 import io.ecstream.client.ClientConfig;
 import io.ecstream.client.Event;
 import io.ecstream.client.Producer;
@@ -20,50 +22,34 @@ import io.ecstream.client.Subscriber;
 import io.ecstream.config.NodeRole;
 import io.ecstream.launcher.ClientConfigs;
 import io.ecstream.launcher.LocalCluster;
-import io.ecstream.protocol.v1.Subscription;
-import io.ecstream.testing.ExpectedFailure;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
-/** Rotates or closes the output of a running consume, against one real cluster. */
+/** Rotates, changes or closes the output of a running consume, against one real cluster. */
 @Timeout(300)
 class ConsumeCommandTest {
-  enum Rotation {
-    COPY_AND_TRUNCATE,
-    COPY_AND_REMOVE,
-    RENAME,
-    RENAME_AND_CREATE
-  }
-
-  enum Interruption {
-    NONE,
-    SIGKILL,
-    RESTART
-  }
-
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int ROW_COUNT = 100;
 
@@ -80,134 +66,173 @@ class ConsumeCommandTest {
     firstOffset = cluster.countEvents();
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void continuesInANewFileAfterARotation(Rotation rotation) throws Exception {
-    Path file = directory.resolve("results.csv");
-    Path archive = directory.resolve("results.csv.1");
-    try (var _ = startFileConsume(file)) {
-      produceEvents();
-      awaitCommit();
-      rotateFile(rotation, file, archive);
-      produceEvents();
-      awaitCommit();
-    }
-    runSuccessfully("consume", config, "--output", file, "--until-end");
-
-    assertRows(Files.readString(archive), firstOffset);
-    assertRows(Files.readString(file), firstOffset + ROW_COUNT);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void restoresTheRowsWrittenBetweenACopyAndTheTruncation(Interruption interruption)
-      throws Exception {
-    Path file = directory.resolve("results.csv");
-    Path archive = directory.resolve("results.csv.1");
-    try (JavaProcess first = startFileConsume(file)) {
-      produceEvents();
-      awaitCommit();
-      Files.copy(file, archive);
-      produceEvents();
-      awaitCommit();
-      switch (interruption) {
-        case NONE -> truncateAndAwaitRows(file, ROW_COUNT);
-        case SIGKILL -> {
-          first.close();
-          Files.writeString(file, "");
+  @Test
+  void writesEachResultOnceThroughKillsWhileTheFinishedFilesAreMoved() throws Exception {
+    Path output = directory.resolve("new/output");
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    Object[] arguments = {"consume", config, "--output-directory", output, "--rotate-bytes=1"};
+    try (Producer producer = cluster.openProducer("rotation")) {
+      for (int killCount = 0; killCount < 5; killCount++) {
+        for (int eventId = 0; eventId < ROW_COUNT; eventId++) {
+          producer.send(Event.createUnlabelled("a", eventId, 1, 5)).get();
         }
-        case RESTART -> {
-          first.process().destroy();
-          first.process().waitFor();
-          try (var _ = startFileConsume(file)) {
-            produceEvents();
-            awaitCommit();
-            truncateAndAwaitRows(file, 2 * ROW_COUNT);
-          }
+        // Each micro-batch is a file, so the process spends its time in the steps of a rotation.
+        try (var _ = JavaProcess.startCommand(directory.resolve("log"), arguments)) {
+          await()
+              .atMost(TIMEOUT)
+              .pollInterval(Duration.ofMillis(1))
+              .until(() -> Files.exists(output) && listFinishedFiles(output).size() > 2);
+          Thread.sleep(killCount);
+        }
+        for (Path file : listFinishedFiles(output)) {
+          Files.move(file, archive.resolve(file.getFileName()));
         }
       }
     }
-    runSuccessfully("consume", config, "--output", file, "--until-end");
+    runSuccessfully("consume", config, "--output-directory", output, "--until-end");
 
-    assertRows(Files.readString(archive), firstOffset);
-    assertRows(Files.readString(file), firstOffset + ROW_COUNT, cluster.countEvents());
+    List<String> rows = new ArrayList<>(readFinishedRows(archive));
+    rows.addAll(readFinishedRows(output));
+    assertOffsets(rows.stream(), firstOffset, firstOffset + 5 * ROW_COUNT);
   }
 
   @Test
-  void continuesAfterTheUncommittedRowsOfARenamedFile() throws Exception {
-    Path file = directory.resolve("results.csv");
-    Path archive = directory.resolve("archive.csv");
-    runSuccessfully("subscription", "create", config, "--at-end", "other");
-    produceEvents();
-    runSuccessfully("consume", config, "--subscription=other", "--until-end", "--output", file);
-    runSuccessfully("subscription", "delete", config, "other");
-    // Leaves the state of a run that wrote these rows and was killed before its commit.
-    Subscription subscription = fetchDefaultSubscription();
-    try (OutputState state = OutputState.open(file)) {
-      state.selectOwner(cluster.getCluster().getConfig().clusterId(), subscription);
-      Objects.requireNonNull(ResultFile.tryOpen(file, state, subscription, ResultFormat.DEFAULT))
-          .close();
+  void finishesAFileAfterTheIntervalAndAtSigterm() throws Exception {
+    Path output = Files.createDirectory(directory.resolve("output"));
+    try (var _ = startDirectoryConsume(output, "1s")) {
+      produceEvents();
+      await().atMost(TIMEOUT).until(() -> readFinishedRows(output).size() == ROW_COUNT);
     }
-    Files.move(file, archive);
-    produceEvents();
-    runSuccessfully("consume", config, "--output", file, "--until-end");
+    try (JavaProcess consume = startDirectoryConsume(output, "1h")) {
+      produceEvents();
+      awaitCommit();
+      assertThat(readFinishedRows(output)).hasSize(ROW_COUNT);
+      assertThat(runForFailure("consume", config, "--output-directory", output))
+          .contains("another process is writing");
+      consume.process().destroy();
+      consume.process().waitFor();
+    }
 
-    assertRows(Files.readString(archive), firstOffset);
-    assertRows(Files.readString(file), firstOffset + ROW_COUNT);
+    assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + 2 * ROW_COUNT);
   }
 
   @Test
-  void savesAndReportsTheRowsOfAFileThatWasDeletedBetweenTwoRuns() throws Exception {
+  void writesTheMatchingResultsOfAFilterToADirectory() throws Exception {
+    Path output = directory.resolve("output");
+    Object[] arguments = {
+      "consume", config, "--subscription=b", "--output-directory", output, "--until-end"
+    };
+    runSuccessfully("subscription", "create", config, "--at-end", "--stream=b", "b");
+    try (Producer producer = cluster.openProducer("filter")) {
+      for (int runIndex = 0; runIndex < 2; runIndex++) {
+        produceEvents();
+        await().atMost(TIMEOUT).until(() -> cluster.getPosition("b") == cluster.countEvents());
+        runSuccessfully(arguments);
+        producer.send(Event.createUnlabelled("b", runIndex, 1, 5)).get();
+        runSuccessfully(arguments);
+      }
+    } finally {
+      runSuccessfully("subscription", "delete", config, "b");
+    }
+
+    assertThat(readFinishedRows(output)).hasSize(2);
+    assertThat(listFinishedFiles(output))
+        .containsExactly(
+            output.resolve("results-" + (firstOffset + ROW_COUNT) + ".csv"),
+            output.resolve("results-" + (firstOffset + 2 * ROW_COUNT + 1) + ".csv"));
+  }
+
+  @Test
+  void savesTheRowsThatACopyAndATruncationDestroyAndContinuesAtAStatedOffset() throws Exception {
     Path file = directory.resolve("results.csv");
     Path recoveryFile = directory.resolve(".results.csv.recovered");
-    for (int runIndex = 0; runIndex < 3; runIndex++) {
+    long endOffset = firstOffset + ROW_COUNT;
+    try (JavaProcess consume = startFileConsume(file)) {
       produceEvents();
-      String errors = runSuccessfully("consume", config, "--output", file, "--until-end").errors();
-      long startOffset = firstOffset + (long) runIndex * ROW_COUNT;
-      assertRows(Files.readString(file), startOffset);
-      if (runIndex == 0) {
-        assertThat(recoveryFile).doesNotExist();
-      } else {
-        assertThat(errors).contains("moved or deleted", recoveryFile.toString());
-        assertRows(Files.readString(recoveryFile), startOffset - ROW_COUNT);
-      }
-      Files.delete(file);
+      awaitCommit();
+      Files.writeString(file, "");
+      assertThat(consume.process().waitFor()).isOne();
     }
+    assertThat(Files.readString(directory.resolve("log")))
+        .contains(recoveryFile.toString(), "--output-directory");
+    assertRows(Files.readString(recoveryFile), firstOffset);
+    produceEvents();
+
+    String output = "--output=" + file;
+    assertThat(runForFailure("consume", config, output, "--until-end")).contains("--first-offset");
+    for (long offset : List.of(endOffset - 1, endOffset + 1)) {
+      assertThat(runForFailure("consume", config, output, "--until-end", "--first-offset", offset))
+          .contains("must be %d to %d".formatted(endOffset, endOffset));
+    }
+    runSuccessfully("consume", config, output, "--until-end", "--first-offset", endOffset);
+    assertRows(Files.readString(file), endOffset);
+    assertThat(runForFailure("consume", config, output, "--until-end", "--first-offset", endOffset))
+        .contains("starts a new file");
   }
 
   @Test
-  void skipsNoResultForTheRowsOfAnotherHistory() throws Exception {
+  void startsANewFileAfterTheFileOfACleanExitWasMoved() throws Exception {
+    Path file = directory.resolve("results.csv");
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      produceEvents();
+      runSuccessfully("consume", config, "--output", file, "--until-end");
+      Path archive = Files.move(file, directory.resolve("results.csv." + runIndex));
+      assertRows(Files.readString(archive), firstOffset + (long) runIndex * ROW_COUNT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsTheUncommittedRowsOfAMovedFileOnlyInTheirHistory(boolean isRestored) throws Exception {
     Path file = directory.resolve("results.csv");
     produceEvents();
-    String token;
-    try (Subscriber subscriber =
-        Subscriber.open(ClientConfigs.create(cluster.getCluster().getConfig()), "default")) {
-      while (subscriber.getNextOffset() < firstOffset + ROW_COUNT) {
-        subscriber.poll(TIMEOUT);
-      }
-      token = subscriber.getHistoryToken();
-    }
-    // Leaves the state of a run that was killed before its commit, and before a restore.
-    Subscription subscription = fetchDefaultSubscription();
-    try (OutputState state = OutputState.open(file)) {
-      state.selectOwner(cluster.getCluster().getConfig().clusterId(), subscription);
-      try (ResultFile output =
-          Objects.requireNonNull(
-              ResultFile.tryOpen(file, state, subscription, ResultFormat.DEFAULT))) {
-        output.setHistoryToken(
-            token.substring(0, token.length() - 1) + (token.endsWith("0") ? "1" : "0"));
-        output.tryWriteRows((firstOffset + ",0,0,a,1,1,0.5\n").getBytes(UTF_8), firstOffset + 1);
-      }
+    ClientConfig clientConfig = ClientConfigs.create(cluster.getCluster().getConfig());
+    SubscriptionClient client = new SubscriptionClient(clientConfig, "default");
+    // Leaves the state of a run that was killed before its commit.
+    try (OutputState state = OutputState.open(OutputPaths.forFile(file), client.getOwner());
+        SubscriptionClient.Reader reader = client.openReader();
+        ResultFile output = ResultFile.open(state, reader.subscription(), ResultFormat.DEFAULT)) {
+      assertThat(reader.subscriber().poll(TIMEOUT)).isNotEmpty();
+      String token =
+          isRestored
+              ? (firstOffset + 1) + ":0000000000000000"
+              : reader.subscriber().getHistoryToken();
+      output.writeRows((firstOffset + ",0,0,a,1,1,0.5\n").getBytes(UTF_8), firstOffset + 1, token);
     }
     Files.move(file, directory.resolve("archive.csv"));
+    Object[] arguments = {
+      "consume", config, "--output", file, "--until-end", "--first-offset", firstOffset + 1
+    };
 
-    assertThat(CommandResult.runForFailure("consume", config, "--output", file, "--until-end"))
-        .contains("restored from a backup");
-    assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
+    if (isRestored) {
+      assertThat(runForFailure(arguments)).contains("restored from a backup");
+      assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
+    } else {
+      runSuccessfully(arguments);
+      assertRows(Files.readString(file), firstOffset + 1, firstOffset + ROW_COUNT);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--output=a --output-directory=b, either --output or --output-directory",
+    "--output=a --rotate-bytes=1MiB, need --output-directory",
+    "--rotate-interval=5m, need --output-directory",
+    "--output-directory=b --rotate-bytes=0, not a positive integer",
+    "--output-directory=b --rotate-interval=0s, at least 1s",
+    "--output-directory=b --rotate-interval=60, followed by s",
+    "--first-offset=1, --first-offset needs"
+  })
+  void refusesOptionsThatDoNotFit(String options, String expectedMessage) {
+    StringWriter errors = new StringWriter();
+    CommandLine command = new CommandLine(new ConsumeCommand()).setErr(new PrintWriter(errors));
+
+    assertThat(command.execute((config + " " + options).split(" ", -1))).isEqualTo(2);
+    assertThat(errors.toString()).contains(expectedMessage);
   }
 
   @Test
-  void repeatsTheLastCommitOfARotatedFileUntilAnOutageEnds() throws Exception {
+  void repeatsTheLastCommitUntilAnOutageEnds() throws Exception {
     produceEvents();
     LocalCluster nodes = cluster.getCluster();
     List<String> sinkIds =
@@ -218,11 +243,11 @@ class ConsumeCommandTest {
     ResultOutput output =
         new ResultOutput() {
           @Override
-          public boolean tryWriteRows(byte[] rows, long nextOffset) throws IOException {
+          public void writeRows(byte[] rows, long nextOffset, String historyToken)
+              throws IOException {
             if (nextOffset == firstOffset + 1) {
               nodes.pauseNodes(sinkIds);
             }
-            return true;
           }
 
           @Override
@@ -245,83 +270,55 @@ class ConsumeCommandTest {
     assertThat(cluster.getPosition("default")).isEqualTo(firstOffset + 1);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"SINK", "PROCESSOR"})
-  void continuesAfterARotationDuringALongOutage(NodeRole pausedRole) throws Exception {
-    Path file = directory.resolve("results.csv");
-    Path archive = directory.resolve("results.csv.1");
+  @Test
+  void delaysARotationUntilALongOutageEnds() throws Exception {
+    Path output = Files.createDirectory(directory.resolve("output"));
     LocalCluster nodes = cluster.getCluster();
     List<String> pausedIds =
-        nodes.getConfig().getNodes(pausedRole).stream().map(node -> node.id()).toList();
+        nodes.getConfig().getNodes(NodeRole.CONTROLLER).stream().map(node -> node.id()).toList();
     Duration callTimeout = Duration.ofSeconds(5);
-    String count = "--count=" + (firstOffset + ROW_COUNT + 1);
+    String count = "--count=" + (firstOffset + 2 * ROW_COUNT);
     FutureTask<Integer> consume =
         new FutureTask<>(
             () ->
                 new CommandLine(new ConsumeCommand(callTimeout))
-                    .execute(config, "--output=" + file, count));
-    Thread.ofPlatform().daemon().start(consume);
+                    .execute(config, "--output-directory=" + output, "--rotate-bytes=1", count));
     try (Producer producer = cluster.openProducer("outage")) {
-      produceEvents();
-      awaitCommit();
+      for (int eventId = 0; eventId < ROW_COUNT; eventId++) {
+        producer.send(Event.createUnlabelled("a", eventId, 1, 5)).get();
+      }
+    }
+    Thread.ofPlatform().daemon().start(consume);
+    try {
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> !listFinishedFiles(output).isEmpty());
       nodes.pauseNodes(pausedIds);
       try {
-        var _ = producer.send(Event.createUnlabelled("a", 0, 1, 5));
-        // The sinks must first report that scoring has stopped.
-        Thread.sleep(Duration.ofSeconds(3));
-        Files.move(file, archive);
         Thread.sleep(callTimeout.plusSeconds(2));
       } finally {
         nodes.resumeNodes(pausedIds);
       }
+      produceEvents();
       assertThat(consume.get()).isZero();
     } finally {
       consume.cancel(true);
     }
 
-    assertRows(Files.readString(archive), firstOffset);
-    assertRows(Files.readString(file), firstOffset + ROW_COUNT, firstOffset + ROW_COUNT + 1);
+    assertOffsets(readFinishedRows(output).stream(), firstOffset, firstOffset + 2 * ROW_COUNT);
   }
 
-  /** The message of a rotation is printed while the command has no subscriber. */
   @Test
-  void failsIfTheSubscriptionIsCreatedAgainDuringARotation() throws Exception {
-    Path file = directory.resolve("results.csv");
-    CompletableFuture<Void> rotation = new CompletableFuture<>();
-    CompletableFuture<Void> creation = new CompletableFuture<>();
-    StringWriter errors =
-        new StringWriter() {
-          @Override
-          public void write(String text, int offset, int length) {
-            super.write(text, offset, length);
-            if (text.contains("reopening")) {
-              rotation.complete(null);
-              creation.join();
-            }
-          }
-        };
-    CommandLine command = new CommandLine(new ConsumeCommand()).setErr(new PrintWriter(errors));
-    String count = "--count=" + (firstOffset + 2 * ROW_COUNT);
-    FutureTask<Integer> consume =
-        new FutureTask<>(
-            () -> command.execute(config, "--subscription=replaced", "--output=" + file, count));
-    runSuccessfully("subscription", "create", config, "--at-end", "replaced");
-    Thread.ofPlatform().daemon().start(consume);
+  void opensNoSubscriptionThatWasCreatedAgainSinceTheStart() throws Exception {
+    runSuccessfully("subscription", "create", config, "replaced");
+    SubscriptionClient client =
+        new SubscriptionClient(ClientConfigs.create(cluster.getCluster().getConfig()), "replaced");
+    runSuccessfully("subscription", "delete", config, "replaced");
+    runSuccessfully("subscription", "create", config, "replaced");
     try {
-      produceEvents();
-      await().atMost(TIMEOUT).until(() -> cluster.getPosition("replaced") > firstOffset);
-      Files.move(file, directory.resolve("results.csv.1"));
-      rotation.get();
-      runSuccessfully("subscription", "delete", config, "replaced");
-      runSuccessfully("subscription", "create", config, "replaced");
-      creation.complete(null);
-      produceEvents();
-
-      assertThat(consume.get()).isOne();
-      assertThat(errors.toString()).contains("was deleted and created again");
+      assertThatThrownBy(client::openReader).hasMessageContaining("was deleted and created again");
     } finally {
-      creation.complete(null);
-      consume.cancel(true);
       runSuccessfully("subscription", "delete", config, "replaced");
     }
   }
@@ -350,7 +347,7 @@ class ConsumeCommandTest {
     }
     produceEvents();
 
-    try (JavaProcess consume = startConsume(output)) {
+    try (JavaProcess consume = startConsume(output, "--until-end")) {
       try (InputStream pipe = openPipe(consume, output)) {
         await()
             .atMost(TIMEOUT)
@@ -360,7 +357,7 @@ class ConsumeCommandTest {
     }
     assertThat(cluster.getPosition("default")).isEqualTo(firstOffset);
 
-    try (JavaProcess consume = startConsume(output);
+    try (JavaProcess consume = startConsume(output, "--until-end");
         InputStream pipe = openPipe(consume, output)) {
       assertRows(new String(pipe.readAllBytes(), UTF_8), firstOffset);
       assertThat(consume.process().waitFor()).isZero();
@@ -369,49 +366,48 @@ class ConsumeCommandTest {
   }
 
   @Test
-  @ExpectedFailure("a pipe does not report whether its reader has stored the rows that it has read")
-  void repeatsTheRowsOfAPipeReaderThatCrashes() throws Exception {
-    produceEvents();
-    try (JavaProcess consume = startConsume("-");
-        InputStream pipe = openPipe(consume, "-")) {
-      pipe.transferTo(OutputStream.nullOutputStream());
+  void namesTheCommittedOffsetWhenThePipeReaderCrashes() throws Exception {
+    try (JavaProcess consume = startConsume("-", "--count=" + (firstOffset + 2 * ROW_COUNT))) {
+      try (InputStream pipe = openPipe(consume, "-")) {
+        produceEvents();
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> {
+                  var _ = pipe.readNBytes(pipe.available());
+                  return cluster.getPosition("default") == firstOffset + ROW_COUNT;
+                });
+      }
+      produceEvents();
+      assertThat(consume.process().waitFor()).isOne();
     }
-    assertRows(runSuccessfully("consume", config, "--until-end").output(), firstOffset);
+
+    assertThat(Files.readString(directory.resolve("log")))
+        .contains("the results below offset %d are committed".formatted(firstOffset + ROW_COUNT));
+    assertRows(runSuccessfully("consume", config, "--until-end").output(), firstOffset + ROW_COUNT);
   }
 
-  private static void rotateFile(Rotation rotation, Path file, Path archive) throws IOException {
-    switch (rotation) {
-      case COPY_AND_TRUNCATE, COPY_AND_REMOVE -> Files.copy(file, archive);
-      case RENAME, RENAME_AND_CREATE -> Files.move(file, archive);
-    }
-    switch (rotation) {
-      case COPY_AND_TRUNCATE, RENAME_AND_CREATE -> Files.writeString(file, "");
-      case COPY_AND_REMOVE, RENAME -> Files.deleteIfExists(file);
-    }
-  }
-
-  private static void truncateAndAwaitRows(Path file, int rowCount) throws IOException {
-    Files.writeString(file, "");
-    await().atMost(TIMEOUT).until(() -> Files.readString(file).lines().count() > rowCount);
-  }
-
-  private static Subscription fetchDefaultSubscription() throws InterruptedException {
-    try (AdminClient admin =
-        new AdminClient(ClientConfigs.create(cluster.getCluster().getConfig()))) {
-      return admin.listSubscriptions().getSubscriptions(0);
-    }
+  private JavaProcess startDirectoryConsume(Path output, String interval) throws IOException {
+    return JavaProcess.startCommand(
+        directory.resolve("log"),
+        "consume",
+        config,
+        "--output-directory",
+        output,
+        "--rotate-interval",
+        interval);
   }
 
   private JavaProcess startFileConsume(Path file) throws IOException {
     return JavaProcess.startCommand(directory.resolve("log"), "consume", config, "--output", file);
   }
 
-  private JavaProcess startConsume(String output) throws IOException {
-    List<String> arguments = List.of("consume", config, "--until-end", "--output", output);
+  private JavaProcess startConsume(String output, String endOption) throws IOException {
+    List<String> arguments = List.of("consume", config, endOption, "--output", output);
     return new JavaProcess(
         JavaProcess.createProcessBuilder(
                 List.of("-XX:TieredStopAtLevel=1"), Main.class.getName(), arguments)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(directory.resolve("log").toFile())
             .start());
   }
 
@@ -439,7 +435,11 @@ class ConsumeCommandTest {
 
   private static void assertRows(String content, long startOffset, long endOffset) {
     assertThat(content).startsWith(ResultFormat.DEFAULT.getHeaderLine());
-    assertThat(content.lines().skip(1).map(line -> Long.valueOf(line.split(",", -1)[0])))
+    assertOffsets(content.lines().skip(1), startOffset, endOffset);
+  }
+
+  private static void assertOffsets(Stream<String> rows, long startOffset, long endOffset) {
+    assertThat(rows.map(row -> Long.valueOf(row.split(",", -1)[0])))
         .isEqualTo(LongStream.range(startOffset, endOffset).boxed().toList());
   }
 }

@@ -1,27 +1,18 @@
 package io.ecstream.cli.consume;
 
+import static io.ecstream.cli.consume.OutputFixture.ROWS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ecstream.cli.csv.ResultFormat;
-import io.ecstream.protocol.v1.Subscription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ResultFileTest {
-  static final List<String> ROWS =
-      List.of(
-          "0,0,0,a,10,1,0.5\n",
-          "1,0,0,\"'=b\n2,0,0,c,12,,0.5\n\"\"\",11,,0.5\n",
-          "2,1,1,c\0,12,0,0.25\n",
-          "3,1,1,d,13,0,0.125\n");
-
   @TempDir Path directory;
 
   @Test
@@ -78,14 +69,6 @@ class ResultFileTest {
     assertRefusal(joinRows(2).replace("0.5", "0.6") + "2,1", 0, "differs from the cluster's");
   }
 
-  static Subscription createSubscription(int position) {
-    return Subscription.newBuilder()
-        .setName("default")
-        .setPosition(position)
-        .setLag(Math.max(0, ROWS.size() - position))
-        .build();
-  }
-
   private void assertRefusal(String content, int position, String expectedMessage) {
     assertThatThrownBy(() -> continueFile(content, position))
         .hasMessageContainingAll("does not fit subscription 'default'", expectedMessage);
@@ -94,19 +77,18 @@ class ResultFileTest {
 
   private String continueFile(String content, int position) throws IOException {
     Path file = Files.writeString(directory.resolve("results.csv"), content);
-    Subscription subscription = createSubscription(position);
-    Files.deleteIfExists(directory.resolve(".results.csv.state"));
-    try (OutputState state = OutputState.open(file);
+    OutputPaths paths = OutputPaths.forFile(file);
+    Files.deleteIfExists(paths.stateFile());
+    try (OutputState state = OutputState.open(paths, OutputFixture.OWNER);
         ResultFile output =
-            Objects.requireNonNull(
-                ResultFile.tryOpen(file, state, subscription, ResultFormat.DEFAULT))) {
-      byte[] rows = String.join("", ROWS.subList(position, ROWS.size())).getBytes(UTF_8);
-      assertThat(output.tryWriteRows(rows, ROWS.size())).isTrue();
+            ResultFile.open(
+                state, OutputFixture.createSubscription(position), ResultFormat.DEFAULT)) {
+      OutputFixture.writeRows(output, position, ROWS.size());
     }
     return Files.readString(file);
   }
 
-  static String joinRows(int rowCount) {
-    return ResultFormat.DEFAULT.getHeaderLine() + String.join("", ROWS.subList(0, rowCount));
+  private static String joinRows(int rowCount) {
+    return OutputFixture.joinRows(0, rowCount);
   }
 }
