@@ -2,7 +2,6 @@
 
 import queue
 import secrets
-import threading
 import time
 from collections.abc import Sequence
 from typing import Any, TypeVar
@@ -10,8 +9,8 @@ from typing import Any, TypeVar
 import grpc
 from google.protobuf.message import Message
 
+from ecstream._channels import UNARY_CONNECTION_INDEX, Channels
 from ecstream._forks import check_process, record_close, record_open
-from ecstream._tls import load_credentials
 from ecstream.config import ClientConfig
 from ecstream.errors import ClientError, UnknownOutcomeError
 
@@ -26,35 +25,8 @@ _HEDGE_DELAY_SECONDS = 0.2
 _ATTEMPT_TIMEOUT_SECONDS = 5
 # gRPC cannot represent an infinite timeout.
 _MAX_ATTEMPT_TIMEOUT_SECONDS = 86_400
-_CLOSE_TIMEOUT_SECONDS = 0.05
 _CLUSTER_ID_HEADER = "ecstream-cluster-id"
 _CLUSTER_MISMATCH_CODE = grpc.StatusCode.FAILED_PRECONDITION
-# A silent connection is replaced after twice this time. TCP alone would resume it up to 2 minutes
-# after a partition.
-_KEEPALIVE_MILLIS = 10_000
-# gRPC's ping times out even while data arrives, which would close a stream on a slow link. So only
-# TCP must acknowledge the pings of a stream's connection.
-_INFINITE_MILLIS = 2**31 - 1
-_UNARY_CONNECTION_INDEX = -1
-_CHANNEL_OPTIONS = (
-    ("grpc.keepalive_time_ms", _KEEPALIVE_MILLIS),
-    # gRPC sets TCP_USER_TIMEOUT to this.
-    ("grpc.keepalive_timeout_ms", _KEEPALIVE_MILLIS),
-    ("grpc.keepalive_permit_without_calls", 1),
-    ("grpc.http2.max_pings_without_data", 0),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 100),
-    # Despite its name, this is the timeout of a connection attempt.
-    ("grpc.min_reconnect_backoff_ms", 2000),
-    # A restarted node can have a new IP address. The default is 30 s.
-    ("grpc.dns_min_time_between_resolutions_ms", 500),
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.enable_retries", 0),
-    # By default gRPC sends even loopback connections to the http_proxy of the environment.
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.service_config_disable_resolution", 1),
-    ("grpc.max_receive_message_length", 256 << 20),
-)
 _RETRYABLE_CODES = frozenset(
     {
         grpc.StatusCode.OK,  # A node ended a stream.
@@ -91,13 +63,6 @@ def _is_unknown_method(call: grpc.Call) -> bool:
     return describe_status(call).startswith("UNIMPLEMENTED: Method ")
 
 
-def _close_channel(channel: grpc.Channel) -> None:
-    """Uses a thread, since gRPC waits for a write in progress until the node reads it."""
-    thread = threading.Thread(target=channel.close, name="ecstream-closer", daemon=True)
-    thread.start()
-    thread.join(_CLOSE_TIMEOUT_SECONDS)
-
-
 class Nodes:
     def __init__(self, role: str, addresses: Sequence[str], config: ClientConfig) -> None:
         check_process()
@@ -113,8 +78,7 @@ class Nodes:
             () if config.cluster_id is None else ((_CLUSTER_ID_HEADER, config.cluster_id),)
         )
         self._mismatched_indexes: set[int] = set()
-        self._credentials = config.tls and load_credentials(config.tls)
-        self._channels: dict[tuple[str, int], grpc.Channel] = {}
+        self._channels = Channels(config)
         self._first_index = 0
         self.set_nodes(addresses)
         record_open(self)
@@ -139,26 +103,20 @@ class Nodes:
         self._known_addresses = list(dict.fromkeys([*self._known_addresses, *addresses]))
         self._first_index = 0
         self._mismatched_indexes.clear()
-        for key in [key for key in self._channels if key[0] not in addresses]:
-            _close_channel(self._channels.pop(key))
+        self._channels.retain_addresses(self.addresses)
         for index in range(len(self)):
             self.get_channel(index)
             # Otherwise the first unary call after `close` would create an open channel.
-            self.get_channel(index, _UNARY_CONNECTION_INDEX)
+            self.get_channel(index, UNARY_CONNECTION_INDEX)
 
     def get_channel(self, index: int, connection_index: int = 0) -> grpc.Channel:
         """Each `connection_index` is a separate TCP connection."""
-        key = (self.addresses[index], connection_index)
-        if key not in self._channels:
-            self._channels[key] = self._create_channel(*key)
-        return self._channels[key]
+        return self._channels.get_channel(self.addresses[index], connection_index)
 
     def replace_connection(self, index: int, connection_index: int = 0) -> None:
         """Also closes the connection of unary calls, which has the same route."""
-        address = self.addresses[index]
-        _close_channel(self._channels.pop((address, connection_index)))
-        if unary_channel := self._channels.pop((address, _UNARY_CONNECTION_INDEX), None):
-            _close_channel(unary_channel)
+        self._channels.close_channel(self.addresses[index], connection_index)
+        self._channels.close_channel(self.addresses[index], UNARY_CONNECTION_INDEX)
         self.get_channel(index, connection_index)
 
     def record_failure(self, index: int, call: grpc.Call) -> bool:
@@ -168,6 +126,7 @@ class Nodes:
         cluster id or the role is retryable until every current node has answered with one since
         `record_success`.
         """
+        self._channels.record_status(self.addresses[index], call.code())
         if call.code() != _CLUSTER_MISMATCH_CODE and not _is_unknown_method(call):
             return call.code() in _RETRYABLE_CODES
         self._mismatched_indexes.add(index)
@@ -242,15 +201,15 @@ class Nodes:
         )
 
     def close(self) -> None:
-        for channel in self._channels.values():
-            _close_channel(channel)
+        self._channels.close()
         record_close(self)
 
     def start_attempt(
         self, index: int, method: str, request: Message, timeout_seconds: float
     ) -> grpc.Future:
-        return (
-            self.get_channel(index, _UNARY_CONNECTION_INDEX)
+        address = self.addresses[index]
+        attempt = (
+            self.get_channel(index, UNARY_CONNECTION_INDEX)
             .unary_unary(f"/ecstream.v1.{method}")
             .future(
                 request.SerializeToString(),
@@ -258,11 +217,6 @@ class Nodes:
                 metadata=self.call_metadata,
             )
         )
-
-    def _create_channel(self, address: str, connection_index: int) -> grpc.Channel:
-        is_unary = connection_index == _UNARY_CONNECTION_INDEX
-        ping_timeout_millis = _KEEPALIVE_MILLIS if is_unary else _INFINITE_MILLIS
-        options = (*_CHANNEL_OPTIONS, ("grpc.http2.ping_timeout_ms", ping_timeout_millis))
-        if self._credentials is None:
-            return grpc.insecure_channel(f"dns:///{address}", options)
-        return grpc.secure_channel(f"dns:///{address}", self._credentials, options)
+        channels = self._channels
+        attempt.add_done_callback(lambda call: channels.record_status(address, call.code()))
+        return attempt
