@@ -98,6 +98,16 @@ class ClientTlsTest {
   }
 
   @Test
+  void namesAnUnreadableKey() {
+    TlsFiles own = Objects.requireNonNull(clientConfig.tls());
+    TlsFiles files = new TlsFiles(own.caCertificate(), own.certificate(), own.certificate());
+
+    assertThatThrownBy(() -> Producer.open(clientConfig.withTls(files), "keyless").close())
+        .isInstanceOf(ClientException.class)
+        .hasMessageContaining("'openssl pkey -in " + own.certificate() + "' converts");
+  }
+
+  @Test
   void refusesANodeThatAnotherAuthoritySigned(@TempDir Path directory) throws IOException {
     try (TemporaryCluster other = new TemporaryCluster(directory, SPEC, _ -> {})) {
       TlsFiles own = Objects.requireNonNull(clientConfig.tls());

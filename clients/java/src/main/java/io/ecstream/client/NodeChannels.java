@@ -1,10 +1,7 @@
 package io.ecstream.client;
 
 import io.grpc.CallOptions;
-import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
-import io.grpc.ConnectivityState;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.netty.channel.EventLoop;
@@ -36,7 +33,7 @@ final class NodeChannels implements AutoCloseable {
 
   private final String roleName;
   private final List<String> configuredAddresses;
-  private final ChannelCredentials credentials;
+  private final ClientCredentials credentials;
   private final ClusterIdCheck clusterIdCheck;
   private final boolean hasClusterId;
   private final EventLoopGroup eventLoopGroup;
@@ -58,8 +55,7 @@ final class NodeChannels implements AutoCloseable {
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException(roleName + "Addresses is empty");
     }
-    TlsFiles tls = config.tls();
-    this.credentials = tls == null ? InsecureChannelCredentials.create() : tls.loadCredentials();
+    this.credentials = new ClientCredentials(config.tls());
     this.roleName = roleName;
     this.configuredAddresses = addresses;
     this.clusterIdCheck = new ClusterIdCheck(config.clusterId(), this::listNodeIndexes);
@@ -301,13 +297,10 @@ final class NodeChannels implements AutoCloseable {
     tickListener.run();
   }
 
-  /** Connects idle channels, and overrides gRPC's reconnect backoff of 1 s to 2 minutes. */
   private void connectChannels() {
     replaceChannels(listDialedAddresses());
-    for (ManagedChannel channel : listChannels()) {
-      if (channel.getState(true) == ConnectivityState.TRANSIENT_FAILURE) {
-        channel.resetConnectBackoff();
-      }
+    if (!isClosed) {
+      nodes.forEach(node -> node.connectChannels(getClockMillis()));
     }
   }
 }

@@ -29,11 +29,12 @@ final class NodeConnections {
   private static final int KEEPALIVE_SECONDS = 10;
 
   private final String address;
-  private final ChannelCredentials credentials;
+  private final ClientCredentials credentials;
   private final boolean hasClusterId;
   private final EventLoop eventLoop;
   private final EventLoopGroup socketLoops;
   private final Map<Integer, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Map<Integer, ChannelCredentials> channelCredentials = new ConcurrentHashMap<>();
 
   /**
    * Only with {@code hasClusterId} are the last addresses of a host name dialed while DNS fails,
@@ -41,7 +42,7 @@ final class NodeConnections {
    */
   NodeConnections(
       String address,
-      ChannelCredentials credentials,
+      ClientCredentials credentials,
       boolean hasClusterId,
       EventLoop eventLoop,
       EventLoopGroup socketLoops) {
@@ -75,6 +76,26 @@ final class NodeConnections {
     return channel != null && channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE;
   }
 
+  /**
+   * Connects idle channels, and overrides gRPC's reconnect backoff of 1 s to 2 minutes. A failing
+   * channel is replaced if the TLS files have changed, since its certificate may have expired.
+   */
+  void connectChannels(long nowMillis) {
+    channels.forEach(
+        (connectionIndex, channel) -> {
+          if (channel.getState(true) != ConnectivityState.TRANSIENT_FAILURE) {
+            return;
+          }
+          credentials.reloadFiles(nowMillis);
+          if (credentials.getCurrent().equals(channelCredentials.get(connectionIndex))) {
+            channel.resetConnectBackoff();
+          } else {
+            channel.shutdown();
+            channels.put(connectionIndex, createChannel(connectionIndex));
+          }
+        });
+  }
+
   /** Closes each connection once its calls have ended. */
   void removeChannels() {
     channels.values().forEach(ManagedChannel::shutdown);
@@ -82,7 +103,9 @@ final class NodeConnections {
   }
 
   private ManagedChannel createChannel(int connectionIndex) {
-    return NodeNameResolver.createChannelBuilder(address, credentials, hasClusterId)
+    ChannelCredentials current = credentials.getCurrent();
+    channelCredentials.put(connectionIndex, current);
+    return NodeNameResolver.createChannelBuilder(address, current, hasClusterId)
         .eventLoopGroup(connectionIndex == 0 ? eventLoop : socketLoops)
         .channelType(NioSocketChannel.class)
         .executor(eventLoop)

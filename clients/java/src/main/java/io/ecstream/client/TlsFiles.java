@@ -3,6 +3,8 @@ package io.ecstream.client;
 import io.ecstream.protocol.CertificateValidity;
 import io.grpc.ChannelCredentials;
 import io.grpc.TlsChannelCredentials;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +17,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The PEM files of a client for mutual TLS.
+ * The PEM files of a client for mutual TLS. A client reads them again while it cannot connect to a
+ * node, so they can be renewed while it runs.
  *
  * @param caCertificate the certificate of the authority that signed the nodes' certificates
  * @param certificate the client's own certificate
@@ -28,12 +31,29 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
       checkValidityPeriod(caCertificate, Integer.MAX_VALUE);
       // The further certificates of a chain are issuers, not alternatives.
       checkValidityPeriod(certificate, 1);
-      return TlsChannelCredentials.newBuilder()
+      TlsChannelCredentials credentials = (TlsChannelCredentials) TlsChannelCredentials.newBuilder()
           .trustManager(caCertificate.toFile())
           .keyManager(certificate.toFile(), privateKey.toFile())
           .build();
+      checkKeyFormat(credentials);
+      return credentials;
     } catch (IOException e) {
       throw new ClientException("cannot read a TLS file: " + e.getMessage(), e);
+    }
+  }
+
+  /** gRPC parses the key only when it creates a channel, and its error names no file. */
+  private void checkKeyFormat(TlsChannelCredentials credentials) throws IOException {
+    try {
+      SslContextBuilder.forClient()
+          .keyManager(
+              new ByteArrayInputStream(credentials.getCertificateChain()),
+              new ByteArrayInputStream(credentials.getPrivateKey()));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(
+          "%s is not an unencrypted PKCS#8 key; 'openssl pkey -in %s' converts other formats"
+              .formatted(privateKey, privateKey),
+          e);
     }
   }
 

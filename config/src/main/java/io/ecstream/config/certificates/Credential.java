@@ -23,8 +23,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A certificate chain with its private key, and their PEM files. Only JDK classes parse them,
- * because loading BouncyCastle would cost every processor a second of CPU time.
+ * A certificate chain with its private key, and their PEM files. JDK classes parse the
+ * certificates and a PKCS#8 key, because loading BouncyCastle would cost every processor a second of CPU time.
  */
 public record Credential(List<X509Certificate> chain, PrivateKey key) {
   private static final Pattern KEY_PATTERN =
@@ -85,18 +85,20 @@ public record Credential(List<X509Certificate> chain, PrivateKey key) {
 
   private static PrivateKey readKey(Path file, String algorithm) {
     try {
-      Matcher pem = KEY_PATTERN.matcher(Files.readString(file));
-      if (!pem.find()) {
-        throw new GeneralSecurityException("expected an unencrypted PKCS#8 key");
-      }
-      return KeyFactory.getInstance(algorithm)
-          .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
+      String text = Files.readString(file);
+      Matcher pem = KEY_PATTERN.matcher(text);
+      byte[] encodedKey =
+          pem.find()
+              ? Base64.getMimeDecoder().decode(pem.group(1))
+              : TraditionalKeys.convertToPkcs8(text);
+      return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encodedKey));
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw createReadError(file, e);
     }
   }
 
-  private static ConfigException createReadError(Path file, Exception cause) {
+  /** Returns the error for a TLS file that is missing or invalid. */
+  public static ConfigException createReadError(Path file, Exception cause) {
     return new ConfigException(
         "cannot read %s (%s): copy it from the tls_directory that 'ecstream cluster init' wrote"
             .formatted(file, cause),

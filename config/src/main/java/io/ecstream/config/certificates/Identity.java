@@ -33,11 +33,6 @@ public record Identity(Kind kind, String name) {
     return new Identity(Kind.NODE, nodeId);
   }
 
-  /** Returns the identity in the certificate of {@code files}, or empty if it has none. */
-  public static Optional<Identity> readIdentity(TlsFiles files) {
-    return fromCertificate(Credential.readCertificates(files.certificateFile()).getFirst());
-  }
-
   /** Returns the identity of the peer of {@code session}, or empty if it has none. */
   public static Optional<Identity> fromSession(SSLSession session) {
     try {

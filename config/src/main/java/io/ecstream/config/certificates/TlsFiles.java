@@ -11,7 +11,7 @@ import java.util.Optional;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The PEM files of one identity in a {@code tls_directory}. Keys are unencrypted PKCS#8. */
+/** The PEM files of one identity in a {@code tls_directory}. Keys are unencrypted. */
 public record TlsFiles(Path authorityFile, Path certificateFile, Path keyFile) {
   static final String AUTHORITY_NAME = "ca";
 

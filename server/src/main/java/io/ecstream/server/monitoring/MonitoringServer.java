@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The read-only HTTP server of a node. */
@@ -20,13 +21,13 @@ public final class MonitoringServer {
   /**
    * Serves {@code endpoints}, keyed by path, until {@code group} shuts down.
    *
-   * @param tls the server context, or null for plaintext. With it, a client that has no certificate
+   * @param tls the current server context, or null for plaintext. With it, a client that has no certificate
    *     gets only the status of {@code /health}.
    */
   public static void start(
       EventLoopGroup group,
       String address,
-      @Nullable SslContext tls,
+      @Nullable Supplier<SslContext> tls,
       AccessPolicy policy,
       Map<String, Endpoint> endpoints) {
     EventLoops.bindListener(
@@ -36,7 +37,7 @@ public final class MonitoringServer {
           @Override
           protected void initChannel(Channel channel) {
             if (tls != null) {
-              channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+              channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
             }
             channel
                 .pipeline()

@@ -1,14 +1,16 @@
 package io.ecstream.server.node;
 
 import io.ecstream.config.HostPort;
-import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.api.ApiLimits;
 import io.ecstream.server.api.ApiTrafficMetrics;
 import io.ecstream.server.api.CallLimiter;
 import io.ecstream.server.api.ClusterIdInterceptor;
 import io.ecstream.server.api.ConnectionTracker;
 import io.ecstream.server.security.AuthorizationInterceptor;
+import io.ecstream.server.security.CurrentServerContext;
+import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.security.TlsContexts;
+import io.ecstream.server.security.TlsMaterial;
 import io.ecstream.server.transport.EventLoops;
 import io.grpc.BindableService;
 import io.grpc.Server;
@@ -21,6 +23,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -54,12 +57,12 @@ final class ApiServer {
 
   private ApiServer() {}
 
-  /** Serves {@code services}, in plaintext if {@code tlsFiles} is null. */
+  /** Serves {@code services}, in plaintext if {@code certificates} is null. */
   static Server start(
       EventLoopGroup group,
       String address,
       String clusterId,
-      @Nullable TlsFiles tlsFiles,
+      @Nullable NodeCertificates certificates,
       MeterRegistry registry,
       List<BindableService> services) {
     HostPort hostPort = HostPort.parse(address);
@@ -87,12 +90,9 @@ final class ApiServer {
             .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true);
-    if (tlsFiles != null) {
+    if (certificates != null) {
       builder
-          .sslContext(
-              TlsContexts.buildContext(
-                  GrpcSslContexts.configure(
-                      TlsContexts.prepareServerContext(tlsFiles), SslProvider.OPENSSL)))
+          .sslContext(new CurrentServerContext(certificates.addContext(ApiServer::createTlsContext)))
           .intercept(new AuthorizationInterceptor());
     }
     services.forEach(builder::addService);
@@ -101,5 +101,10 @@ final class ApiServer {
     } catch (IOException e) {
       throw EventLoops.createBindError(address, e);
     }
+  }
+
+  private static SslContext createTlsContext(TlsMaterial material) {
+    return TlsContexts.buildContext(
+        GrpcSslContexts.configure(TlsContexts.prepareServerContext(material), SslProvider.OPENSSL));
   }
 }

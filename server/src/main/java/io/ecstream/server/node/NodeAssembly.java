@@ -121,7 +121,7 @@ final class NodeAssembly {
         EventLoops.createGroup("api", NodeProcess.getIoThreadCount(node.role())),
         node.toListenAddress(Objects.requireNonNull(node.apiAddress())),
         config.clusterId(),
-        process.getTlsFiles(),
+        process.getCertificates(),
         environment.getMeterRegistry(),
         services);
   }

@@ -5,8 +5,6 @@ import io.ecstream.config.ClusterConfigFile;
 import io.ecstream.config.DnsCache;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
-import io.ecstream.config.certificates.Credential;
-import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.consensus.ControllerDirectory;
 import io.ecstream.server.runtime.NodeRemovedException;
 import io.ecstream.server.runtime.Role;
@@ -67,11 +65,6 @@ public final class NodeMain {
     NodeConfig node = config.getNode(nodeId);
     if (node.role() != NodeRole.PROCESSOR) {
       ClusterConfigFile.requireUnambiguousDataDirectory(configFile, node);
-    }
-    TlsFiles tlsFiles = TlsFiles.findFiles(config, nodeId);
-    if (tlsFiles != null) {
-      tlsFiles.checkValidityPeriods();
-      Credential.readVerifiedPair(tlsFiles);
     }
     CompletableFuture<Void> preparation = NodePreparation.startTasks(config, node);
     NodeProcess process = new NodeProcess(config, node, failureHandler);

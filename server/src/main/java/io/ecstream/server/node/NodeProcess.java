@@ -4,7 +4,6 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.TargetHeader;
-import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.membership.ClusterView;
 import io.ecstream.server.monitoring.AccessPolicy;
 import io.ecstream.server.monitoring.Endpoint;
@@ -16,6 +15,7 @@ import io.ecstream.server.runtime.Environment;
 import io.ecstream.server.runtime.NodeExecutors;
 import io.ecstream.server.runtime.ProcessEnvironment;
 import io.ecstream.server.runtime.Role;
+import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.NettyNetwork;
@@ -36,6 +36,7 @@ final class NodeProcess {
   private final ClusterConfig config;
   private final NodeConfig node;
   private final PrometheusMeterRegistry registry;
+  private final @Nullable NodeCertificates certificates;
   private final EventLoopGroup transportGroup;
   private final NodeExecutors executors;
   private final NettyNetwork network;
@@ -47,12 +48,17 @@ final class NodeProcess {
     this.node = node;
     registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     ProcessMetrics.registerMeters(registry);
+    certificates = NodeCertificates.readIfConfigured(config, node.id());
+    if (certificates != null) {
+      certificates.registerMeters(registry);
+      certificates.startWatching();
+    }
     transportGroup = EventLoops.createGroup("transport", getIoThreadCount(node.role()));
     executors =
         node.role() == NodeRole.PROCESSOR || node.role() == NodeRole.CONTROLLER
             ? NodeExecutors.createOnEventLoop(failureHandler, transportGroup.next())
             : NodeExecutors.createPooled(failureHandler, registry);
-    network = new NettyNetwork(config, node.id(), transportGroup, executors.role(), registry);
+    network = new NettyNetwork(config, node.id(), certificates, transportGroup, executors.role(), registry);
     environment = new ProcessEnvironment(node.id(), executors, network, registry);
   }
 
@@ -81,8 +87,8 @@ final class NodeProcess {
   }
 
   /** Returns null if the cluster runs without TLS. */
-  @Nullable TlsFiles getTlsFiles() {
-    return TlsFiles.findFiles(config, node.id());
+  @Nullable NodeCertificates getCertificates() {
+    return certificates;
   }
 
   /**
@@ -114,12 +120,11 @@ final class NodeProcess {
     HealthEndpoint health = new HealthEndpoint(role, executors.role(), network::findRejection);
     endpoints.put("/health", health);
     endpoints.put("/metrics", new MetricsEndpoint(registry, health));
-    TlsFiles tlsFiles = getTlsFiles();
     MonitoringServer.start(
         // A scrape may delay one processor, which the code masks, but no other node's traffic.
         node.role() == NodeRole.PROCESSOR ? transportGroup : EventLoops.createGroup("http", 1),
         httpAddress,
-        tlsFiles == null ? null : TlsContexts.createOptionalAuthServerContext(tlsFiles),
+        certificates == null ? null : certificates.addContext(TlsContexts::createOptionalAuthServerContext),
         new AccessPolicy(TargetHeader.formatValue(config.clusterId(), node.id()), role::isRemoved),
         endpoints);
   }

@@ -12,36 +12,36 @@ import javax.net.ssl.SSLException;
 public final class TlsContexts {
   private TlsContexts() {}
 
-  public static SslContext createServerContext(TlsFiles files) {
-    return buildContext(prepareServerContext(files));
+  public static SslContext createServerContext(TlsMaterial material) {
+    return buildContext(prepareServerContext(material));
   }
 
   /**
    * Returns a context that also admits a client without a certificate, so the protocol must check
    * the session. A certificate that is presented must still be valid.
    */
-  public static SslContext createOptionalAuthServerContext(TlsFiles files) {
-    return buildContext(prepareServerContext(files).clientAuth(ClientAuth.OPTIONAL));
+  public static SslContext createOptionalAuthServerContext(TlsMaterial material) {
+    return buildContext(prepareServerContext(material).clientAuth(ClientAuth.OPTIONAL));
   }
 
   /** Returns a server configuration to which a protocol can add its own settings. */
-  public static SslContextBuilder prepareServerContext(TlsFiles files) {
-    Credential credential = Credential.read(files);
+  public static SslContextBuilder prepareServerContext(TlsMaterial material) {
+    Credential credential = material.credential();
     return applyCommonSettings(
         SslContextBuilder.forServer(credential.key(), credential.chain())
             .clientAuth(ClientAuth.REQUIRE),
-        files);
+        material);
   }
 
   /** Returns a context that also verifies the host name of the server. */
-  public static SslContext createClientContext(TlsFiles files) {
-    Credential credential = Credential.read(files);
+  public static SslContext createClientContext(TlsMaterial material) {
+    Credential credential = material.credential();
     return buildContext(
         applyCommonSettings(
             SslContextBuilder.forClient()
                 .keyManager(credential.key(), credential.chain())
                 .endpointIdentificationAlgorithm("HTTPS"),
-            files));
+            material));
   }
 
   public static SslContext buildContext(SslContextBuilder builder) {
@@ -52,12 +52,12 @@ public final class TlsContexts {
     }
   }
 
-  private static SslContextBuilder applyCommonSettings(SslContextBuilder builder, TlsFiles files) {
+  private static SslContextBuilder applyCommonSettings(SslContextBuilder builder, TlsMaterial material) {
     return builder
         .sslProvider(SslProvider.OPENSSL)
         .protocols("TLSv1.3")
         // The key store is in memory only. The default type would run PBKDF2 over the key.
         .keyStoreType("JKS")
-        .trustManager(Credential.readCertificates(files.authorityFile()));
+        .trustManager(material.authorities());
   }
 }

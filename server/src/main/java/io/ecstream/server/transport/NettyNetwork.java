@@ -5,6 +5,7 @@ import io.ecstream.config.NodeConfig;
 import io.ecstream.config.NodeRole;
 import io.ecstream.protocol.HostResolver;
 import io.ecstream.server.runtime.Network;
+import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -47,9 +48,11 @@ public final class NettyNetwork implements Network {
                   knownAddresses));
   private volatile @Nullable BiConsumer<String, NodeMessage> messageHandler;
 
+  /** {@code certificates} is null if the cluster runs without TLS. */
   public NettyNetwork(
       ClusterConfig config,
       String nodeId,
+      @Nullable NodeCertificates certificates,
       EventLoopGroup group,
       Executor roleExecutor,
       MeterRegistry registry) {
@@ -59,7 +62,7 @@ public final class NettyNetwork implements Network {
     this.roleExecutor = roleExecutor;
     this.metrics = new TransportMetrics(registry);
     this.pipelineBuilder =
-        new PipelineBuilder(config, nodeId, roleExecutor, this::deliverMessage, metrics);
+        new PipelineBuilder(config, nodeId, certificates, roleExecutor, this::deliverMessage, metrics);
     this.acceptor = new Acceptor(config, localNode.role(), pipelineBuilder);
   }
 

@@ -4,8 +4,8 @@ import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.HostPort;
 import io.ecstream.config.NodeRole;
 import io.ecstream.config.certificates.Identity;
-import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.runtime.Network;
+import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.wire.Handshake;
 import io.ecstream.server.wire.NodeMessage;
@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslContext;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +58,8 @@ final class PipelineBuilder {
   private final boolean isProcessor;
   private final ConfigComparison configComparison;
   private final Handshake handshake;
-  private final @Nullable SslContext serverTls;
-  private final @Nullable SslContext clientTls;
+  private final @Nullable Supplier<SslContext> serverTls;
+  private final @Nullable Supplier<SslContext> clientTls;
   private final Optional<Identity> identity;
   private final Executor roleExecutor;
   private final BiConsumer<String, NodeMessage> messageHandler;
@@ -68,6 +69,7 @@ final class PipelineBuilder {
   PipelineBuilder(
       ClusterConfig config,
       String nodeId,
+      @Nullable NodeCertificates certificates,
       Executor roleExecutor,
       BiConsumer<String, NodeMessage> messageHandler,
       TransportMetrics metrics) {
@@ -80,10 +82,9 @@ final class PipelineBuilder {
             .setSenderId(nodeId)
             .setConfig(configComparison.getDigest())
             .build();
-    TlsFiles tlsFiles = TlsFiles.findFiles(config, nodeId);
-    this.serverTls = tlsFiles == null ? null : TlsContexts.createServerContext(tlsFiles);
-    this.clientTls = tlsFiles == null ? null : TlsContexts.createClientContext(tlsFiles);
-    this.identity = Optional.ofNullable(tlsFiles).flatMap(Identity::readIdentity);
+    this.serverTls = certificates == null ? null : certificates.addContext(TlsContexts::createServerContext);
+    this.clientTls = certificates == null ? null : certificates.addContext(TlsContexts::createClientContext);
+    this.identity = Optional.ofNullable(certificates).flatMap(NodeCertificates::getIdentity);
     this.roleExecutor = roleExecutor;
     this.messageHandler = messageHandler;
     this.metrics = metrics;
@@ -96,7 +97,7 @@ final class PipelineBuilder {
 
   void startAcceptedHandshake(Channel channel, HandshakeHandler.Completion completion) {
     if (serverTls != null) {
-      channel.pipeline().addLast(serverTls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(serverTls.get().newHandler(channel.alloc()));
     }
     startHandshake(channel, handshake, ACCEPTED_HANDSHAKE_TIMEOUT_MILLIS, completion);
   }
@@ -111,7 +112,7 @@ final class PipelineBuilder {
     if (clientTls != null) {
       channel
           .pipeline()
-          .addLast(clientTls.newHandler(channel.alloc(), address.host(), address.port()));
+          .addLast(clientTls.get().newHandler(channel.alloc(), address.host(), address.port()));
     }
     Handshake indexed =
         handshake.toBuilder().setReceiverId(peerId).setConnectionIndex(connectionIndex).build();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ecstream.config.certificates.CertificateGenerator;
 import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.server.runtime.Role;
+import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.security.TlsContexts;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.LoopbackPorts;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -162,7 +164,7 @@ class MonitoringServerTest {
     writeCertificates(directory);
     startServer(
         Runnable::run,
-        TlsContexts.createOptionalAuthServerContext(TlsFiles.locate(directory, "sink-0")));
+        new NodeCertificates(TlsFiles.locate(directory, "sink-0")).addContext(TlsContexts::createOptionalAuthServerContext));
   }
 
   private void writeCertificates(Path tlsDirectory) {
@@ -185,7 +187,7 @@ class MonitoringServerTest {
     return ((JdkSslContext) tls.build()).context();
   }
 
-  private void startServer(Executor roleExecutor, @Nullable SslContext tls) {
+  private void startServer(Executor roleExecutor, @Nullable Supplier<SslContext> tls) {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     ProcessMetrics.registerMeters(registry);
     HealthEndpoint health = new HealthEndpoint(new IdleRole(), roleExecutor, () -> failure);

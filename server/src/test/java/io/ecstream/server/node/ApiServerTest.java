@@ -10,6 +10,7 @@ import io.ecstream.config.certificates.TlsFiles;
 import io.ecstream.protocol.ClusterIdHeader;
 import io.ecstream.protocol.v1.AdminGrpc;
 import io.ecstream.protocol.v1.ResultsGrpc;
+import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.transport.EventLoops;
 import io.ecstream.server.transport.LoopbackPorts;
 import io.ecstream.server.transport.SocketFixtures;
@@ -61,7 +62,7 @@ class ApiServerTest {
             group,
             address,
             "test",
-            TlsFiles.locate(directory, "sink-0"),
+            new NodeCertificates(TlsFiles.locate(directory, "sink-0")),
             new SimpleMeterRegistry(),
             List.of(
                 createEchoService(ResultsGrpc.SERVICE_NAME),

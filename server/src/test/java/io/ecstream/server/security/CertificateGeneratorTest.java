@@ -142,7 +142,7 @@ class CertificateGeneratorTest {
 
   @Test
   void aMissingFileIsNamed() {
-    assertThatThrownBy(() -> TlsContexts.createServerContext(TlsFiles.locate(directory, "sink-0")))
+    assertThatThrownBy(() -> new NodeCertificates(TlsFiles.locate(directory, "sink-0")))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("cannot read " + directory.resolve("sink-0.pem"));
   }

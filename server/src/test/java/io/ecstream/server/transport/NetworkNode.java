@@ -2,6 +2,7 @@ package io.ecstream.server.transport;
 
 import com.google.protobuf.ByteString;
 import io.ecstream.config.ClusterConfig;
+import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.wire.NodeMessage;
 import io.ecstream.server.wire.StoreRecord;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -30,7 +31,7 @@ final class NetworkNode implements AutoCloseable {
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
 
   NetworkNode(ClusterConfig config, String nodeId) {
-    network = new NettyNetwork(config, nodeId, group, roleTasks::add, registry);
+    network = new NettyNetwork(config, nodeId, NodeCertificates.readIfConfigured(config, nodeId), group, roleTasks::add, registry);
     network.start((senderId, message) -> deliveries.add(new Delivery(senderId, message)));
   }
 

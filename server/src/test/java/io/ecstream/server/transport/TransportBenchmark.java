@@ -3,6 +3,7 @@ package io.ecstream.server.transport;
 import io.ecstream.config.ClusterConfig;
 import io.ecstream.config.NodeConfig;
 import io.ecstream.config.certificates.CertificateGenerator;
+import io.ecstream.server.security.NodeCertificates;
 import io.ecstream.server.wire.NodeMessage;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
@@ -70,6 +71,7 @@ final class TransportBenchmark {
         new NettyNetwork(
             config,
             nodeId,
+            NodeCertificates.readIfConfigured(config, nodeId),
             EventLoops.createGroup(nodeId, IO_THREAD_COUNT),
             Runnable::run,
             new SimpleMeterRegistry());
