@@ -58,6 +58,11 @@ def describe_status(call: grpc.Call) -> str:
     return f"{call.code().name}: {call.details()}"
 
 
+def _is_client_limit(call: grpc.Call) -> bool:
+    """Returns whether the node refuses new producers or subscribers until one closes."""
+    return describe_status(call).startswith("RESOURCE_EXHAUSTED: too many clients: ")
+
+
 def _is_unknown_method(call: grpc.Call) -> bool:
     """Returns whether the node has another role, or an older release, than the method needs."""
     return describe_status(call).startswith("UNIMPLEMENTED: Method ")
@@ -128,7 +133,7 @@ class Nodes:
         """
         self._channels.record_status(self.addresses[index], call.code())
         if call.code() != _CLUSTER_MISMATCH_CODE and not _is_unknown_method(call):
-            return call.code() in _RETRYABLE_CODES
+            return call.code() in _RETRYABLE_CODES and not _is_client_limit(call)
         self._mismatched_indexes.add(index)
         mismatched_addresses = {self.addresses[item] for item in self._mismatched_indexes}
         return not mismatched_addresses.issuperset(self.current_addresses or self.addresses)

@@ -2,6 +2,7 @@ package io.ecstream.client;
 
 import com.google.common.base.Throwables;
 import io.ecstream.protocol.CertificateValidity;
+import io.ecstream.protocol.ClientLimits;
 import io.grpc.Status;
 import java.util.EnumSet;
 import java.util.Set;
@@ -22,7 +23,7 @@ final class CallStatuses {
   private CallStatuses() {}
 
   static boolean isRetryable(Status status) {
-    return RETRYABLE_CODES.contains(status.getCode());
+    return RETRYABLE_CODES.contains(status.getCode()) && !ClientLimits.isRefusal(status);
   }
 
   /** Returns whether the node has another role, or an older release, than the method needs. */

@@ -1,5 +1,8 @@
 package io.ecstream.server.api;
 
+import io.ecstream.protocol.ClientLimits;
+import io.ecstream.protocol.v1.IngestGrpc;
+import io.ecstream.protocol.v1.OpenProducerRequest;
 import io.ecstream.protocol.v1.ResultsGrpc;
 import io.ecstream.protocol.v1.SubscribeRequest;
 import io.ecstream.protocol.v1.SubscribeResponse;
@@ -13,31 +16,32 @@ import io.grpc.Status;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 
-/** Bounds a node's open calls of each method. gRPC itself bounds only those of one connection. */
+/**
+ * Bounds a node's open calls of each method; gRPC itself bounds only those of one connection. New
+ * producers and subscribers are refused below that bound, so that open ones can replace a call.
+ */
 public final class CallLimiter implements ServerInterceptor {
-  private static final int MAX_CALL_COUNT = 2048;
+  /** Each producer has one Produce call to every source, so this is the cluster's limit too. */
+  static final int MAX_PRODUCER_COUNT = 2048;
 
-  private static final int FILTERED_BUFFER_BYTES = 256 << 10;
+  private static final int MAX_CALL_COUNT = MAX_PRODUCER_COUNT + MAX_PRODUCER_COUNT / 8;
+  private static final int SMALL_BUFFER_BYTES = 256 << 10;
+  private static final String PRODUCE_METHOD = IngestGrpc.getProduceMethod().getFullMethodName();
+  private static final String SUBSCRIBE_METHOD =
+      ResultsGrpc.getSubscribeMethod().getFullMethodName();
 
-  /** The buffer, and the response that exceeds it. */
-  private static final int MAX_BYTES_PER_FILTERED_SUBSCRIBER = 1 << 20;
+  private static final Status TOO_MANY_PRODUCERS =
+      ClientLimits.createRefusal(
+          "a cluster allows %d open producers, with any number of sources; close one, or send more events through each"
+              .formatted(MAX_PRODUCER_COUNT));
 
-  /**
-   * Any other call has one permit, as does a stripe. A call with a filter or notices keeps only one
-   * from its first response on. A call that continues an earlier one gets one if fewer than all are
-   * available, so that waiting subscribers do not displace a reading one.
-   */
-  private static final int PERMITS_PER_SUBSCRIBER =
-      ResultsService.MAX_BYTES_PER_SUBSCRIBER / MAX_BYTES_PER_FILTERED_SUBSCRIBER;
-
-  private final int maxSubscribeCount;
+  private final SubscriberBudget subscriberBudget;
   private final Map<String, Semaphore> permitsByMethod = new ConcurrentHashMap<>();
 
   /** {@code budgetBytes} bounds the results that wait for subscribers who have stopped reading. */
   public CallLimiter(int budgetBytes) {
-    maxSubscribeCount = budgetBytes / ResultsService.MAX_BYTES_PER_SUBSCRIBER;
+    subscriberBudget = new SubscriberBudget(budgetBytes);
   }
 
   @Override
@@ -46,16 +50,16 @@ public final class CallLimiter implements ServerInterceptor {
       Metadata headers,
       ServerCallHandler<RequestT, ResponseT> next) {
     String method = call.getMethodDescriptor().getFullMethodName();
-    boolean isSubscribe = method.equals(ResultsGrpc.getSubscribeMethod().getFullMethodName());
-    int limit = isSubscribe ? maxSubscribeCount : MAX_CALL_COUNT;
-    Semaphore permits =
-        permitsByMethod.computeIfAbsent(
-            method, _ -> new Semaphore(isSubscribe ? limit * PERMITS_PER_SUBSCRIBER : limit));
+    Semaphore permits = getPermits(method);
     if (!permits.tryAcquire()) {
-      refuseCall(call, limit);
+      call.close(
+          Status.RESOURCE_EXHAUSTED.withDescription(
+              "this node has its limit of %d open calls of %s; close other clients or retry"
+                  .formatted(getMaxCallCount(method), method)),
+          new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    AtomicInteger heldCount = new AtomicInteger(1);
+    SubscriberBudget.Share share = subscriberBudget.new Share();
     ServerCall<RequestT, ResponseT> limitedCall =
         new SimpleForwardingServerCall<>(call) {
           private boolean hasSmallBuffer;
@@ -63,13 +67,9 @@ public final class CallLimiter implements ServerInterceptor {
           @Override
           public void sendMessage(ResponseT message) {
             if (message instanceof SubscribeResponse response && !hasSmallBuffer) {
-              if ((response.hasFiltered() || response.getIsNotice())
-                  && heldCount.compareAndSet(PERMITS_PER_SUBSCRIBER, 1)) {
-                permits.release(PERMITS_PER_SUBSCRIBER - 1);
-              }
-              hasSmallBuffer = heldCount.get() == 1;
+              hasSmallBuffer = share.recordResponse(response);
               if (hasSmallBuffer) {
-                call.setOnReadyThreshold(FILTERED_BUFFER_BYTES);
+                call.setOnReadyThreshold(SMALL_BUFFER_BYTES);
               }
             }
             super.sendMessage(message);
@@ -83,16 +83,18 @@ public final class CallLimiter implements ServerInterceptor {
         if (isRefused) {
           return;
         }
-        if (message instanceof SubscribeRequest request && request.getStripeCount() <= 1) {
-          if (permits.tryAcquire(PERMITS_PER_SUBSCRIBER - 1)) {
-            heldCount.addAndGet(PERMITS_PER_SUBSCRIBER - 1);
-          } else if (!request.hasExpectedCreationToken()) {
-            isRefused = true;
-            refuseCall(call, limit);
-            return;
-          }
+        Status admission =
+            switch (message) {
+              case SubscribeRequest request -> share.acquireUnits(request);
+              case OpenProducerRequest request -> checkProducerLimit(request);
+              default -> Status.OK;
+            };
+        isRefused = !admission.isOk();
+        if (isRefused) {
+          call.close(admission, new Metadata());
+        } else {
+          super.onMessage(message);
         }
-        super.onMessage(message);
       }
 
       @Override
@@ -105,23 +107,35 @@ public final class CallLimiter implements ServerInterceptor {
       // gRPC calls exactly one of these two, once it has released the buffers of the call.
       @Override
       public void onCancel() {
-        permits.release(heldCount.getAndSet(0));
+        releaseCall();
         super.onCancel();
       }
 
       @Override
       public void onComplete() {
-        permits.release(heldCount.getAndSet(0));
+        releaseCall();
         super.onComplete();
+      }
+
+      private void releaseCall() {
+        share.releaseUnits();
+        permits.release();
       }
     };
   }
 
-  private static void refuseCall(ServerCall<?, ?> call, int limit) {
-    call.close(
-        Status.RESOURCE_EXHAUSTED.withDescription(
-            "this node has its limit of %d open calls of %s; close other clients or retry"
-                .formatted(limit, call.getMethodDescriptor().getFullMethodName())),
-        new Metadata());
+  /** An open producer also calls OpenProducer, to store its cursor or to fence itself. */
+  private Status checkProducerLimit(OpenProducerRequest request) {
+    boolean isNewProducer = !request.hasCursorUpdate() && request.getExpectedOwnerToken() == 0;
+    int producerCount = MAX_CALL_COUNT - getPermits(PRODUCE_METHOD).availablePermits();
+    return isNewProducer && producerCount >= MAX_PRODUCER_COUNT ? TOO_MANY_PRODUCERS : Status.OK;
+  }
+
+  private Semaphore getPermits(String method) {
+    return permitsByMethod.computeIfAbsent(method, _ -> new Semaphore(getMaxCallCount(method)));
+  }
+
+  private int getMaxCallCount(String method) {
+    return method.equals(SUBSCRIBE_METHOD) ? subscriberBudget.getMaxCallCount() : MAX_CALL_COUNT;
   }
 }

@@ -148,22 +148,22 @@ class ApiMemoryTest {
   }
 
   @Test
-  void admitsAContinuingSubscriberWithAQuarterOfTheBuffer() throws IOException {
+  void admitsContinuingSubscribersBeyondTheBudgetUpToTheLimitOfCalls() throws IOException {
     ManagedChannel channel = startRespondingServer();
     SubscribeRequest continuation =
         SubscribeRequest.newBuilder().setExpectedCreationToken(1).build();
     startSubscriber(channel, SubscribeRequest.newBuilder().setStripeCount(4).build());
     waitUntil("the stripe is accepted", () -> responses.size() == 1);
 
-    // Of 8 permits, the stripe has 1, the first continuation 4, and the next three 1 each.
-    for (int index = 0; index < 5; index++) {
+    // The budget has 8 units, so the limit is 9 calls.
+    for (int index = 0; index < 9; index++) {
       int outcomeCount = responses.size() + closeCodes.size() + 1;
       startSubscriber(channel, continuation);
       waitUntil(
           "the call has an outcome", () -> responses.size() + closeCodes.size() == outcomeCount);
     }
 
-    assertThat(responses).hasSize(5);
+    assertThat(responses).hasSize(9);
     assertThat(closeCodes).containsExactly(Status.Code.RESOURCE_EXHAUSTED);
   }
 
