@@ -67,6 +67,7 @@ final class ApiServer {
       List<BindableService> services) {
     HostPort hostPort = HostPort.parse(address);
     ConnectionTracker connectionTracker = new ConnectionTracker();
+    PartialMessageLimiter messageLimiter = new PartialMessageLimiter(PARTIAL_MESSAGE_BUDGET_BYTES);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(hostPort.host(), hostPort.port()))
             .channelType(EventLoops.getServerChannelType())
@@ -78,8 +79,9 @@ final class ApiServer {
                 new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
             .directExecutor()
             .addStreamTracerFactory(new ApiTrafficMetrics(registry))
-            .addStreamTracerFactory(new PartialMessageLimiter(PARTIAL_MESSAGE_BUDGET_BYTES))
+            .addStreamTracerFactory(messageLimiter)
             .addTransportFilter(connectionTracker)
+            .intercept(messageLimiter)
             .intercept(connectionTracker)
             .intercept(new CallLimiter(ApiLimits.BUDGET_BYTES))
             .intercept(new ClusterIdInterceptor(clusterId))

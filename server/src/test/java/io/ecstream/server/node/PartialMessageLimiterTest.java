@@ -1,6 +1,7 @@
 package io.ecstream.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -23,6 +24,8 @@ import io.grpc.stub.ServerCalls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PartialMessageLimiterTest {
@@ -35,13 +38,23 @@ class PartialMessageLimiterTest {
           .setFullMethodName("Test/Echo")
           .build();
 
-  @Test
-  void refusesLargeMessagesOnlyWhileAStalledCallHoldsTheBudget() throws IOException {
-    PartialMessageLimiter limiter = new PartialMessageLimiter(BUDGET_BYTES);
-    Server server =
+  private static final MethodDescriptor<BytesValue, BytesValue> STREAM_METHOD =
+      METHOD.toBuilder()
+          .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+          .setFullMethodName("Test/EchoStream")
+          .build();
+
+  private final PartialMessageLimiter limiter = new PartialMessageLimiter(BUDGET_BYTES);
+  private Server server;
+  private ManagedChannel channel;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .directExecutor()
             .addStreamTracerFactory(limiter)
+            .intercept(limiter)
             .addService(
                 ServerServiceDefinition.builder("Test")
                     .addMethod(
@@ -51,27 +64,48 @@ class PartialMessageLimiterTest {
                               response.onNext(request);
                               response.onCompleted();
                             }))
+                    // Each request goes straight to the observer of the responses.
+                    .addMethod(STREAM_METHOD, ServerCalls.asyncBidiStreamingCall(responses -> responses))
                     .build())
             .build()
             .start();
-    ManagedChannel channel =
+    channel =
         Grpc.newChannelBuilderForAddress(
                 "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
             .build();
-    try {
-      assertThat(sendMessage(channel, BUDGET_BYTES)).isEqualTo(Status.Code.OK);
+  }
 
-      ServerStreamTracer stalledCall = limiter.newServerStreamTracer("Test/Echo", new Metadata());
-      stalledCall.inboundWireSize(BUDGET_BYTES);
-      assertThat(sendMessage(channel, BUDGET_BYTES / 2)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
-      assertThat(sendMessage(channel, 1000)).isEqualTo(Status.Code.OK);
+  @AfterEach
+  void stopServer() {
+    channel.shutdownNow();
+    server.shutdownNow();
+  }
 
-      stalledCall.streamClosed(Status.CANCELLED);
-      assertThat(sendMessage(channel, BUDGET_BYTES)).isEqualTo(Status.Code.OK);
-    } finally {
-      channel.shutdownNow();
-      server.shutdownNow();
-    }
+  @Test
+  void refusesLargeMessagesOnlyWhileAStalledCallHoldsTheBudget() {
+    assertThat(sendMessage(channel, BUDGET_BYTES)).isEqualTo(Status.Code.OK);
+
+    ServerStreamTracer stalledCall = limiter.newServerStreamTracer("Test/Echo", new Metadata());
+    stalledCall.inboundWireSize(BUDGET_BYTES);
+    assertThat(sendMessage(channel, BUDGET_BYTES / 2)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+    assertThat(sendMessage(channel, 1000)).isEqualTo(Status.Code.OK);
+
+    stalledCall.streamClosed(Status.CANCELLED);
+    assertThat(sendMessage(channel, BUDGET_BYTES)).isEqualTo(Status.Code.OK);
+  }
+
+  @Test
+  void aStreamThatHasHadAResponseGetsTheSameStatus() throws Exception {
+    var call =
+        ClientCalls.blockingBidiStreamingCall(
+            channel, STREAM_METHOD, CallOptions.DEFAULT.withDeadlineAfter(SocketFixtures.TIMEOUT));
+    call.write(BytesValue.getDefaultInstance());
+    assertThat(call.read()).isNotNull();
+
+    call.write(BytesValue.of(ByteString.copyFrom(new byte[2 * BUDGET_BYTES])));
+
+    assertThatThrownBy(call::read).hasMessageStartingWith("RESOURCE_EXHAUSTED: partly received");
+    assertThat(sendMessage(channel, BUDGET_BYTES)).isEqualTo(Status.Code.OK);
   }
 
   private static Status.Code sendMessage(ManagedChannel channel, int byteCount) {
