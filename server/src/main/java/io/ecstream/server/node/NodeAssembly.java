@@ -17,6 +17,7 @@ import io.ecstream.server.sink.SinkRole;
 import io.ecstream.server.source.SourceRole;
 import io.ecstream.server.status.ObservedSink;
 import io.ecstream.server.status.ObservedSource;
+import io.ecstream.server.storage.CopyOnWriteCheck;
 import io.ecstream.server.storage.Disk;
 import io.ecstream.server.storage.DiskWatcher;
 import io.ecstream.server.storage.FileDisk;
@@ -61,6 +62,7 @@ final class NodeAssembly {
   void startController(UnaryOperator<Disk> diskDecorator) {
     FileDisk disk = ControllerDirectory.openDisk(node.dataDirectory(), config.clusterId());
     ControllerDirectory.reserveSpace(disk);
+    CopyOnWriteCheck.checkDirectory(disk.getDirectory());
     RaftConsensus consensus =
         new RaftConsensus(
             environment,
@@ -110,6 +112,7 @@ final class NodeAssembly {
   private NodeStorage openStorage() {
     FileDisk disk = new FileDisk(node.dataDirectory());
     SparseFiles.allocateHistorySegments(disk);
+    CopyOnWriteCheck.checkDirectory(disk.getDirectory());
     NodeStorage storage = NodeStorage.open(environment, disk);
     DiskWatcher.startWatching(disk, /* deletionHandler= */ null);
     JobUpdateWarmUp.warmUpJobUpdates();

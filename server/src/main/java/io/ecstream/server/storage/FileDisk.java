@@ -61,6 +61,10 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
