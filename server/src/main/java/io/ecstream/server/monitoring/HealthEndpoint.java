@@ -10,10 +10,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Answers 200 if the role is healthy, and 503 if it is not or its thread does not respond. */
+/** Answers with the outcome of a check on the role thread, or 503 if that does not respond. */
 public final class HealthEndpoint implements Endpoint {
   private static final int TIMEOUT_MILLIS = 1_000;
   private static final Response HEALTHY = Response.ofText(HttpResponseStatus.OK, "healthy");
+  private static final Response LIVE = Response.ofText(HttpResponseStatus.OK, "live");
   private static final Response UNHEALTHY =
       Response.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, "unhealthy");
   private static final Response UNRESPONSIVE =
@@ -21,15 +22,25 @@ public final class HealthEndpoint implements Endpoint {
           HttpResponseStatus.SERVICE_UNAVAILABLE,
           "unhealthy: the role thread did not respond within " + TIMEOUT_MILLIS + " ms");
 
-  private final Role role;
   private final Executor roleExecutor;
-  private final Supplier<Optional<String>> failureCheck;
+  private final Supplier<Response> check;
 
-  /** {@code failureCheck} describes a failure that the role cannot see, which also gives 503. */
+  /**
+   * Answers 200 if {@code role} is healthy. {@code failureCheck} describes a failure that the role
+   * cannot see, which also gives 503.
+   */
   public HealthEndpoint(Role role, Executor roleExecutor, Supplier<Optional<String>> failureCheck) {
-    this.failureCheck = failureCheck;
-    this.role = role;
+    this(roleExecutor, () -> checkHealth(role, failureCheck));
+  }
+
+  private HealthEndpoint(Executor roleExecutor, Supplier<Response> check) {
     this.roleExecutor = roleExecutor;
+    this.check = check;
+  }
+
+  /** Returns an endpoint that answers 200 while the role thread runs, whatever other nodes do. */
+  public static Endpoint createLivenessEndpoint(Executor roleExecutor) {
+    return new HealthEndpoint(roleExecutor, () -> LIVE);
   }
 
   @Override
@@ -39,11 +50,11 @@ public final class HealthEndpoint implements Endpoint {
         eventLoop.schedule(
             () -> response.trySuccess(UNRESPONSIVE), TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     response.addListener(completed -> timer.cancel(false));
-    roleExecutor.execute(() -> response.trySuccess(checkHealth()));
+    roleExecutor.execute(() -> response.trySuccess(check.get()));
     return response;
   }
 
-  private Response checkHealth() {
+  private static Response checkHealth(Role role, Supplier<Optional<String>> failureCheck) {
     return failureCheck
         .get()
         .or(role::findFailure)

@@ -21,6 +21,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +35,7 @@ import java.util.concurrent.TimeUnit;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
-  private static final String HEALTH_PATH = "/health";
+  private static final List<String> PROBE_PATHS = List.of("/health", "/live");
 
   /** From the end of its handshake, so that a slow request cannot hold a connection. */
   private static final int ANONYMOUS_TIMEOUT_SECONDS = 10;
@@ -89,12 +90,12 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   private Future<Response> routeRequest(
       HttpRequest request, boolean isAnonymous, EventExecutor eventLoop) {
     String path = new QueryStringDecoder(request.uri()).rawPath();
-    if (isAnonymous && !path.equals(HEALTH_PATH)) {
+    if (isAnonymous && !PROBE_PATHS.contains(path)) {
       return eventLoop.newSucceededFuture(
           Response.ofText(
               HttpResponseStatus.FORBIDDEN,
               "every path except "
-                  + HEALTH_PATH
+                  + String.join(" and ", PROBE_PATHS)
                   + " requires a client certificate, and not that of a removed node"));
     }
     String target = request.headers().get(TargetHeader.NAME);

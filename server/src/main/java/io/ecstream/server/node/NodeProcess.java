@@ -119,6 +119,7 @@ final class NodeProcess {
     Map<String, Endpoint> endpoints = new HashMap<>(roleEndpoints);
     HealthEndpoint health = new HealthEndpoint(role, executors.role(), network::findRejection);
     endpoints.put("/health", health);
+    endpoints.put("/live", HealthEndpoint.createLivenessEndpoint(executors.role()));
     endpoints.put("/metrics", new MetricsEndpoint(registry, health));
     MonitoringServer.start(
         // A scrape may delay one processor, which the code masks, but no other node's traffic.

@@ -80,6 +80,7 @@ class MonitoringServerTest {
     HttpResponse<String> response = sendGet(client, "http", "/health");
     assertThat(response.statusCode()).isEqualTo(503);
     assertThat(response.body()).contains("did not respond");
+    assertThat(sendGet(client, "http", "/live").statusCode()).isEqualTo(503);
     assertThat(sendGet(client, "http", "/metrics").body()).contains("\necstream_healthy 0");
   }
 
@@ -114,6 +115,7 @@ class MonitoringServerTest {
       assertThat(response.statusCode()).isEqualTo(503);
       assertThat(response.body()).isEqualTo("unhealthy\n");
       assertThat(response.headers().firstValue("connection")).contains("close");
+      assertThat(sendGet(anonymous, "https", "/live").body()).isEqualTo("live\n");
 
       for (String path : List.of("/metrics", "/", "/other", "/health/../metrics")) {
         response = sendGet(anonymous, "https", path);
@@ -196,7 +198,7 @@ class MonitoringServerTest {
         address,
         tls,
         new AccessPolicy("test/sink-0", nodeId -> removedIds.contains(nodeId)),
-        Map.of("/health", health, "/metrics", new MetricsEndpoint(registry, health)));
+        Map.of("/health", health, "/live", HealthEndpoint.createLivenessEndpoint(roleExecutor), "/metrics", new MetricsEndpoint(registry, health)));
   }
 
   private HttpResponse<String> sendGet(HttpClient client, String scheme, String path)

@@ -68,6 +68,7 @@ class NodeMainTest {
     SocketFixtures.waitUntil("p0 is healthy", this::isHealthy);
     assertFails(startNode("p0"), "ecstream: cannot listen on 127.0.0.1:");
     assertThat(isHealthy()).isTrue();
+    assertThat(fetchPage("/live")).isEqualTo("live\n");
     processor.destroy();
     assertThat(processor.waitFor(TIMEOUT)).isTrue();
   }
