@@ -44,7 +44,8 @@ class ClientLimitsTest {
     try (Producer producer = Producer.open(config, "first")) {
       for (String address : config.sourceAddresses()) {
         for (int count = 0; count < MAX_PRODUCER_COUNT; count += CALLS_PER_CONNECTION) {
-          channels.add(Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).build());
+          channels.add(
+              Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).build());
           openProduceCalls(channels.getLast());
         }
       }

@@ -31,10 +31,12 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
       checkValidityPeriod(caCertificate, Integer.MAX_VALUE);
       // The further certificates of a chain are issuers, not alternatives.
       checkValidityPeriod(certificate, 1);
-      TlsChannelCredentials credentials = (TlsChannelCredentials) TlsChannelCredentials.newBuilder()
-          .trustManager(caCertificate.toFile())
-          .keyManager(certificate.toFile(), privateKey.toFile())
-          .build();
+      TlsChannelCredentials credentials =
+          (TlsChannelCredentials)
+              TlsChannelCredentials.newBuilder()
+                  .trustManager(caCertificate.toFile())
+                  .keyManager(certificate.toFile(), privateKey.toFile())
+                  .build();
       checkKeyFormat(credentials);
       return credentials;
     } catch (IOException e) {

@@ -23,8 +23,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A certificate chain with its private key, and their PEM files. JDK classes parse the
- * certificates and a PKCS#8 key, because loading BouncyCastle would cost every processor a second of CPU time.
+ * A certificate chain with its private key, and their PEM files. JDK classes parse the certificates
+ * and a PKCS#8 key, because loading BouncyCastle would cost every processor a second of CPU time.
  */
 public record Credential(List<X509Certificate> chain, PrivateKey key) {
   private static final Pattern KEY_PATTERN =

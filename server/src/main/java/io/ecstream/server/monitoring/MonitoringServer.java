@@ -21,8 +21,8 @@ public final class MonitoringServer {
   /**
    * Serves {@code endpoints}, keyed by path, until {@code group} shuts down.
    *
-   * @param tls the current server context, or null for plaintext. With it, a client that has no certificate
-   *     gets only the status of {@code /health} and {@code /live}.
+   * @param tls the current server context, or null for plaintext. With it, a client that has no
+   *     certificate gets only the status of {@code /health} and {@code /live}.
    */
   public static void start(
       EventLoopGroup group,

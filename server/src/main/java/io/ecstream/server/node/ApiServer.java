@@ -94,7 +94,8 @@ final class ApiServer {
             .permitKeepAliveWithoutCalls(true);
     if (certificates != null) {
       builder
-          .sslContext(new CurrentServerContext(certificates.addContext(ApiServer::createTlsContext)))
+          .sslContext(
+              new CurrentServerContext(certificates.addContext(ApiServer::createTlsContext)))
           .intercept(new AuthorizationInterceptor());
     }
     services.forEach(builder::addService);

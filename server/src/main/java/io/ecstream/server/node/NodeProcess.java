@@ -58,7 +58,9 @@ final class NodeProcess {
         node.role() == NodeRole.PROCESSOR || node.role() == NodeRole.CONTROLLER
             ? NodeExecutors.createOnEventLoop(failureHandler, transportGroup.next())
             : NodeExecutors.createPooled(failureHandler, registry);
-    network = new NettyNetwork(config, node.id(), certificates, transportGroup, executors.role(), registry);
+    network =
+        new NettyNetwork(
+            config, node.id(), certificates, transportGroup, executors.role(), registry);
     environment = new ProcessEnvironment(node.id(), executors, network, registry);
   }
 
@@ -125,7 +127,9 @@ final class NodeProcess {
         // A scrape may delay one processor, which the code masks, but no other node's traffic.
         node.role() == NodeRole.PROCESSOR ? transportGroup : EventLoops.createGroup("http", 1),
         httpAddress,
-        certificates == null ? null : certificates.addContext(TlsContexts::createOptionalAuthServerContext),
+        certificates == null
+            ? null
+            : certificates.addContext(TlsContexts::createOptionalAuthServerContext),
         new AccessPolicy(TargetHeader.formatValue(config.clusterId(), node.id()), role::isRemoved),
         endpoints);
   }

@@ -102,8 +102,8 @@ final class PartialMessageLimiter extends ServerStreamTracer.Factory implements 
       }
       chargedBytes += addedBytes;
       if (totalBytes.addAndGet(addedBytes) > budgetBytes) {
-        Status status = Status.RESOURCE_EXHAUSTED
-            .withDescription(
+        Status status =
+            Status.RESOURCE_EXHAUSTED.withDescription(
                 "partly received requests exceed this node's limit of %d bytes; retry"
                     .formatted(budgetBytes));
         SynchronizedCall<?, ?> call = streamingCall;

@@ -52,7 +52,8 @@ public final class TlsContexts {
     }
   }
 
-  private static SslContextBuilder applyCommonSettings(SslContextBuilder builder, TlsMaterial material) {
+  private static SslContextBuilder applyCommonSettings(
+      SslContextBuilder builder, TlsMaterial material) {
     return builder
         .sslProvider(SslProvider.OPENSSL)
         .protocols("TLSv1.3")

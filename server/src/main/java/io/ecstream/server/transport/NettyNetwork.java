@@ -62,7 +62,8 @@ public final class NettyNetwork implements Network {
     this.roleExecutor = roleExecutor;
     this.metrics = new TransportMetrics(registry);
     this.pipelineBuilder =
-        new PipelineBuilder(config, nodeId, certificates, roleExecutor, this::deliverMessage, metrics);
+        new PipelineBuilder(
+            config, nodeId, certificates, roleExecutor, this::deliverMessage, metrics);
     this.acceptor = new Acceptor(config, localNode.role(), pipelineBuilder);
   }
 

@@ -82,8 +82,10 @@ final class PipelineBuilder {
             .setSenderId(nodeId)
             .setConfig(configComparison.getDigest())
             .build();
-    this.serverTls = certificates == null ? null : certificates.addContext(TlsContexts::createServerContext);
-    this.clientTls = certificates == null ? null : certificates.addContext(TlsContexts::createClientContext);
+    this.serverTls =
+        certificates == null ? null : certificates.addContext(TlsContexts::createServerContext);
+    this.clientTls =
+        certificates == null ? null : certificates.addContext(TlsContexts::createClientContext);
     this.identity = Optional.ofNullable(certificates).flatMap(NodeCertificates::getIdentity);
     this.roleExecutor = roleExecutor;
     this.messageHandler = messageHandler;

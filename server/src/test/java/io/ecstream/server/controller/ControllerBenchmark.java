@@ -44,7 +44,8 @@ final class ControllerBenchmark implements Role {
     EventLoopGroup group = EventLoops.createGroup("io", 1);
     NodeExecutors executors =
         NodeExecutors.createOnEventLoop((_, failure) -> failure.printStackTrace(), group.next());
-    NettyNetwork network = new NettyNetwork(config, node.id(), null, group, executors.role(), registry);
+    NettyNetwork network =
+        new NettyNetwork(config, node.id(), null, group, executors.role(), registry);
     Environment environment = new ProcessEnvironment(node.id(), executors, network, registry);
     NodeStorage storage = NodeStorage.open(environment, new FileDisk(node.dataDirectory()));
     replica = new MetadataReplica(environment, config, storage.historyLog());

@@ -166,7 +166,8 @@ class MonitoringServerTest {
     writeCertificates(directory);
     startServer(
         Runnable::run,
-        new NodeCertificates(TlsFiles.locate(directory, "sink-0")).addContext(TlsContexts::createOptionalAuthServerContext));
+        new NodeCertificates(TlsFiles.locate(directory, "sink-0"))
+            .addContext(TlsContexts::createOptionalAuthServerContext));
   }
 
   private void writeCertificates(Path tlsDirectory) {
@@ -198,7 +199,13 @@ class MonitoringServerTest {
         address,
         tls,
         new AccessPolicy("test/sink-0", nodeId -> removedIds.contains(nodeId)),
-        Map.of("/health", health, "/live", HealthEndpoint.createLivenessEndpoint(roleExecutor), "/metrics", new MetricsEndpoint(registry, health)));
+        Map.of(
+            "/health",
+            health,
+            "/live",
+            HealthEndpoint.createLivenessEndpoint(roleExecutor),
+            "/metrics",
+            new MetricsEndpoint(registry, health)));
   }
 
   private HttpResponse<String> sendGet(HttpClient client, String scheme, String path)

@@ -65,7 +65,8 @@ class PartialMessageLimiterTest {
                               response.onCompleted();
                             }))
                     // Each request goes straight to the observer of the responses.
-                    .addMethod(STREAM_METHOD, ServerCalls.asyncBidiStreamingCall(responses -> responses))
+                    .addMethod(
+                        STREAM_METHOD, ServerCalls.asyncBidiStreamingCall(responses -> responses))
                     .build())
             .build()
             .start();

@@ -44,7 +44,12 @@ class ProcessEnvironmentTest {
             : NodeExecutors.createPooled(handler, registry);
     Network network =
         new NettyNetwork(
-            createConfig(null, createNode("sink-0")), "sink-0", null, group, executors.role(), registry);
+            createConfig(null, createNode("sink-0")),
+            "sink-0",
+            null,
+            group,
+            executors.role(),
+            registry);
     environment = new ProcessEnvironment("sink-0", executors, network, registry);
     executors.role().start(new CountingRole());
     waitUntil("the first poll", () -> pollCount.get() > 0);

@@ -107,7 +107,7 @@ class NodeCertificatesTest {
                 .gauge()
                 .value())
         .isCloseTo(
-            Instant.now().plus(Duration.ofDays(dayCount)).getEpochSecond(),
+            (double) Instant.now().plus(Duration.ofDays(dayCount)).getEpochSecond(),
             Offset.offset(4 * 86_400.0));
   }
 

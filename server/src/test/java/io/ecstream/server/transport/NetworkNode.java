@@ -31,7 +31,14 @@ final class NetworkNode implements AutoCloseable {
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
 
   NetworkNode(ClusterConfig config, String nodeId) {
-    network = new NettyNetwork(config, nodeId, NodeCertificates.readIfConfigured(config, nodeId), group, roleTasks::add, registry);
+    network =
+        new NettyNetwork(
+            config,
+            nodeId,
+            NodeCertificates.readIfConfigured(config, nodeId),
+            group,
+            roleTasks::add,
+            registry);
     network.start((senderId, message) -> deliveries.add(new Delivery(senderId, message)));
   }
 
