@@ -17,9 +17,13 @@ final class JvmOptions {
           "-Dorg.slf4j.simpleLogger.showDateTime=true",
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
           "-Dio.netty.leakDetection.level=disabled",
-          // Runs first. The exit code of the next option is 3, which means that a node is removed.
+          // Ends the process before the next option can write a crash report.
           "-XX:OnOutOfMemoryError=kill -KILL %p",
-          "-XX:+ExitOnOutOfMemoryError",
+          // PID 1 ignores that signal, and then exits with 1. ExitOnOutOfMemoryError would exit
+          // with
+          // 3, which means that a node is removed.
+          "-XX:+CrashOnOutOfMemoryError",
+          "-XX:-CreateCoredumpOnCrash",
           // The performance counters are a mapped file, and a write to it stalls on a busy disk.
           "-XX:-UsePerfData");
 

@@ -103,19 +103,26 @@ class JvmOptionsTest {
     return JvmOptions.createDefaultOptions(config, config.getNode(nodeId), limits);
   }
 
-  @Test
-  void heapExhaustionDoesNotGiveTheExitCodeOfARemoval() throws IOException, InterruptedException {
+  @ParameterizedTest
+  @CsvSource({"false, 137", "true, 1"})
+  void heapExhaustionDoesNotGiveTheExitCodeOfARemoval(boolean ignoresKill, int exitCode)
+      throws IOException, InterruptedException {
     Path program = directory.resolve("Exhaust.java");
     Files.writeString(program, "void main() { IO.println(new long[1 << 28].length); }");
     List<String> command = new ArrayList<>(List.of(Installation.getJavaExecutable().toString()));
     command.addAll(createOptions(writeConfig(1), "processor-0", new ResourceLimits(2, 8192)));
     command.add(program.toString());
+    if (ignoresKill) {
+      // As for PID 1 of a container, the signal has no effect.
+      command.replaceAll(option -> option.replace("kill -KILL", "kill -0"));
+    }
 
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
 
     assertThat(process.getInputStream())
         .asString(StandardCharsets.UTF_8)
         .contains("OutOfMemoryError");
-    assertThat(process.waitFor()).isNotIn(0, 3, 143);
+    assertThat(process.waitFor()).isEqualTo(exitCode);
   }
 }
