@@ -79,7 +79,10 @@ public final class ProcessorRole implements Role {
   public ProcessorRole(Environment environment) {
     this.environment = environment;
 
-    pieceCounter = environment.getMeterRegistry().counter("ecstream.processor.pieces");
+    pieceCounter =
+        Counter.builder("ecstream.processor.pieces")
+            .description("Pieces answered")
+            .register(environment.getMeterRegistry());
   }
 
   /** Returns the removed sources and sinks, whose messages this processor ignores. */

@@ -14,11 +14,24 @@ public record ScoringMetrics(
 
   public static ScoringMetrics register(MeterRegistry registry) {
     return new ScoringMetrics(
-        registry.counter("ecstream.sink.dispatched.batches"),
-        registry.counter("ecstream.sink.hedged.batches"),
-        registry.counter("ecstream.sink.decoded.erasures"),
-        registry.counter("ecstream.sink.updates", "plan", "coded"),
-        registry.counter("ecstream.sink.updates", "plan", "lookahead"),
-        registry.counter("ecstream.sink.updates", "plan", "handoff"));
+        Counter.builder("ecstream.sink.dispatched.batches")
+            .description("Micro-batches that entered the window")
+            .register(registry),
+        Counter.builder("ecstream.sink.hedged.batches")
+            .description("Micro-batches that this sink requested again")
+            .register(registry),
+        Counter.builder("ecstream.sink.decoded.erasures")
+            .description("Data pieces recovered from parity")
+            .register(registry),
+        registerUpdates(registry, "coded"),
+        registerUpdates(registry, "lookahead"),
+        registerUpdates(registry, "handoff"));
+  }
+
+  private static Counter registerUpdates(MeterRegistry registry, String plan) {
+    return Counter.builder("ecstream.sink.updates")
+        .description("Model updates under each training plan")
+        .tag("plan", plan)
+        .register(registry);
   }
 }

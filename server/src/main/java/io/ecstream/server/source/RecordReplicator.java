@@ -62,7 +62,10 @@ final class RecordReplicator {
     lastFinishNanos = environment.getNanoTime();
     candidates = new CopyCandidates(environment.getNodeId(), services.getLiveness());
     policy = new HedgePolicy(0, IDLE_TIME_CONSTANT_NANOS, lastFinishNanos);
-    hedgeCounter = environment.getMeterRegistry().counter("ecstream.source.copy.hedges");
+    hedgeCounter =
+        Counter.builder("ecstream.source.copy.hedges")
+            .description("Records sent again because their second copy was late")
+            .register(environment.getMeterRegistry());
     replaceConfig(config);
   }
 

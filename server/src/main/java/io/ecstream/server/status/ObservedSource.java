@@ -57,9 +57,18 @@ public final class ObservedSource implements Role, SourceListener {
     this.source = source;
     features = new FeatureMonitor(environment, source.getReplica().getJobs());
     MeterRegistry registry = environment.getMeterRegistry();
-    committedCounter = registry.counter("ecstream.source.committed.events");
-    labelCounter = registry.counter("ecstream.source.committed.labels");
-    refusedCounter = registry.counter("ecstream.source.refused.events");
+    committedCounter =
+        Counter.builder("ecstream.source.committed.events")
+            .description("Acknowledged events")
+            .register(registry);
+    labelCounter =
+        Counter.builder("ecstream.source.committed.labels")
+            .description("Acknowledged events with a label")
+            .register(registry);
+    refusedCounter =
+        Counter.builder("ecstream.source.refused.events")
+            .description("Refused events; each retry counts again")
+            .register(registry);
     commitTimer =
         LatencyTimers.registerTimer(
             registry, "ecstream.source.commit.latency", "From acceptance to acknowledgement");

@@ -32,7 +32,10 @@ public final class DiskExecutor {
     this.disk = disk;
     this.logName = logName;
     failureCounter =
-        environment.getMeterRegistry().counter("ecstream.storage.failures", "log", logName);
+        Counter.builder("ecstream.storage.failures")
+            .description("Failed disk operations, and damaged files that a start has found")
+            .tag("log", logName)
+            .register(environment.getMeterRegistry());
     nextWarningNanos = new AtomicLong(environment.getNanoTime());
   }
 
