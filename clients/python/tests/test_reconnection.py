@@ -60,7 +60,7 @@ def test_clients_dial_every_known_address_while_dns_fails(
         # No node listens on the first of the sorted addresses.
         return [(0, 0, 0, "", (address, 0)) for address in ("127.0.0.0", "127.0.0.1")]
 
-    def fail_lookups(target: str, *arguments: Any) -> grpc.Channel:
+    def fail_lookups(target: str, *arguments: object) -> grpc.Channel:
         if target.startswith("dns:") and not is_dns_up:
             target = "dns:///" + "x" * 64 + ":1"  # This label is too long for a DNS query.
         return open_channel(target, *arguments)

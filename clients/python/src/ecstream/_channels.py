@@ -47,7 +47,7 @@ class Channels:
     """One channel, and so one TCP connection, per address and connection index."""
 
     def __init__(self, config: ClientConfig) -> None:
-        self._credentials = config.tls and ClientCredentials(config.tls)
+        self._credentials = None if config.tls is None else ClientCredentials(config.tls)
         # Without a cluster id, another cluster may have taken the last addresses of a name.
         self._select_target = format_dns_target if config.cluster_id is None else select_target
         self._channels: dict[tuple[str, int], tuple[grpc.Channel, _Settings]] = {}
