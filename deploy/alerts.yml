@@ -165,6 +165,20 @@ groups:
         annotations:
           summary: >-
             The disk of {{ $labels.instance }} is full or failing.
+      - alert: EcstreamCertificateExpiring
+        expr: >-
+          min by (job, certificate) (ecstream_tls_certificate_expiry_timestamp_seconds - time() < clamp_max(
+          (ecstream_tls_certificate_expiry_timestamp_seconds - ecstream_tls_certificate_start_timestamp_seconds) / 4, 30 * 86400))
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            A loaded {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}. Renew it and the clients' (docs/security.md); a node logs files that it cannot load.
+      - alert: EcstreamLogLinesDropped
+        expr: increase(ecstream_log_dropped_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} drops log lines, because its standard error is not read. Check the log collector.
 
   - name: ecstream-capacity
     rules:

@@ -76,6 +76,13 @@ class AlertRulesTest {
             "1x70",
             "sink_parity_pieces",
             "1x70"),
+        new Failure(
+            "CertificateExpiring",
+            "tls_certificate_start_timestamp_seconds",
+            "-31536000+0x70",
+            "tls_certificate_expiry_timestamp_seconds",
+            "2500000x70"),
+        new Failure("LogLinesDropped", "log_dropped_lines_total", "0+1x70"),
         new Failure("SingleCopy", "under_replicated_events", "1x70"),
         new Failure("DiskFailing", "storage_full", "1x70"),
         new Failure("ResultIndexNearLimit", "result_index_usage_ratio", "0.8x70"),
@@ -123,6 +130,14 @@ class AlertRulesTest {
     series.put("ecstream_kafka_healthy{job='ecstream',instance='b'}", "1x70");
     series.put("ecstream_kafka_lag_records{job='ecstream',instance='b'}", "2000x70");
     series.put("ecstream_kafka_position_records{job='ecstream',instance='b'}", "0+6000x70");
+    AlertRules.assertFiring(directory, series, List.of());
+  }
+
+  @Test
+  void aNewCertificateOfOneDayFiresNoAlert() throws Exception {
+    Map<String, String> series = new HashMap<>(HEALTHY_SERIES);
+    series.put("ecstream_tls_certificate_start_timestamp_seconds{job='ecstream'}", "0+0x70");
+    series.put("ecstream_tls_certificate_expiry_timestamp_seconds{job='ecstream'}", "86400x70");
     AlertRules.assertFiring(directory, series, List.of());
   }
 

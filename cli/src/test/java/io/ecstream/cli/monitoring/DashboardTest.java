@@ -114,9 +114,9 @@ class DashboardTest {
   @Test
   @Order(2)
   void aHealthyClusterHasEveryMetricOfTheRulesAndFiresNoAlert() throws Exception {
-    // The squared loss replaces log_loss by rmse in the names. No connector runs here.
+    // The squared loss replaces log_loss by rmse in the names. No connector or TLS is used here.
     List<String> metricNames =
-        AlertRules.findMatches("ecstream_(?!kafka_)\\w+").stream()
+        AlertRules.findMatches("ecstream_(?!kafka_|tls_)\\w+").stream()
             .map(name -> name.replace("rmse", "log_loss"))
             .toList();
     waitUntilAsserted(
